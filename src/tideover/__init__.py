@@ -1,0 +1,1 @@
+"""Keeps tightly coupled simulations running on preemptible machines."""

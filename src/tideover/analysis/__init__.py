@@ -1,0 +1,1 @@
+"""Reads the recorded history of a job."""

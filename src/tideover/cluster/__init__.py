@@ -1,0 +1,1 @@
+"""A whole cluster on one machine: the launcher and fault injection."""

@@ -1,0 +1,21 @@
+"""Exceptions that the user sees."""
+
+
+class TideoverError(Exception):
+    """Base class. The message is complete, so the command line prints it without a traceback."""
+
+
+class ConfigurationError(TideoverError):
+    """An option, file or environment is invalid."""
+
+
+class ProgramError(TideoverError):
+    """The user's program broke the contract. A retry would fail in the same way."""
+
+
+class StoreError(TideoverError):
+    """A store request failed or timed out. A failed write may still have taken effect."""
+
+
+class CorruptDataError(TideoverError):
+    """Stored or transferred bytes do not match their digest, size or label."""

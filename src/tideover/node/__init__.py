@@ -1,0 +1,1 @@
+"""The agent process: executes the instructions of the protocol state machines."""

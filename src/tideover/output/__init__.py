@@ -1,0 +1,1 @@
+"""Output directories: snapshots, exact restore and publication to the store."""

@@ -1,0 +1,1 @@
+"""Messages, log records and state machines. No I/O, clock or random number generator."""

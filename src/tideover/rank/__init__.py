@@ -1,0 +1,1 @@
+"""The rank process: the Job, the step loop and the state encoding."""

@@ -1,0 +1,1 @@
+"""Shared storage: the directory and S3 back ends, the commit log and the file server."""

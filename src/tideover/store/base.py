@@ -1,0 +1,66 @@
+"""The interface that every store back end implements."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator
+
+Bytes = bytes | bytearray | memoryview
+
+
+class Store(ABC):
+    """Objects under `/`-separated keys. Methods block, are thread-safe and raise `StoreError`.
+
+    A write is atomic, and durable when it returns. An unreachable store raises: it never
+    looks empty.
+    """
+
+    @abstractmethod
+    def get(self, key: str) -> bytes | None:
+        """Return the object, or None if it does not exist."""
+
+    @abstractmethod
+    def get_stream(self, key: str) -> Iterator[Bytes]:
+        """Yield the object in order. Raise `FileNotFoundError` if it does not exist."""
+
+    @abstractmethod
+    def get_size(self, key: str) -> int | None:
+        """Return the size in bytes, or None if the object does not exist."""
+
+    @abstractmethod
+    def create(self, key: str, data: Bytes) -> bytes:
+        """Write the object if it is absent. Return the bytes that `key` now durably holds."""
+
+    @abstractmethod
+    def put_stream(self, key: str, parts: Iterable[Bytes]) -> None:
+        """Write or replace the object. An exception from `parts` leaves `key` unchanged."""
+
+    @abstractmethod
+    def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
+        """Like `put_stream`, for a writer that may be stale. Return whether it wrote.
+
+        Nothing is written if `guard` returns False. A writer that is suspended after `guard`
+        returned True cannot replace what another writes to `key` after `fence_guarded_writes`.
+        """
+
+    @abstractmethod
+    def fence_guarded_writes(self) -> None:
+        """Invalidate every `put_guarded` whose guard has already been evaluated."""
+
+    @abstractmethod
+    def list_keys(self, prefix: str) -> list[str]:
+        """Return the sorted keys at any depth below the directory `prefix`."""
+
+    @abstractmethod
+    def list_directories(self, prefix: str) -> list[str]:
+        """Return the sorted names of the directories immediately below `prefix`."""
+
+    @abstractmethod
+    def delete(self, key: str) -> None:
+        """Delete the object if it exists."""
+
+    @abstractmethod
+    def delete_prefix(self, prefix: str) -> None:
+        """Delete every object below the directory `prefix`; the empty prefix means all."""
+
+    def put(self, key: str, data: Bytes) -> None:
+        """Write or replace a small object."""
+        self.put_stream(key, [data])
