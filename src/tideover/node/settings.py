@@ -1,0 +1,43 @@
+"""Everything that one agent process is started with."""
+
+import msgspec
+
+from tideover.node.program import Program
+from tideover.protocol.parameters import Parameters
+
+
+class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """The settings of one agent.
+
+    Attributes:
+        input_files: Files that are part of the program's identity.
+        store_location: A directory, `s3://bucket/prefix` or the file server's URL.
+        node_id: Unique in the job's whole history.
+        advertised_host: The name or address under which other nodes reach this one.
+        work_directory: An existing, private, node-local directory for the ranks' output.
+        cache_memory_bytes: The cache's memory budget; None to derive it from free memory.
+        cache_directory: Where the cache spills beyond its budget; None for `work_directory`.
+        memory_share: The fraction of this machine's memory and disk that the node may use.
+        link_bytes_per_second: A cap on the node's piece transfers, in each direction.
+        start_index: An outcome in the commit log up to this index belongs to an earlier run. None
+            for the tail at the time when the agent starts.
+    """
+
+    program: Program
+    input_files: tuple[str, ...] = ()
+    parameters: Parameters
+    store_location: str
+    job_name: str
+    token: str
+    node_id: str
+    failure_domain: str
+    listen_host: str = "127.0.0.1"
+    listen_port: int = 0
+    advertised_host: str = "127.0.0.1"
+    notice_seconds: float = 120.0
+    work_directory: str
+    cache_memory_bytes: int | None = None
+    cache_directory: str | None = None
+    memory_share: float = 1.0
+    link_bytes_per_second: float | None = None
+    start_index: int | None = None

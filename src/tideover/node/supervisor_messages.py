@@ -1,0 +1,80 @@
+"""Messages between an agent and the launcher that started it, over a private socket pair.
+
+The end of the stream tells the agent that the launcher is gone, and it kills its process group.
+"""
+
+import msgspec
+
+from tideover.protocol.history import AnyEntry, Phase
+from tideover.protocol.status import JobStatus
+
+
+class SupervisorMessage(msgspec.Struct, frozen=True, tag=True):
+    """Base class."""
+
+
+class EntryRecorded(SupervisorMessage, frozen=True):
+    """An event log entry. The launcher writes it to the store, so that a kill loses none."""
+
+    entry: AnyEntry
+
+
+class LinesPrinted(SupervisorMessage, frozen=True):
+    """Consecutive whole lines, without line ends, that `rank` printed in `step`.
+
+    Set-up is step -1. `first_index` counts the lines that the rank printed earlier in that step.
+    """
+
+    rank: int
+    step: int
+    first_index: int
+    lines: list[bytes]
+
+
+class StatusChanged(SupervisorMessage, frozen=True):
+    """Sent by the coordinator's node several times a second, and before each `PhaseStarted`."""
+
+    status: JobStatus
+
+
+class AgentFailed(SupervisorMessage, frozen=True):
+    """The agent exits with an error that a replacement would repeat."""
+
+    message: str
+
+
+class DeliverNotice(SupervisorMessage, frozen=True):
+    """Like SIGTERM, with a notice of another length than the configured one."""
+
+    notice_seconds: float
+
+
+class RequestStop(SupervisorMessage, frozen=True):
+    """Save and stop the job."""
+
+
+class SetPartition(SupervisorMessage, frozen=True):
+    """Drop all traffic from and to other nodes, and optionally the store's, or stop dropping."""
+
+    is_partitioned: bool
+    is_store_reachable: bool = True
+
+
+class SetBreakpoints(SupervisorMessage, frozen=True):
+    """After it records the start of one of `phases`, the agent waits for `Continue`."""
+
+    phases: tuple[Phase, ...]
+
+
+class BreakpointReached(SupervisorMessage, frozen=True):
+    """Follows the `PhaseStarted` entry. The launcher always answers with `Continue`."""
+
+    phase: Phase
+
+
+class Continue(SupervisorMessage, frozen=True):
+    """Ends the wait at a breakpoint."""
+
+
+ToSupervisor = EntryRecorded | LinesPrinted | StatusChanged | AgentFailed | BreakpointReached
+FromSupervisor = DeliverNotice | RequestStop | SetPartition | SetBreakpoints | Continue

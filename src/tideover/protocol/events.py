@@ -1,0 +1,157 @@
+"""What a driver tells the state machines."""
+
+from typing import Literal
+
+import msgspec
+
+from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.messages import (
+    CaptureSummary,
+    ControlMessage,
+    Failure,
+    LinkFailure,
+    Measurements,
+    Progress,
+    StoreHeartbeat,
+)
+from tideover.protocol.records import Record
+
+
+class Event(msgspec.Struct, frozen=True):
+    """Base class."""
+
+
+class Received(Event, frozen=True):
+    """The driver chooses unique ids for the connections that it accepts."""
+
+    connection_id: str
+    message: ControlMessage
+
+
+class Disconnected(Event, frozen=True):
+    """`is_refused`: the host answered, and the expected agent is not listening there."""
+
+    connection_id: str
+    is_refused: bool = False
+
+
+class SlotFilled(Event, frozen=True):
+    """`record` is what the slot of an `Append` holds, whoever wrote it."""
+
+    record: Record
+
+
+class Surveyed(Event, frozen=True):
+    """Everything here was read after the `Survey` was issued."""
+
+    survey_id: str
+    tail: Record
+    heartbeats: tuple[StoreHeartbeat, ...]
+    stored: tuple[BundleKey, ...]
+
+
+class Noticed(Event, frozen=True):
+    """This node will be reclaimed."""
+
+    notice_seconds: float
+
+
+class StopRequested(Event, frozen=True):
+    """The user asked to save and stop the job."""
+
+
+class ErrorRaised(Event, frozen=True):
+    """Background work failed in a way that no retry can fix."""
+
+    message: str
+
+
+class Sampled(Event, frozen=True):
+    """Periodic readings."""
+
+    progress: tuple[Progress, ...]
+    measurements: Measurements
+
+
+class LinkFailed(Event, frozen=True):
+    """A rank's connection broke or could not be opened."""
+
+    failure: LinkFailure
+
+
+class InstanceEvent(Event, frozen=True):
+    """Base class of the events that all ranks of an instance, or any for a failure, caused."""
+
+    instance_id: str
+
+
+class SetupDone(InstanceEvent, frozen=True):
+    """The ranks are held before `step`: 1, or 0 for a run without steps."""
+
+    step: int
+    step_count: int | None
+    seconds: float
+
+
+class LimitSet(InstanceEvent, frozen=True):
+    checkpoint_id: str
+    step: int
+
+
+class CaptureDone(InstanceEvent, frozen=True):
+    summary: CaptureSummary
+
+
+class LoadDone(InstanceEvent, frozen=True):
+    step: int
+    interrupted_step: int
+
+
+class LoadFailed(InstanceEvent, frozen=True):
+    """The cached bundle is corrupt, or output data that it refers to has no valid copy."""
+
+    cause: Literal["bundle", "output"]
+    message: str
+
+
+class EndReached(InstanceEvent, frozen=True):
+    """The ranks wait at the end of `job.run`. Sent at most once between two loads."""
+
+    step: int
+
+
+class InstanceExited(InstanceEvent, frozen=True):
+    """Every rank exited with 0 after `job.run` returned."""
+
+
+class InstanceFailed(InstanceEvent, frozen=True):
+    failure: Failure
+
+
+class BundleEvent(Event, frozen=True):
+    """Base class of the events from the cache."""
+
+    key: BundleKey
+
+
+class BundleReady(BundleEvent, frozen=True):
+    digest: str
+
+
+class BundleCorrupt(BundleEvent, frozen=True):
+    """The cached copy no longer matches its digest."""
+
+
+class FetchFailed(BundleEvent, frozen=True):
+    """A bundle that the store lacks is "corrupt"; one that a node lacks is "missing"."""
+
+    cause: Literal["unreachable", "missing", "corrupt"]
+    message: str
+
+
+class UploadDone(BundleEvent, frozen=True):
+    pass
+
+
+class PublishDone(BundleEvent, frozen=True):
+    pass

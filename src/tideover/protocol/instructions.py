@@ -1,0 +1,182 @@
+"""What the state machines ask their driver to do, in order. History entries are instructions too.
+
+Each docstring names the event, from `events.py`, that answers the instruction.
+"""
+
+import msgspec
+
+from tideover.protocol.history import Entry
+from tideover.protocol.identifiers import BundleKey, Epoch
+from tideover.protocol.messages import ControlMessage, Plan, Source, StoreHeartbeat
+from tideover.protocol.records import Leader, Outcome, Record
+
+
+class Instruction(msgspec.Struct, frozen=True):
+    """Base class."""
+
+
+Output = list[Instruction | Entry]
+
+
+class Connect(Instruction, frozen=True):
+    """Open a control connection; sends queue meanwhile. `Disconnected` if it fails or ends."""
+
+    connection_id: str
+    leader: Leader
+
+
+class Send(Instruction, frozen=True):
+    """Send in order, or not at all if the connection is closed."""
+
+    connection_id: str
+    message: ControlMessage
+
+
+class Disconnect(Instruction, frozen=True):
+    """Close after the queued messages."""
+
+    connection_id: str
+
+
+class Append(Instruction, frozen=True):
+    """Create the record's slot, retrying the same bytes until it is filled. `SlotFilled`."""
+
+    record: Record
+
+
+class Survey(Instruction, frozen=True):
+    """Read the store, retrying until it answers. `Surveyed`.
+
+    Attributes:
+        node_ids: Whose heartbeats to read; None for all.
+        checkpoint_ids: Whose completely uploaded bundles to list.
+    """
+
+    survey_id: str
+    node_ids: tuple[str, ...] | None
+    checkpoint_ids: tuple[str, ...] = ()
+
+
+class WriteHeartbeat(Instruction, frozen=True):
+    """Best effort. None deletes this node's heartbeat."""
+
+    heartbeat: StoreHeartbeat | None
+
+
+class CollectGarbage(Instruction, frozen=True):
+    """Delete from the store the checkpoints created up to `epoch`, except `kept_ids`."""
+
+    kept_ids: tuple[str, ...]
+    epoch: Epoch
+
+
+class ApplyPlan(Instruction, frozen=True):
+    """Use these routes for rank connections, and close those that they make stale."""
+
+    plan: Plan
+
+
+class InstanceInstruction(Instruction, frozen=True):
+    """Base class of the instructions for the ranks of one instance."""
+
+    instance_id: str
+
+
+class StartInstance(InstanceInstruction, frozen=True):
+    """Run set-up and step 0. `SetupDone` or `InstanceFailed`.
+
+    With a generation, the ranks communicate and record the bundle (launch id, group), which gives
+    `BundleReady`. Without one, they replay that bundle.
+    """
+
+    group: int
+    launch_id: str
+    generation: Epoch | None
+
+
+class StopInstance(InstanceInstruction, frozen=True):
+    """Kill the ranks. No further event names the instance."""
+
+
+class SetLimit(InstanceInstruction, frozen=True):
+    """Set a step limit that no rank has passed. `LimitSet`."""
+
+    checkpoint_id: str
+
+
+class Capture(InstanceInstruction, frozen=True):
+    """Capture before `step`, or at the end if that comes first, then lift the limit.
+
+    `CaptureDone`, then `BundleReady`. An exited instance captures only its output directories.
+    """
+
+    checkpoint_id: str
+    step: int
+    is_hold: bool
+
+
+class CancelCut(InstanceInstruction, frozen=True):
+    """Lift the limit, cancel the capture and let go of the ranks that it holds."""
+
+
+class Load(InstanceInstruction, frozen=True):
+    """Interrupt the ranks, restore a cached bundle and hold. `LoadDone` or `LoadFailed`."""
+
+    checkpoint_id: str
+
+
+class Resume(InstanceInstruction, frozen=True):
+    """Let the held ranks go on, in `generation` and with the current routes."""
+
+    generation: Epoch
+
+
+class ReturnFromRun(InstanceInstruction, frozen=True):
+    """Let `job.run` return. `InstanceExited` or `InstanceFailed`."""
+
+
+class BundleInstruction(Instruction, frozen=True):
+    """Base class of the instructions for the cache."""
+
+    key: BundleKey
+
+
+class StartFetch(BundleInstruction, frozen=True):
+    """Copy from a node, or from the store if `source` is None. `BundleReady` or `FetchFailed`."""
+
+    source: Source | None
+    digest: str | None
+
+
+class CancelFetch(BundleInstruction, frozen=True):
+    """No further event answers the fetch."""
+
+
+class StartUpload(BundleInstruction, frozen=True):
+    """Write to the store, retrying on errors. `UploadDone` or `BundleCorrupt`."""
+
+
+class CancelUpload(BundleInstruction, frozen=True):
+    """Stop as soon as possible."""
+
+
+class ReleaseBundle(BundleInstruction, frozen=True):
+    """Drop from the cache."""
+
+
+class PublishOutput(BundleInstruction, frozen=True):
+    """Publish the bundle's output files, retrying on errors. `PublishDone` or `BundleCorrupt`."""
+
+    is_final: bool
+
+
+class SetUploadRate(Instruction, frozen=True):
+    """Pace this node's uploads; None if the store's bandwidth is unknown."""
+
+    bytes_per_second: float | None
+
+
+class Exit(Instruction, frozen=True):
+    """End the agent. `outcome` is None if the job goes on without this node."""
+
+    outcome: Outcome | None

@@ -1,0 +1,277 @@
+"""Messages between agents and the coordinator.
+
+The protocol is level-triggered. An agent reports its whole state, the coordinator answers with the
+whole desired state of that node, and both send again on any change. A new coordinator or a
+reconnected agent therefore needs no history.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from tideover.protocol.identifiers import NO_EPOCH, Ballot, BundleKey, Epoch
+from tideover.protocol.records import Leader, Outcome, Record
+
+InstancePhase = Literal[
+    "pending", "starting", "held", "loading", "running", "finishing", "exited", "failed"
+]
+PlanState = Literal["waiting", "launching", "restoring", "running"]
+
+
+class Value(msgspec.Struct, frozen=True, array_like=True):
+    """Base class of the parts of a message."""
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Base class of messages."""
+
+
+class NodeDescription(Value, frozen=True):
+    """One agent process. Its id is never reused."""
+
+    node_id: str
+    address: str
+    failure_domain: str
+    pid: int
+
+
+class Route(Value, frozen=True):
+    """Where an instance runs. An instance is one set of processes for the ranks of a group."""
+
+    instance_id: str
+    node_id: str
+    address: str
+
+
+class PlanHeader(Value, frozen=True):
+    """The part of the plan that does not grow with the job.
+
+    Attributes:
+        epoch: Rises with every change of the plan.
+        generation: Rises with every rollback. Ranks of different generations never communicate.
+        launch_id: The run of the program's set-up that all instances derive from.
+        position: The checkpoint at which an instance joins this generation. The launch id stands
+            for the state after step 0.
+    """
+
+    epoch: Epoch = NO_EPOCH
+    generation: Epoch = NO_EPOCH
+    state: PlanState = "waiting"
+    launch_id: str | None = None
+    position: str | None = None
+
+
+class Plan(Message, frozen=True):
+    """The rank map: a route per group, or None while the group has no node."""
+
+    header: PlanHeader
+    routes: tuple[Route | None, ...]
+
+
+class Cut(Value, frozen=True):
+    """A step boundary to capture. `step` is None until every group has reported a limit."""
+
+    checkpoint_id: str
+    step: int | None
+    is_hold: bool
+
+
+class InstanceOrder(Value, frozen=True):
+    """Run an instance. Unless it is in the current generation, it loads `position`."""
+
+    instance_id: str
+    group: int
+    position: str | None
+    digest: str | None
+
+
+class Source(Value, frozen=True):
+    """A node that holds a bundle."""
+
+    node_id: str
+    address: str
+
+
+class FetchOrder(Value, frozen=True):
+    """Obtain a bundle from one of `sources`, where None stands for the store."""
+
+    key: BundleKey
+    digest: str | None
+    sources: tuple[Source | None, ...]
+
+
+class Directive(Message, frozen=True):
+    """The desired state of one node, under the plan sent before it.
+
+    Attributes:
+        retained_ids: Bundles of any other checkpoint are released.
+        committed_id: The newest recorded commit, whose output files may be published.
+        final_publications: Bundles of the recorded output commit to publish.
+        may_return: The last step is committed, so `job.run` returns.
+        is_dismissed: Nothing depends on this departing node any more.
+    """
+
+    instances: tuple[InstanceOrder, ...] = ()
+    cut: Cut | None = None
+    fetches: tuple[FetchOrder, ...] = ()
+    uploads: tuple[BundleKey, ...] = ()
+    upload_bytes_per_second: float | None = None
+    retained_ids: tuple[str, ...] = ()
+    committed_id: str | None = None
+    final_publications: tuple[BundleKey, ...] = ()
+    may_return: bool = False
+    is_dismissed: bool = False
+    outcome: Outcome | None = None
+
+
+class CaptureSummary(Value, frozen=True):
+    """What the ranks of a group reported when they captured a checkpoint."""
+
+    checkpoint_id: str
+    step: int
+    is_final: bool
+    message_balance: int
+    byte_count: int
+    pause_seconds: float
+
+
+class Failure(Value, frozen=True):
+    """Why an instance ended: a program error, a crash, or a replay that differed from its log."""
+
+    kind: Literal["error", "crash", "mismatch"]
+    message: str
+
+
+class InstanceReport(Value, frozen=True):
+    """The state of one instance.
+
+    Attributes:
+        generation: The generation that its ranks communicate in, if any.
+        position: The checkpoint whose state a held instance has.
+        limit: (checkpoint id, step) such that no rank passes the step before the cut is decided.
+        end_step: The step at which all of its ranks reached the end of `job.run`.
+    """
+
+    instance_id: str
+    group: int
+    launch_id: str
+    phase: InstancePhase
+    generation: Epoch | None = None
+    position: str | None = None
+    limit: tuple[str, int] | None = None
+    capture: CaptureSummary | None = None
+    end_step: int | None = None
+    step_count: int | None = None
+    failure: Failure | None = None
+
+
+class Progress(Value, frozen=True):
+    """A sample of the ranks of one instance.
+
+    Attributes:
+        step: The lowest step.
+        busy_ranks: Ranks that are neither blocked in a call nor waiting at a step boundary.
+        blocked_calls: Descriptions of a few blocked communication calls.
+        in_flight_balance: Messages sent minus messages arrived; meaningful if no rank is busy.
+    """
+
+    instance_id: str
+    step: int
+    busy_ranks: tuple[int, ...] = ()
+    blocked_calls: tuple[str, ...] = ()
+    in_flight_balance: int = 0
+
+
+class Measurements(Value, frozen=True):
+    """The latest costs that one node measured; 0 where it has no measurement."""
+
+    step_seconds: float = 0.0
+    setup_seconds: float = 0.0
+    capture_seconds: float = 0.0
+    transfer_seconds: float = 0.0
+    free_memory_bytes: int = 0
+
+
+class NodeState(Value, frozen=True):
+    """The part of a report that changes only on an event.
+
+    Attributes:
+        bundles: Verified bundles with their digests. The digest is None while it is computed.
+        stored: Bundles that this node uploaded to the store.
+        corrupt_in_store: Bundles whose copy in the store failed verification.
+        unusable_ids: Checkpoints that refer to output data of which no valid copy is left.
+        notice_seconds: The length of the notice that this node received.
+        error: A failure on this node that must stop the job.
+    """
+
+    plan: PlanHeader = PlanHeader()
+    instances: tuple[InstanceReport, ...] = ()
+    bundles: tuple[tuple[BundleKey, str | None], ...] = ()
+    stored: tuple[BundleKey, ...] = ()
+    corrupt_in_store: tuple[BundleKey, ...] = ()
+    published: tuple[BundleKey, ...] = ()
+    unusable_ids: tuple[str, ...] = ()
+    notice_seconds: float | None = None
+    is_stop_requested: bool = False
+    error: str | None = None
+
+
+class Report(Message, frozen=True):
+    """An agent's state and heartbeat. `state` is None if it has not changed."""
+
+    state: NodeState | None
+    progress: tuple[Progress, ...]
+    measurements: Measurements
+    seconds_to_deadline: float | None
+
+
+class Hello(Message, frozen=True):
+    """An agent's first message to the node that it expects to hold `ballot`."""
+
+    ballot: Ballot
+    node: NodeDescription
+    report: Report
+
+
+class LinkFailure(Message, frozen=True):
+    """A connection to another node failed. A rank's connection names the peer's instance."""
+
+    peer_node_id: str
+    generation: Epoch | None = None
+    peer_instance_id: str | None = None
+
+
+class Ping(Message, frozen=True):
+    """The coordinator's heartbeat."""
+
+
+class Redirect(Message, frozen=True):
+    """The sender is not the coordinator. `leader` is the newest one that it knows."""
+
+    leader: Leader | None
+
+
+class Delegation(Message, frozen=True):
+    """Hands the coordinator role to the receiver, with the append that is still undecided."""
+
+    leader: Leader
+    tail: Record
+    pending: Record | None
+
+
+ControlMessage = Hello | Report | LinkFailure | Plan | Directive | Ping | Redirect | Delegation
+
+
+class StoreHeartbeat(msgspec.Struct, frozen=True):
+    """Written to the store by the coordinator, and by an agent that has lost it.
+
+    Attributes:
+        member_count: The size of the writer's connected group if it coordinates, else None.
+        is_cut_off: The writer has been without a coordinator for a whole failure timeout.
+    """
+
+    node_id: str
+    serial: int
+    member_count: int | None
+    is_cut_off: bool
+    bundles: tuple[BundleKey, ...]

@@ -1,0 +1,27 @@
+"""The settings that the state machines read."""
+
+import msgspec
+
+
+class Parameters(msgspec.Struct, frozen=True, kw_only=True):
+    """Job-wide protocol settings. An interval of None is chosen automatically.
+
+    A group is one node's share of the ranks. Groups are placed and moved as a whole.
+    """
+
+    group_count: int
+    group_size: int
+    replica_count: int = 2
+    checkpoint_interval_seconds: float | None = None
+    store_interval_seconds: float | None = None
+    max_loss_seconds: float = 600.0
+    failure_timeout_seconds: float = 5.0
+    step_timeout_seconds: float = 600.0
+    pack_delay_seconds: float | None = 30.0
+    flush_bytes_per_second: float | None = None
+    time_scale: float = 1.0
+
+    @property
+    def heartbeat_seconds(self) -> float:
+        """The period of heartbeats, and the delay before a failed operation is retried."""
+        return min(0.5, self.failure_timeout_seconds / 6)

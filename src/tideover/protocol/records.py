@@ -1,0 +1,133 @@
+"""Records of the commit log.
+
+Ordering: a checkpoint's pieces are on two nodes or in the store before its record is appended, and
+that record is durable before any piece that it retires is released.
+
+Every record holds the whole log state after it, so a reader needs only record 0 and the tail.
+"""
+
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from tideover.protocol.identifiers import NO_BALLOT, Ballot
+
+FORMAT_VERSION = 1
+STORE_COMMIT_COUNT = 2
+
+Level = Literal["memory", "store"]
+RecordKind = Literal["job", "leader", "commit", "revoke", "output", "stop", "finish"]
+
+
+class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
+    """What every node of a job must agree on."""
+
+    format_version: int
+    job_id: str
+    group_count: int
+    group_size: int
+    identity: dict[str, str]
+
+
+class Leader(msgspec.Struct, frozen=True):
+    """The node that runs the coordinator of `ballot`."""
+
+    ballot: Ballot
+    node_id: str
+    address: str
+
+
+class Commit(msgspec.Struct, frozen=True, kw_only=True):
+    """A saved checkpoint. `digests` and `holders` are indexed by group; holders are hints."""
+
+    checkpoint_id: str
+    step: int
+    level: Level
+    is_final: bool
+    digests: tuple[str, ...]
+    holders: tuple[tuple[str, ...], ...]
+    largest_group_bytes: int
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """Why the nodes exit. Only a finished job cannot be resumed."""
+
+    state: Literal["finished", "failed", "stopped"]
+    message: str = ""
+
+
+class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One slot of the log.
+
+    Attributes:
+        checkpoint_id: The subject of a commit, revoke or output record.
+        job: Present in record 0 only.
+        commits: Unrevoked and unretired commits, highest step first.
+        revoked: Revoked commits, whose pieces are kept until a higher step commits.
+        output: The output directories as they were when every rank had exited.
+        observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
+    """
+
+    index: int
+    kind: RecordKind
+    checkpoint_id: str | None = None
+    job: JobDescription | None = None
+    leader: Leader | None = None
+    commits: tuple[Commit, ...] = ()
+    revoked: tuple[Commit, ...] = ()
+    output: Commit | None = None
+    outcome: Outcome | None = None
+    observed_seconds: float = 0.0
+    sudden_loss_count: int = 0
+
+    @property
+    def ballot(self) -> Ballot:
+        """The highest recorded ballot."""
+        return self.leader.ballot if self.leader else NO_BALLOT
+
+    @property
+    def newest_commit(self) -> Commit | None:
+        """The commit with the highest unrevoked step."""
+        return self.commits[0] if self.commits else None
+
+    @property
+    def newest_store_commit(self) -> Commit | None:
+        """The store-level commit with the highest unrevoked step."""
+        return next((commit for commit in self.commits if commit.level == "store"), None)
+
+    def with_leader(self, leader: Leader) -> "Record":
+        """Return the next record, which names `leader`."""
+        return replace(self._create_next("leader"), leader=leader, outcome=None)
+
+    def with_commit(self, commit: Commit) -> "Record":
+        """Return the next record, which adds `commit` and retires what it supersedes."""
+        others = [other for other in self.commits if other.checkpoint_id != commit.checkpoint_id]
+        newest, *older = sorted([commit, *others], key=lambda candidate: -candidate.step)
+        kept = [newest] + [candidate for candidate in older if candidate.level == "store"]
+        return replace(
+            self._create_next("commit", commit.checkpoint_id),
+            commits=tuple(kept[: STORE_COMMIT_COUNT + (newest.level == "memory")]),
+            revoked=tuple(revoked for revoked in self.revoked if revoked.step >= commit.step),
+        )
+
+    def with_revocation(self) -> "Record":
+        """Return the next record, which revokes the newest commit."""
+        newest, *older = self.commits
+        return replace(
+            self._create_next("revoke", newest.checkpoint_id),
+            commits=tuple(older),
+            revoked=(newest, *self.revoked),
+        )
+
+    def with_output(self, output: Commit) -> "Record":
+        """Return the next record, which commits the final output directories."""
+        return replace(self._create_next("output", output.checkpoint_id), output=output)
+
+    def with_outcome(self, outcome: Outcome) -> "Record":
+        """Return the next record, which tells every node to exit."""
+        kind: RecordKind = "finish" if outcome.state == "finished" else "stop"
+        return replace(self._create_next(kind), outcome=outcome)
+
+    def _create_next(self, kind: RecordKind, checkpoint_id: str | None = None) -> "Record":
+        return replace(self, index=self.index + 1, kind=kind, checkpoint_id=checkpoint_id, job=None)

@@ -1,0 +1,58 @@
+"""The job status that the coordinator publishes."""
+
+from typing import Literal
+
+import msgspec
+
+JobState = Literal[
+    "starting",
+    "running",
+    "recovering",
+    "paused",
+    "finishing",
+    "stopping",
+    "finished",
+    "failed",
+    "stopped",
+]
+
+
+class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """One connected node. A node without ranks is a spare.
+
+    Attributes:
+        incoming_ranks: Ranks that are being moved to this node.
+        replica_nodes: The other holders of this node's pieces of the newest commit.
+    """
+
+    id: str
+    pid: int
+    address: str
+    failure_domain: str
+    ranks: tuple[int, ...]
+    incoming_ranks: tuple[int, ...]
+    is_coordinator: bool
+    replica_nodes: tuple[str, ...]
+    seconds_to_deadline: float | None
+    state_bytes: int
+
+
+class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A snapshot of the job. A committed step of N means that steps 0 to N - 1 are saved.
+
+    Attributes:
+        committed_step: 0 before the first commit; likewise `store_step`.
+        seconds_at_risk: The computing time that a sudden loss would cost now.
+    """
+
+    state: JobState
+    step: int = 0
+    step_count: int | None = None
+    committed_step: int = 0
+    store_step: int = 0
+    step_seconds: float = 0.0
+    seconds_at_risk: float = 0.0
+    checkpoint_interval_seconds: float | None = None
+    store_interval_seconds: float | None = None
+    message: str = ""
+    nodes: tuple[NodeStatus, ...] = ()

@@ -1,0 +1,102 @@
+"""The `Job` that `tideover.init` returns, and its unprotected form for `python` and `mpiexec`."""
+
+import importlib
+import importlib.util
+import operator
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from tideover.errors import ProgramError
+
+State = TypeVar("State")
+
+
+class Job:
+    """One rank's handle on the job.
+
+    Attributes:
+        comm: The world communicator, with mpi4py's API.
+        output_directory: The directory for this rank's output files.
+    """
+
+    def __init__(self, comm: Any, output_directory: Path) -> None:
+        self.comm = comm
+        self.output_directory = output_directory
+        self._has_run = False
+
+    def run(
+        self,
+        advance: Callable[[State, int], object],
+        state: State,
+        step_count: int | None = None,
+        *,
+        until: Callable[[State], object] | None = None,
+    ) -> None:
+        """Call `advance(state, step)` for steps 0 to `step_count - 1`, or until `until(state)`.
+
+        Every rank calls this once, and all must end at the same step. `until` is evaluated before
+        each step and must not communicate. On return `state` is final and committed.
+        """
+        if self._has_run:
+            raise ProgramError("job.run was called twice; call it once, with all steps")
+        if step_count is None and until is None:
+            raise ProgramError("job.run needs step_count or until")
+        if step_count is not None:
+            if not hasattr(step_count, "__index__") or step_count < 0:
+                raise ProgramError(f"step_count must be an integer >= 0, not {step_count!r}")
+            step_count = operator.index(step_count)
+        self._has_run = True
+
+        def is_ended(step: int) -> bool:
+            if step_count is not None and step >= step_count:
+                return True
+            return until is not None and bool(until(state))
+
+        self._run_steps(advance, state, step_count, is_ended)
+
+    def _run_steps(
+        self,
+        advance: Callable[[State, int], object],
+        state: State,
+        step_count: int | None,
+        is_ended: Callable[[int], bool],
+    ) -> None:
+        step = 0
+        while not is_ended(step):
+            advance(state, step)
+            step += 1
+
+
+_current_job: Job | None = None
+
+
+def set_current_job(job: Job) -> None:
+    """Make `init` return `job`. A rank process calls this before it runs the program."""
+    global _current_job
+    _current_job = job
+
+
+def init() -> Job:
+    """Return this process's job. Outside `tideover run` and `tideover agent` it is unprotected."""
+    global _current_job
+    if _current_job is None:
+        output_directory = Path(os.environ.get("TIDEOVER_OUTPUT_DIRECTORY", "output")).absolute()
+        output_directory.mkdir(parents=True, exist_ok=True)
+        _current_job = Job(_create_unprotected_world(), output_directory)
+    return _current_job
+
+
+def _create_unprotected_world() -> Any:
+    if importlib.util.find_spec("mpi4py") is not None:
+        return importlib.import_module("mpi4py.MPI").COMM_WORLD
+    for variable in ("PMI_SIZE", "OMPI_COMM_WORLD_SIZE"):
+        if int(os.environ.get(variable, "1")) > 1:
+            raise ProgramError(
+                f"mpiexec started {os.environ[variable]} ranks, but mpi4py is not installed; "
+                "install mpi4py or start the program with `tideover run`"
+            )
+    from tideover.comm.install import create_serial_world
+
+    return create_serial_world()
