@@ -1,0 +1,205 @@
+"""Attributes each second in which a job made no lasting progress to one cause.
+
+When ranks resume at a checkpoint, the job is where it was when they captured that checkpoint or
+last resumed at it. All the time in between is lost, whether the ranks stood still or computed steps
+that were discarded. Both ends of that interval are recorded by agents.
+"""
+
+import bisect
+import math
+import statistics
+from typing import Literal
+
+import msgspec
+
+from tideover.analysis.event_index import EventIndex, group_by
+from tideover.protocol.history import (
+    CapacityChanged,
+    Captured,
+    JobEnded,
+    Loaded,
+    NodeStarted,
+    Resumed,
+    StepReached,
+)
+from tideover.protocol.identifiers import Epoch
+
+Interval = tuple[float, float]
+
+
+class Interruption(msgspec.Struct, frozen=True, kw_only=True):
+    """The progress lost to one takeover, pause or rollback.
+
+    Attributes:
+        kind: A "takeover" keeps the generation of the ranks and a "recovery" replaces it.
+        stop_time: When the ranks stopped computing; estimated for a recovery.
+        seconds: Stall plus recomputation, without `capacity_seconds`.
+    """
+
+    kind: Literal["takeover", "recovery"]
+    step: int
+    stop_time: float
+    resume_time: float
+    seconds: float
+    recomputation_seconds: float
+    capacity_seconds: float
+    recomputed_step_count: int
+
+
+class Losses(msgspec.Struct, frozen=True, kw_only=True):
+    """Disjoint shares of a job's time. `downtime_seconds` lie between two runs of the job."""
+
+    downtime_seconds: float
+    startup_seconds: float
+    finish_seconds: float
+    capacity_seconds: float
+    checkpoint_seconds: float
+    interruptions: list[Interruption]
+
+
+class IntervalSet:
+    """A union of intervals."""
+
+    def __init__(self) -> None:
+        self._bounds: list[float] = []
+
+    def get_overlap(self, start: float, end: float) -> float:
+        """Return the length of the part of [start, end] that is in the set."""
+        bounds = self._bounds
+        indices = range(bisect.bisect(bounds, start) // 2 * 2, bisect.bisect(bounds, end), 2)
+        return sum(max(0.0, min(end, bounds[i + 1]) - max(start, bounds[i])) for i in indices)
+
+    def add(self, start: float, end: float) -> float:
+        """Add [start, end] and return the length of the part that was not in the set."""
+        if end <= start:
+            return 0.0
+        added_length = max(0.0, end - start - self.get_overlap(start, end))
+        low, high = bisect.bisect_left(self._bounds, start), bisect.bisect(self._bounds, end)
+        self._bounds[low:high] = [start] * (low % 2 == 0) + [end] * (high % 2 == 0)
+        return added_length
+
+
+def compute_losses(index: EventIndex) -> Losses:
+    """Split the time covered by `index`, which must hold at least one entry."""
+    first_time, last_time = index.entries[0].time, index.entries[-1].time
+    counted, capacity = IntervalSet(), IntervalSet()
+    resumptions = list(
+        group_by(index.select(Resumed), lambda entry: (entry.generation, entry.position)).values()
+    )
+    resume_times = [resumption[0].time for resumption in resumptions]
+    downtimes = _find_downtimes(index)
+    downtime_seconds = sum(counted.add(*downtime) for downtime in downtimes)
+    startup_seconds = sum(
+        counted.add(start, _find_next(resume_times, start, last_time))
+        for start in [first_time, *(end for _, end in downtimes)]
+    )
+    capacity_seconds = 0.0
+    for start, end in _find_capacity_waits(index, resume_times):
+        capacity_seconds += counted.add(start, end)
+        capacity.add(start, end)
+    interruptions = _find_interruptions(index, resumptions, counted, capacity)
+    checkpoint_seconds = 0.0
+    for captures in group_by(index.select(Captured), lambda entry: entry.checkpoint_id).values():
+        slowest = max(captures, key=lambda entry: entry.pause_seconds)
+        checkpoint_seconds += counted.add(slowest.time - slowest.pause_seconds, slowest.time)
+    return Losses(
+        downtime_seconds=downtime_seconds,
+        startup_seconds=startup_seconds,
+        finish_seconds=counted.add(_find_last_step_time(index, last_time), last_time),
+        capacity_seconds=capacity_seconds,
+        checkpoint_seconds=checkpoint_seconds,
+        interruptions=interruptions,
+    )
+
+
+def _find_next(times: list[float], start: float, default: float) -> float:
+    position = bisect.bisect_left(times, start)
+    return times[position] if position < len(times) else default
+
+
+def _find_downtimes(index: EventIndex) -> list[Interval]:
+    start_times = [entry.time for entry in index.select(NodeStarted)]
+    intervals = [
+        (entry.time, _find_next(start_times, entry.time, entry.time))
+        for entry in index.select(JobEnded)
+        if entry.outcome.state != "finished"
+    ]
+    return [(start, end) for start, end in intervals if end > start]
+
+
+def _find_capacity_waits(index: EventIndex, resume_times: list[float]) -> list[Interval]:
+    last_time = index.entries[-1].time
+    changes = index.select(CapacityChanged)
+    # A coordinator that is lost during a wait never records its end.
+    end_times = sorted(resume_times + [entry.time for entry in changes if not entry.is_waiting])
+    waits = [
+        (entry.time, _find_next(end_times, entry.time, last_time))
+        for entry in changes
+        if entry.is_waiting
+    ]
+    latest_end = math.inf
+    for start, end in sorted(index.lifetimes.values()):
+        if start > latest_end:
+            waits.append((latest_end, start))
+        latest_end = end if latest_end == math.inf else max(latest_end, end)
+    return waits
+
+
+def _find_interruptions(
+    index: EventIndex, resumptions: list[list[Resumed]], counted: IntervalSet, capacity: IntervalSet
+) -> list[Interruption]:
+    position_times: dict[str, float] = {}
+    for capture in index.select(Captured):
+        position_times.setdefault(capture.checkpoint_id, capture.time - capture.pause_seconds)
+    samples = [entry for entry in index.select(StepReached) if entry.step_seconds > 0]
+    step_seconds = statistics.median(entry.step_seconds for entry in samples) if samples else 0.0
+    reached_steps = _list_reached_steps(index)
+    interruptions = []
+    generations: set[Epoch] = set()
+    previous_time = -math.inf
+    for resumption in resumptions:
+        first, resume_time = resumption[0], resumption[-1].time
+        if generations:
+            start = position_times.get(first.position, resumptions[0][0].time)
+            is_takeover = first.generation in generations
+            low = bisect.bisect(reached_steps, (previous_time, math.inf))
+            high = bisect.bisect(reached_steps, (first.time, math.inf))
+            reached_step = max((step for _, step in reached_steps[low:high]), default=0)
+            step_count = 0 if is_takeover else max(0, reached_step - first.step)
+            seconds = counted.add(start, resume_time)
+            recomputation_seconds = min(seconds, step_count * step_seconds)
+            capacity_seconds = capacity.get_overlap(max(start, previous_time), resume_time)
+            stall_seconds = seconds - recomputation_seconds + capacity_seconds
+            interruptions.append(
+                Interruption(
+                    kind="takeover" if is_takeover else "recovery",
+                    step=first.step,
+                    stop_time=resume_time - stall_seconds,
+                    resume_time=resume_time,
+                    seconds=seconds,
+                    recomputation_seconds=recomputation_seconds,
+                    capacity_seconds=capacity_seconds,
+                    recomputed_step_count=step_count,
+                )
+            )
+        generations.add(first.generation)
+        position_times[first.position] = resume_time
+        previous_time = first.time - 1e-6
+    return interruptions
+
+
+def _list_reached_steps(index: EventIndex) -> list[tuple[float, int]]:
+    """Return (time, step) for every entry that shows how far the ranks had come."""
+    return sorted(
+        [(entry.time, entry.step) for entry in index.select(StepReached)]
+        + [(entry.time, entry.step) for entry in index.select(Captured)]
+        + [(entry.time, entry.interrupted_step or 0) for entry in index.select(Loaded)]
+    )
+
+
+def _find_last_step_time(index: EventIndex, default: float) -> float:
+    """Return when a finished job first captured its last step."""
+    captures = index.select(Captured)
+    if not any(entry.outcome.state == "finished" for entry in index.select(JobEnded)):
+        return default
+    return max(captures, key=lambda entry: entry.step).time if captures else default

@@ -1,0 +1,94 @@
+"""The job summary, computed from the event log."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+
+from tideover.analysis.event_index import EventIndex
+from tideover.analysis.losses import Interruption, compute_losses
+from tideover.protocol.history import (
+    Entry,
+    FaultInjected,
+    FaultSkipped,
+    RecordAppended,
+    RecoveryFinished,
+    TakeoverFinished,
+)
+
+
+class LostSeconds(msgspec.Struct, frozen=True, kw_only=True):
+    """Time without lasting progress, by cause. No second is counted twice."""
+
+    checkpoints: float = 0.0
+    takeovers: float = 0.0
+    recovery: float = 0.0
+    recomputation: float = 0.0
+    capacity: float = 0.0
+
+
+class Summary(msgspec.Struct, frozen=True, kw_only=True):
+    """What happened to a job.
+
+    Attributes:
+        elapsed_seconds: From the first entry to the last, without the time between a stop and the
+            next run.
+        startup_seconds: From the start of each run until its ranks go on after set-up.
+        finish_seconds: From the capture of the last step to the end.
+        checkpoint_count: Committed checkpoints. A flush to the store is not a new checkpoint.
+        takeover_count: Groups of ranks that moved to another node with no repeated step.
+        rollback_count: Recoveries that restored the surviving ranks in place.
+        relaunch_count: Recoveries that restarted surviving ranks.
+        interruptions: The progress lost to each takeover and recovery.
+    """
+
+    state: str
+    elapsed_seconds: float = 0.0
+    startup_seconds: float = 0.0
+    finish_seconds: float = 0.0
+    node_seconds: float = 0.0
+    checkpoint_count: int = 0
+    takeover_count: int = 0
+    rollback_count: int = 0
+    relaunch_count: int = 0
+    revocation_count: int = 0
+    recomputed_step_count: int = 0
+    injected_fault_count: int = 0
+    skipped_fault_count: int = 0
+    lost_seconds: LostSeconds = LostSeconds()
+    interruptions: tuple[Interruption, ...] = ()
+
+
+def summarize(entries: Sequence[Entry], state: str) -> Summary:
+    """Summarize `entries`, which are sorted by time, for a job that is in `state`."""
+    if not entries:
+        return Summary(state=state)
+    index = EventIndex(entries)
+    losses = compute_losses(index)
+    records = index.select(RecordAppended)
+    recovery_counts = Counter(entry.kind for entry in index.select(RecoveryFinished))
+    takeovers = [item for item in losses.interruptions if item.kind == "takeover"]
+    recoveries = [item for item in losses.interruptions if item.kind == "recovery"]
+    return Summary(
+        state=state,
+        elapsed_seconds=entries[-1].time - entries[0].time - losses.downtime_seconds,
+        startup_seconds=losses.startup_seconds,
+        finish_seconds=losses.finish_seconds,
+        node_seconds=sum(end - start for start, end in index.lifetimes.values()),
+        checkpoint_count=len({entry.checkpoint_id for entry in records if entry.kind == "commit"}),
+        takeover_count=len(index.select(TakeoverFinished)),
+        rollback_count=recovery_counts["rollback"],
+        relaunch_count=recovery_counts["relaunch"],
+        revocation_count=len({entry.index for entry in records if entry.kind == "revoke"}),
+        recomputed_step_count=sum(item.recomputed_step_count for item in recoveries),
+        injected_fault_count=len(index.select(FaultInjected)),
+        skipped_fault_count=len(index.select(FaultSkipped)),
+        lost_seconds=LostSeconds(
+            checkpoints=losses.checkpoint_seconds,
+            takeovers=sum(item.seconds for item in takeovers),
+            recovery=sum(item.seconds - item.recomputation_seconds for item in recoveries),
+            recomputation=sum(item.recomputation_seconds for item in recoveries),
+            capacity=losses.capacity_seconds,
+        ),
+        interruptions=tuple(losses.interruptions),
+    )
