@@ -1,0 +1,284 @@
+"""A store in a local or shared directory.
+
+A write goes to a unique staged file, which is synced and then linked or renamed to its key. The
+directories from the key up to the root are synced last. There are no locks, so this holds on
+NFS and Lustre too.
+"""
+
+import errno
+import os
+import stat
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from io import FileIO
+from pathlib import Path
+
+from tideover.errors import StoreError
+from tideover.store.base import Bytes, Store
+from tideover.store.keys import (
+    STAGING_DIRECTORY_NAME,
+    InvalidKeyError,
+    normalize_prefix,
+    validate_key,
+)
+from tideover.store.staging import (
+    DIRECTORY_MODE,
+    StagedFile,
+    StagingDirectory,
+    create_directory,
+    sync_path,
+    translate_os_errors,
+)
+
+_READ_SIZE = 4 << 20
+_MAX_ATTEMPT_COUNT = 100
+_ABSENT_ERRORS = (FileNotFoundError, NotADirectoryError)
+
+
+class MissingRootError(StoreError):
+    """The store's root directory does not exist."""
+
+
+class DirectoryStore(Store):
+    """Each object is the file `path/key`, accessible only to the user."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.root = Path(path).absolute()
+        self.staging_directory = StagingDirectory(self.root)
+
+    def __repr__(self) -> str:
+        return f"DirectoryStore({str(self.root)!r})"
+
+    def create_root(self) -> None:
+        """Create the root directory if it is missing. No other method does."""
+        with translate_os_errors("create the store directory", self.root):
+            create_directory(self.root)
+
+    def get(self, key: str) -> bytes | None:
+        file = self.open_object(key)
+        if file is None:
+            return None
+        with translate_os_errors("read", self.root / key), file:
+            return file.readall()
+
+    def get_stream(self, key: str) -> Iterator[Bytes]:
+        file = self.open_object(key)
+        if file is None:
+            raise FileNotFoundError(errno.ENOENT, "no such object", str(self.root / key))
+        with translate_os_errors("read", self.root / key), file:
+            while data := file.read(_READ_SIZE):
+                yield data
+
+    def get_size(self, key: str) -> int | None:
+        status = self.get_status(key)
+        return None if status is None else status.st_size
+
+    def create(self, key: str, data: Bytes) -> bytes:
+        validate_key(key)
+        with self.create_staged_file() as staged_file:
+            staged_file.write(data)
+            staged_file.sync_and_close()
+            if self.link_staged_file(staged_file, key):
+                return bytes(data)
+        existing_data = self.get(key)
+        if existing_data is None:
+            raise StoreError(f"cannot create {self.root / key}: it exists but cannot be read")
+        return existing_data
+
+    def put_stream(self, key: str, parts: Iterable[Bytes]) -> None:
+        if not self._put(key, parts, guard=None):
+            raise StoreError(f"cannot write {self.root / key}: its staged file was removed")
+
+    def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
+        return self._put(key, parts, guard)
+
+    def fence_guarded_writes(self) -> None:
+        with translate_os_errors("fence the writes in", self.root):
+            self.staging_directory.remove_guarded_files()
+        self.check_root()
+
+    def list_keys(self, prefix: str) -> list[str]:
+        keys = []
+        directories = [self._get_prefix_path(prefix)]
+        while directories:
+            directory = directories.pop()
+            directory_names, file_names = self.list_entries(directory)
+            directories += [directory / name for name in directory_names]
+            relative_directory = directory.relative_to(self.root)
+            keys += [str(relative_directory / name) for name in file_names]
+        return sorted(keys)
+
+    def list_directories(self, prefix: str) -> list[str]:
+        return sorted(self.list_entries(self._get_prefix_path(prefix))[0])
+
+    def delete(self, key: str) -> None:
+        path = self._get_path(key)
+        with translate_os_errors("delete", path):
+            with suppress(*_ABSENT_ERRORS, IsADirectoryError):
+                path.unlink()
+            self._remove_empty_directories(path.parent)
+
+    def delete_prefix(self, prefix: str) -> None:
+        path = self._get_prefix_path(prefix)
+        with translate_os_errors("delete", path):
+            self._delete_contents(path)
+            self._remove_empty_directories(path)
+
+    def check_root(self) -> None:
+        """Raise `MissingRootError` unless the root directory exists."""
+        with translate_os_errors("access the store directory", self.root):
+            if not self.root.is_dir():
+                raise MissingRootError(
+                    f"the store directory {self.root} does not exist: check the store and job "
+                    "names, and that the file system is mounted"
+                )
+
+    def open_object(self, key: str) -> FileIO | None:
+        """Open the object for reading, or return None if it does not exist."""
+        path = self._get_path(key)
+        with translate_os_errors("read", path), suppress(*_ABSENT_ERRORS, IsADirectoryError):
+            # NFS caches missing names. Opening the directory revalidates them.
+            os.close(os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY))
+            return FileIO(path)
+        self.check_root()
+        return None
+
+    def get_status(self, key: str) -> os.stat_result | None:
+        """Return the status of the object's file, or None if it does not exist."""
+        file = self.open_object(key)
+        if file is None:
+            return None
+        with translate_os_errors("read", self.root / key), file:
+            return os.fstat(file.fileno())
+
+    def list_entries(self, directory: Path) -> tuple[list[str], list[str]]:
+        """Return the names of the directories and of the regular files in `directory`."""
+        with (
+            translate_os_errors("list", directory),
+            suppress(*_ABSENT_ERRORS),
+            os.scandir(directory) as iterator,
+        ):
+            entries = [entry for entry in iterator if entry.name != STAGING_DIRECTORY_NAME]
+            return (
+                [entry.name for entry in entries if entry.is_dir(follow_symlinks=False)],
+                [entry.name for entry in entries if entry.is_file(follow_symlinks=False)],
+            )
+        self.check_root()
+        return [], []
+
+    def create_staged_file(self, *, is_guarded: bool = False) -> StagedFile:
+        """Return an empty file for `link_staged_file` or `rename_staged_file`."""
+        self.check_root()
+        return self.staging_directory.create_file(is_guarded=is_guarded)
+
+    def link_staged_file(self, staged_file: StagedFile, key: str) -> bool:
+        """Install a synced file if `key` is absent. Either way, `key` is durable afterwards.
+
+        NFS can report an existing name after a successful link, so after False the object may
+        still be this one.
+        """
+        path = self._get_path(key)
+        with translate_os_errors("create", path):
+            try:
+                if not self._install(os.link, staged_file, path):
+                    raise StoreError(f"cannot create {path}: its staged file was removed")
+            except FileExistsError:
+                if not stat.S_ISREG(path.lstat().st_mode):
+                    raise InvalidKeyError(f"cannot create {path}: it is a directory") from None
+                # Its writer may have died between the link and the sync.
+                sync_path(path)
+                self._sync_directories(path.parent)
+                return False
+        return True
+
+    def rename_staged_file(self, staged_file: StagedFile, key: str) -> bool:
+        """Durably replace `key` with a synced file. Return False if the file was removed."""
+        path = self._get_path(key)
+        with translate_os_errors("write", path):
+            try:
+                return self._install(os.rename, staged_file, path)
+            except IsADirectoryError:
+                raise InvalidKeyError(f"cannot write {path}: it is a directory") from None
+
+    def _put(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool] | None) -> bool:
+        validate_key(key)
+        # The staged file exists before the guard runs, so any later fence finds it.
+        with self.create_staged_file(is_guarded=guard is not None) as staged_file:
+            for part in parts:
+                staged_file.write(part)
+            staged_file.sync_and_close()
+            return (guard is None or guard()) and self.rename_staged_file(staged_file, key)
+
+    def _install(
+        self, operation: Callable[[Path, Path], None], staged_file: StagedFile, path: Path
+    ) -> bool:
+        # A concurrent delete can remove the parents while they are still empty.
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            try:
+                operation(staged_file.path, path)
+            except NotADirectoryError:
+                raise InvalidKeyError(f"cannot write {path}: a parent is a file") from None
+            except FileNotFoundError:
+                if not staged_file.path.exists():
+                    self.check_root()
+                    return False
+                for directory in reversed(self._get_ancestors(path.parent)):
+                    with suppress(FileExistsError, FileNotFoundError):
+                        directory.mkdir(DIRECTORY_MODE)
+            else:
+                self._sync_directories(path.parent)
+                return True
+        raise StoreError(
+            f"cannot write {path}: its directory was missing in {_MAX_ATTEMPT_COUNT} attempts"
+        )
+
+    def _sync_directories(self, directory: Path) -> None:
+        # Every level is synced: another writer may have created one and not synced it yet.
+        for ancestor in self._get_ancestors(directory):
+            with suppress(*_ABSENT_ERRORS):
+                sync_path(ancestor)
+        sync_path(self.root)
+
+    def _delete_contents(self, directory: Path) -> None:
+        directory_names, file_names = self.list_entries(directory)
+        for name in file_names:
+            (directory / name).unlink(missing_ok=True)
+        for name in directory_names:
+            self._delete_contents(directory / name)
+            _remove_if_empty(directory / name)
+
+    def _remove_empty_directories(self, directory: Path) -> None:
+        """Remove `directory` and its ancestors while they are empty, and sync the deletions."""
+        self.check_root()
+        for ancestor in self._get_ancestors(directory):
+            if not _remove_if_empty(ancestor):
+                break
+        self._sync_directories(directory)
+
+    def _get_ancestors(self, directory: Path) -> list[Path]:
+        """Return `directory` and its parents, innermost first, without the root."""
+        depth = len(directory.parts) - len(self.root.parts)
+        return [directory, *directory.parents][:depth]
+
+    def _get_prefix_path(self, prefix: str) -> Path:
+        return self._get_path(normalize_prefix(prefix)) if prefix else self.root
+
+    def _get_path(self, key: str) -> Path:
+        validate_key(key)
+        path = self.root / key
+        for ancestor in self._get_ancestors(path):
+            if os.path.islink(ancestor):
+                raise InvalidKeyError(f"invalid store key {key!r}: {ancestor} is a symbolic link")
+        return path
+
+
+def _remove_if_empty(directory: Path) -> bool:
+    """Return whether `directory` no longer exists."""
+    try:
+        directory.rmdir()
+    except OSError as error:
+        if error.errno in (errno.ENOTEMPTY, errno.EEXIST, errno.ENOTDIR):
+            return False
+        if error.errno != errno.ENOENT:
+            raise
+    return True

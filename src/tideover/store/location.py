@@ -1,0 +1,85 @@
+"""Opens the store that a `--store` value names."""
+
+import re
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from tideover.errors import ConfigurationError
+from tideover.store.base import Store
+from tideover.store.directory import DirectoryStore
+from tideover.store.keys import InvalidKeyError, normalize_prefix, validate_job_name
+
+_EXPECTED_FORMS = "expected a directory, s3://BUCKET/PREFIX or http://HOST:PORT"
+
+
+def open_store(
+    location: str, job_name: str, token: str | None = None, *, create: bool = False
+) -> Store:
+    """Return the store of the job `job_name` under `location`.
+
+    `token` is needed only for the file server. With `create`, the job's directory is created now
+    (on the file server too), which can raise `StoreError`. Without it nothing is accessed, and a
+    missing directory is a `StoreError` at the first request. An S3 prefix needs no creation.
+    """
+    validate_job_name(job_name)
+    if not location.strip() or "\0" in location:
+        raise _create_error(location, _EXPECTED_FORMS)
+    if re.match(r"(?i)[a-z][a-z0-9+.-]*://|(s3|https?):", location):
+        scheme = location.partition(":")[0].lower()
+        if scheme == "s3":
+            return _open_bucket(location, job_name)
+        if scheme in ("http", "https"):
+            return _open_file_server(location, job_name, token, create)
+        raise _create_error(location, _EXPECTED_FORMS)
+    store = DirectoryStore(Path(location).expanduser() / job_name)
+    if create:
+        store.create_root()
+    return store
+
+
+def _open_bucket(location: str, job_name: str) -> Store:
+    match = re.fullmatch(r"(?i:s3)://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.*))?", location)
+    if match is None:
+        raise _create_error(
+            location,
+            "expected s3://BUCKET/PREFIX, where BUCKET has 3 to 63 lower-case letters, digits, "
+            "'.' and '-'",
+        )
+    try:
+        prefix = normalize_prefix(match[2] or "")
+    except InvalidKeyError as error:
+        raise _create_error(location, str(error)) from None
+
+    from tideover.store.s3 import S3Store
+    from tideover.store.s3_settings import read_s3_settings
+
+    return S3Store(match[1], f"{prefix}/{job_name}" if prefix else job_name, read_s3_settings())
+
+
+def _open_file_server(location: str, job_name: str, token: str | None, create: bool) -> Store:
+    if "@" in location:
+        # The location is not repeated, because it may hold a password.
+        raise ConfigurationError("a store URL must not hold credentials: set TIDEOVER_TOKEN")
+    try:
+        url = urlsplit(location)
+        is_valid = bool(url.hostname) and url.port != 0 and not re.search(r"\s", location)
+    except ValueError as error:
+        raise _create_error(location, str(error)) from None
+    if not is_valid or url.path.strip("/") or url.query or url.fragment:
+        raise _create_error(location, "expected http://HOST:PORT, without a path")
+    if not token:
+        raise ConfigurationError(
+            f"the file server {location} requires its token: set TIDEOVER_TOKEN, or copy the "
+            "token file that `tideover store serve` names when it starts"
+        )
+
+    from tideover.store.server_client import FileServerStore
+
+    store = FileServerStore(f"{url.scheme}://{url.netloc}", job_name, token)
+    if create:
+        store.create_root()
+    return store
+
+
+def _create_error(location: str, reason: str) -> ConfigurationError:
+    return ConfigurationError(f"invalid store location {location!r}: {reason}")

@@ -1,0 +1,145 @@
+"""Incomplete writes of a directory store, and the system calls that make writes durable."""
+
+import os
+import shutil
+import time
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Self
+
+from tideover.errors import StoreError
+from tideover.store.base import Bytes
+from tideover.store.keys import STAGING_DIRECTORY_NAME
+
+DIRECTORY_MODE = 0o700
+FILE_MODE = 0o600
+ABANDONED_AFTER_SECONDS = 3600
+_CLEANUP_INTERVAL_SECONDS = 600
+_GUARDED_PREFIX = "guarded-"
+
+
+@contextmanager
+def translate_os_errors(action: str, path: Path) -> Iterator[None]:
+    """Raise `StoreError` in place of `OSError`."""
+    try:
+        yield
+    except OSError as error:
+        raise StoreError(f"cannot {action} {path}: {error.strerror or error}") from error
+
+
+def sync_path(path: Path) -> None:
+    """Call fsync on a file or directory."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Durably create the private directory `path`, and its missing parents under the umask."""
+    missing_parents = [parent for parent in path.parents if not parent.exists()]
+    if not path.is_dir():
+        path.mkdir(DIRECTORY_MODE, parents=True, exist_ok=True)
+        for directory in [path, *missing_parents]:
+            sync_path(directory.parent)
+
+
+class StagedFile:
+    """A uniquely named file in the staging directory. Leaving its context removes the name."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._descriptor: int | None = os.open(
+            path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, FILE_MODE
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.discard()
+
+    def write(self, data: Bytes) -> None:
+        """Append `data`."""
+        view = memoryview(data)
+        if not view.nbytes:
+            return
+        view = view.cast("B")
+        with translate_os_errors("write", self.path):
+            while view:
+                view = view[os.write(self._get_descriptor(), view) :]
+
+    def append_file(self, source_path: Path) -> None:
+        """Append the contents of `source_path` without copying them through this process."""
+        with translate_os_errors("append", source_path), source_path.open("rb", 0) as source:
+            while os.sendfile(self._get_descriptor(), source.fileno(), None, 1 << 30):
+                pass
+
+    def sync_and_close(self) -> os.stat_result:
+        """Make the contents durable, and return the file's status."""
+        with translate_os_errors("write", self.path):
+            os.fsync(self._get_descriptor())
+            status = os.fstat(self._get_descriptor())
+            self._close()
+        return status
+
+    def discard(self) -> None:
+        """Remove the staged name. After a failure here the file is removed as abandoned."""
+        with suppress(OSError):
+            self._close()
+        with suppress(OSError):
+            self.path.unlink()
+
+    def _get_descriptor(self) -> int:
+        if self._descriptor is None:
+            raise ValueError(f"the staged file {self.path} is closed")
+        return self._descriptor
+
+    def _close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, None
+        if descriptor is not None:
+            os.close(descriptor)
+
+
+class StagingDirectory:
+    """The hidden directory under a store's root that holds incomplete writes."""
+
+    def __init__(self, root: Path) -> None:
+        self.path = root / STAGING_DIRECTORY_NAME
+        self._next_cleanup_time = 0.0
+
+    def create_file(self, *, is_guarded: bool = False) -> StagedFile:
+        """Return a new empty file. Now and then, also remove what killed writers left."""
+        name = (_GUARDED_PREFIX if is_guarded else "") + uuid.uuid4().hex
+        with translate_os_errors("create a file in", self.path):
+            self.path.mkdir(DIRECTORY_MODE, exist_ok=True)
+            staged_file = StagedFile(self.path / name)
+        if time.monotonic() >= self._next_cleanup_time:
+            self._next_cleanup_time = time.monotonic() + _CLEANUP_INTERVAL_SECONDS
+            # A failed cleanup must not fail the write, and is repeated after the interval.
+            with suppress(OSError):
+                # The new file's timestamp comes from the file system's clock, as the others do.
+                self._remove_older_entries(
+                    staged_file.path.stat().st_mtime - ABANDONED_AFTER_SECONDS
+                )
+        return staged_file
+
+    def remove_guarded_files(self) -> None:
+        """Remove the files of all guarded writes, so that their renames fail."""
+        with suppress(FileNotFoundError):
+            for name in os.listdir(self.path):
+                if name.startswith(_GUARDED_PREFIX):
+                    (self.path / name).unlink(missing_ok=True)
+
+    def _remove_older_entries(self, timestamp: float) -> None:
+        for entry in list(os.scandir(self.path)):
+            with suppress(OSError):
+                if entry.stat(follow_symlinks=False).st_mtime >= timestamp:
+                    continue
+                if entry.is_dir(follow_symlinks=False):
+                    shutil.rmtree(entry.path)
+                else:
+                    os.unlink(entry.path)
