@@ -1,0 +1,164 @@
+"""A rank's node-local output directory, which is saved and restored with the rank's state."""
+
+import os
+import stat
+from collections.abc import Iterable
+from itertools import groupby
+from pathlib import Path
+
+import msgspec
+
+from tideover.errors import ProgramError
+from tideover.output.manifest import (
+    ChunkReference,
+    DirectoryEntry,
+    FileEntry,
+    Manifest,
+    OutputSection,
+    compute_digest,
+    encode_section_prefix,
+)
+from tideover.output.open_files import OpenFileTracker
+from tideover.output.restore import RestorePlan
+from tideover.output.scanner import FileScanner, list_tree, open_for_reading
+
+
+class OutputSnapshot:
+    """A section of `byte_count` bytes. The directory must not change before `write_to` returns."""
+
+    def __init__(self, root: Path, encoded_manifest: bytes, inline: list[ChunkReference]) -> None:
+        self._root = root
+        self._inline = inline
+        self._prefix = encode_section_prefix(encoded_manifest, inline)
+        self.byte_count = len(self._prefix) + sum(reference.size for reference in inline)
+
+    def write_to(self, buffer: memoryview) -> None:
+        """Write the section to the start of `buffer`."""
+        view = memoryview(buffer).cast("B")
+        if len(view) < self.byte_count:
+            raise ValueError(f"buffer has {len(view)} bytes, the section needs {self.byte_count}")
+        offset = len(self._prefix)
+        view[:offset] = self._prefix
+        for path, references in groupby(self._inline, lambda reference: reference.path):
+            try:
+                descriptor = open_for_reading(self._root, path)
+            except FileNotFoundError as error:
+                raise create_modification_error(path) from error
+            try:
+                for reference in references:
+                    target = view[offset : offset + reference.size]
+                    size = os.preadv(descriptor, [target], reference.offset)
+                    if compute_digest(target[:size]) != reference.digest:
+                        raise create_modification_error(path)
+                    offset += size
+            finally:
+                os.close(descriptor)
+
+
+def create_modification_error(path: str) -> ProgramError:
+    """Return the error for a file that changed while the rank was paused."""
+    return ProgramError(
+        f"output file {path!r} changed during a checkpoint; threads and child processes must "
+        "finish their writes within the step"
+    )
+
+
+def check_path(path: str, status: os.stat_result) -> None:
+    """Raise `ProgramError` unless a manifest and the store can represent this directory entry."""
+    if stat.S_ISLNK(status.st_mode):
+        problem = "is a symbolic link"
+    elif not (stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)):
+        problem = "is a special file"
+    elif stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
+        problem = f"has {status.st_nlink} hard links"
+    elif not path.isascii() and any("\ud800" <= character <= "\udfff" for character in path):
+        problem = "has a name that is not valid UTF-8"
+    else:
+        return
+    raise ProgramError(
+        f"output path {path!r} {problem}; the output directory may hold only directories and "
+        "regular files with one link and a UTF-8 name"
+    )
+
+
+class OutputDirectory:
+    """Snapshots and restores the directory `path`, which is created if it does not exist."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = Path(path)
+        self.path.mkdir(parents=True, exist_ok=True)
+        self._root = self.path.resolve()
+        self._scanner = FileScanner(self._root)
+        self._open_files = OpenFileTracker(self._root)
+        self._stored_digests: set[str] = set()
+        self._set_manifest(Manifest())
+
+    def check_open_files(self) -> None:
+        """Flush logs in append mode. Raise `ProgramError` for any other file open for writing."""
+        self._open_files.check_files()
+
+    def flush_open_files(self) -> None:
+        """Flush every file that this process has open for writing in the directory."""
+        self._open_files.flush_files()
+
+    def mark_stored(self, digests: Iterable[str]) -> None:
+        """Record that the store holds these chunks, so that later snapshots omit their bytes."""
+        self._stored_digests.update(digests)
+
+    def snapshot(self) -> OutputSnapshot:
+        """Describe the directory. Only files that may have changed are read."""
+        try:
+            manifest = self._build_manifest()
+        except (FileNotFoundError, PermissionError) as error:
+            raise ProgramError(
+                f"output path {error.filename!r} cannot be read at a checkpoint: {error.strerror}"
+            ) from error
+        if manifest != self._manifest:
+            self._set_manifest(manifest)
+        self._inline = [item for item in self._inline if item.digest not in self._stored_digests]
+        return OutputSnapshot(self._root, self._encoded_manifest, self._inline)
+
+    def find_missing_chunks(self, section: OutputSection) -> list[ChunkReference]:
+        """Return the chunks that `restore` needs and that are neither inline nor in the directory.
+
+        The result is valid until the directory changes, so call `flush_open_files` first.
+        """
+        return self._plan_restore(section).missing_chunks
+
+    def restore(self, section: OutputSection, staging_directory: Path) -> None:
+        """Make the directory equal to the section's manifest. Repeatable after an interruption.
+
+        `staging_directory` holds the missing chunks in files named by digest. Chunks that move
+        within the output directory are added to it.
+        """
+        self._plan_restore(section).apply(staging_directory)
+        digests = {reference.digest for reference in section.manifest.list_chunks()}
+        self.mark_stored(digests - section.inline_chunks.keys())
+        self._set_manifest(section.manifest)
+
+    def _plan_restore(self, section: OutputSection) -> RestorePlan:
+        self._root.mkdir(parents=True, exist_ok=True)
+        return RestorePlan(self._root, self._scanner, section)
+
+    def _build_manifest(self) -> Manifest:
+        files: list[FileEntry] = []
+        directories: list[DirectoryEntry] = []
+        tree = list_tree(self._root)
+        for path in sorted(tree):
+            status = tree[path]
+            # A new hard link changes the file's signature, so a cached entry needs no check.
+            if entry := self._scanner.get_cached_entry(path, status):
+                files.append(entry)
+                continue
+            check_path(path, status)
+            if stat.S_ISDIR(status.st_mode):
+                directories.append(DirectoryEntry(path, stat.S_IMODE(status.st_mode)))
+            else:
+                files.append(self._scanner.hash_file(path))
+        return Manifest(tuple(files), tuple(directories))
+
+    def _set_manifest(self, manifest: Manifest) -> None:
+        self._scanner.retain_entries(manifest.files)
+        self._inline = manifest.list_chunks()
+        self._encoded_manifest = msgspec.msgpack.encode(manifest)
+        self._manifest = manifest

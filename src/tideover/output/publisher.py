@@ -1,0 +1,140 @@
+"""Derives the files under `output/` in the store from the manifests of committed checkpoints.
+
+Invariants:
+
+- A version of a path is announced in the rank's receipt log before any write of it starts. So after
+  the fence, a path with one announced version is either absent or has that version.
+- A path is claimed before it is announced, so one rank's log covers all writes to it.
+- Only the final publication deletes. The store cannot fence a delete, so a suspended publisher
+  could otherwise remove a file after the final publication has written it.
+"""
+
+import threading
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from tideover.output.chunks import download_chunk, run_in_threads, upload_chunks, verify_chunk
+from tideover.output.claims import claim_directory, claim_file, get_parent_paths
+from tideover.output.manifest import FileEntry, OutputSection, compute_digest
+from tideover.output.receipts import DELETED, Receipt, ReceiptLog
+from tideover.store.base import Bytes, Store
+
+
+def get_output_key(path: str) -> str:
+    """Return the store key of a published file."""
+    return f"output/{path}"
+
+
+def compute_version(entry: FileEntry) -> str:
+    """Return an identifier that differs between any two contents of a file."""
+    return compute_digest(msgspec.msgpack.encode(entry.chunks))
+
+
+class Publisher:
+    """Publishes output files. Methods block and are thread-safe.
+
+    `consume` is called, from several threads, with a byte count before those bytes are moved.
+    """
+
+    def __init__(self, store: Store, consume: Callable[[int], None] | None = None) -> None:
+        self._store = store
+        self._consume = consume or (lambda byte_count: None)
+        self._logs: dict[int, ReceiptLog] = {}
+        self._locks: dict[int, threading.Lock] = {}
+
+    def publish(
+        self, rank: int, section: OutputSection, guard: Callable[[], bool], is_final: bool
+    ) -> None:
+        """Upload the section's chunks, then write the rank's changed files under `output/`.
+
+        An intermediate publication writes files only while `guard` returns True. The final one
+        ignores `guard`, must follow `Store.fence_guarded_writes`, and also removes the files that
+        are not in the manifest. After an exception the call can be repeated by any publisher.
+        """
+        upload_chunks(self._store, section, self._consume)
+        if not is_final and not (section.manifest.files and guard()):
+            return
+        with self._locks.setdefault(rank, threading.Lock()):
+            log = self._logs.setdefault(rank, ReceiptLog(self._store, rank))
+            log.refresh()
+            if is_final:
+                self._delete_extra_files(log, section)
+                self._write_files(rank, log, section, list(section.manifest.files), None)
+            else:
+                self._write_files(rank, log, section, select_changed_files(log, section), guard)
+
+    def _delete_extra_files(self, log: ReceiptLog, section: OutputSection) -> None:
+        paths = log.announced_versions.keys() - {entry.path for entry in section.manifest.files}
+        if paths:
+            log.append(Receipt(False, dict.fromkeys(sorted(paths), DELETED)))
+            run_in_threads(self._store.delete, map(get_output_key, paths))
+
+    def _write_files(
+        self,
+        rank: int,
+        log: ReceiptLog,
+        section: OutputSection,
+        entries: list[FileEntry],
+        guard: Callable[[], bool] | None,
+    ) -> None:
+        if not entries:
+            return
+        new_paths = {entry.path for entry in entries} - log.announced_versions.keys()
+        new_parents = get_parent_paths(new_paths) - get_parent_paths(log.announced_versions)
+        run_in_threads(lambda path: claim_directory(self._store, rank, path), sorted(new_parents))
+        run_in_threads(lambda path: claim_file(self._store, rank, path), sorted(new_paths))
+
+        versions = {entry.path: compute_version(entry) for entry in entries}
+        log.append(Receipt(False, versions))
+        completed: dict[str, str] = {}
+
+        def write_file(entry: FileEntry) -> None:
+            if guard is not None and not guard():
+                return
+            key = get_output_key(entry.path)
+            is_present = (
+                entry.path not in new_paths
+                and len(log.announced_versions[entry.path]) == 1
+                and self._store.get_size(key) == entry.size
+            )
+            if not is_present:
+                parts = self._read_file(entry, section)
+                if guard is None:
+                    self._store.put_stream(key, parts)
+                elif not self._store.put_guarded(key, parts, guard):
+                    return
+            completed[entry.path] = versions[entry.path]
+
+        run_in_threads(write_file, entries)
+        if completed:
+            log.append(Receipt(True, completed))
+
+    def _read_file(self, entry: FileEntry, section: OutputSection) -> Iterator[Bytes]:
+        for reference in entry.list_chunks():
+            if (inline := section.inline_chunks.get(reference.digest)) is not None:
+                self._consume(reference.size)
+                yield verify_chunk(inline, reference, "the piece")
+            else:
+                self._consume(2 * reference.size)  # Downloaded, then uploaded.
+                yield download_chunk(self._store, reference)
+
+
+def select_changed_files(log: ReceiptLog, section: OutputSection) -> list[FileEntry]:
+    """Return the files that an intermediate publication writes.
+
+    A file that replaces a directory, or lies below a former file, needs a delete first and so
+    waits for the final publication.
+    """
+    changed = [
+        entry
+        for entry in section.manifest.files
+        if log.completed_versions.get(entry.path) != compute_version(entry)
+    ]
+    directories = get_parent_paths(log.announced_versions) if changed else set()
+    return [
+        entry
+        for entry in changed
+        if entry.path not in directories
+        and log.announced_versions.keys().isdisjoint(get_parent_paths([entry.path]))
+    ]

@@ -1,0 +1,150 @@
+"""Lists an output directory and hashes its files, rereading only those that may have changed."""
+
+import os
+import stat
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from tideover.output.manifest import Chunk, FileEntry, compute_digest
+
+# No chunk crosses a multiple of BLOCK_SIZE.
+BLOCK_SIZE = 4 << 20
+# Each append adds a chunk. A block that reaches this count is merged, which bounds the manifest.
+MAX_CHUNKS_PER_BLOCK = 64
+
+# The clock that Linux takes file timestamps from. The time module has no name for it.
+CLOCK_REALTIME_COARSE = 5
+
+
+class CachedFile(NamedTuple):
+    signature: tuple[int, ...] | None  # None: a later write may leave the signature unchanged.
+    entry: FileEntry
+
+
+def list_tree(root: Path) -> dict[str, os.stat_result]:
+    """Return the `lstat` result of everything below `root`, by relative path."""
+    tree = {}
+    prefixes = [""]
+    while prefixes:
+        prefix = prefixes.pop()
+        with os.scandir(f"{root}/{prefix}") as entries:
+            for entry in entries:
+                path = prefix + entry.name
+                tree[path] = entry.stat(follow_symlinks=False)
+                if entry.is_dir(follow_symlinks=False):
+                    prefixes.append(path + "/")
+    return tree
+
+
+def is_plain_file(status: os.stat_result) -> bool:
+    """Return whether `status` describes a regular file with a single link."""
+    return stat.S_ISREG(status.st_mode) and status.st_nlink == 1
+
+
+def open_for_reading(root: Path, path: str) -> int:
+    """Open an output file without changing its access time, which can be part of its signature."""
+    return os.open(f"{root}/{path}", os.O_RDONLY | os.O_NOATIME | os.O_NOFOLLOW)
+
+
+def is_memory_file_system(path: Path) -> bool:
+    """Return whether `path` is on tmpfs or ramfs."""
+    device = path.stat().st_dev
+    device_name = f"{os.major(device)}:{os.minor(device)}".encode()
+    for line in Path("/proc/self/mountinfo").read_bytes().splitlines():
+        fields = line.split()
+        if fields[2] == device_name:
+            return fields[fields.index(b"-") + 1] in (b"tmpfs", b"devtmpfs", b"ramfs")
+    return False
+
+
+def has_current_timestamp(status: os.stat_result) -> bool:
+    """Return whether a write at this moment could leave `st_ctime_ns` unchanged."""
+    is_coarse = status.st_ctime_ns % 10_000_000 == 0
+    granularity_ns = 2_000_000_000 if is_coarse else 1_000_000
+    return status.st_ctime_ns + granularity_ns >= time.clock_gettime_ns(CLOCK_REALTIME_COARSE)
+
+
+def split_file(descriptor: int, size: int, previous: FileEntry | None) -> tuple[Chunk, ...]:
+    """Hash a file. Unchanged chunks of `previous` at the start of a block keep their boundaries."""
+    previous_chunks = {item.offset: item for item in previous.list_chunks()} if previous else {}
+    buffer = memoryview(bytearray(min(size, BLOCK_SIZE)))
+    chunks: list[Chunk] = []
+    for block_offset in range(0, size, BLOCK_SIZE):
+        block = buffer[: os.preadv(descriptor, [buffer], block_offset)]
+        block_chunks = []
+        start = 0
+        while start < len(block):
+            old = previous_chunks.get(block_offset + start)
+            data = block[start : start + old.size] if old else block[start:]
+            digest = compute_digest(data)
+            if old and digest != old.digest and start + len(data) < len(block):
+                data = block[start:]
+                digest = compute_digest(data)
+            block_chunks.append(Chunk(len(data), digest))
+            start += len(data)
+        if len(block_chunks) >= MAX_CHUNKS_PER_BLOCK:
+            block_chunks = [Chunk(len(block), compute_digest(block))]
+        chunks += block_chunks
+    return tuple(chunks)
+
+
+class FileScanner:
+    """Caches each file's entry under a signature that any later write changes.
+
+    The signature includes the change time, which a program cannot set. As in git's racy-clean
+    rule, it counts only if the clock had passed that time before the file was read.
+
+    On tmpfs a write through a mapping need not update any timestamp, but `mmap` itself updates the
+    access time. There the signature includes the access time, and with `noatime` nothing is cached.
+    """
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._needs_access_time = is_memory_file_system(root)
+        self._can_cache = not (self._needs_access_time and os.statvfs(root).f_flag & os.ST_NOATIME)
+        self._files: dict[str, CachedFile] = {}
+
+    def get_cached_entry(self, path: str, status: os.stat_result) -> FileEntry | None:
+        """Return the file's entry if the file has certainly not changed since it was hashed."""
+        cached = self._files.get(path)
+        if cached is not None and cached.signature == self._get_signature(status):
+            return cached.entry
+        return None
+
+    def hash_file(self, path: str) -> FileEntry:
+        """Read the file and cache its entry."""
+        descriptor = open_for_reading(self._root, path)
+        try:
+            status = os.fstat(descriptor)
+            if self._needs_access_time and status.st_atime_ns > status.st_ctime_ns:
+                # With relatime, only an access time up to the change time is certain to be updated.
+                os.utime(descriptor, ns=(0, status.st_mtime_ns))
+                status = os.fstat(descriptor)
+            is_reliable = self._can_cache and not has_current_timestamp(status)
+            cached = self._files.get(path)
+            chunks = split_file(descriptor, status.st_size, cached.entry if cached else None)
+        finally:
+            os.close(descriptor)
+        entry = FileEntry(path, stat.S_IMODE(status.st_mode), chunks)
+        self._files[path] = CachedFile(self._get_signature(status) if is_reliable else None, entry)
+        return entry
+
+    def retain_entries(self, entries: tuple[FileEntry, ...]) -> None:
+        """Forget all other files. An entry that is not cached supplies only chunk boundaries."""
+        previous_files = self._files
+        self._files = {}
+        for entry in entries:
+            cached = previous_files.get(entry.path)
+            is_cached = cached is not None and cached.entry == entry
+            self._files[entry.path] = cached if cached and is_cached else CachedFile(None, entry)
+
+    def _get_signature(self, status: os.stat_result) -> tuple[int, ...]:
+        return (
+            status.st_ino,
+            status.st_size,
+            status.st_mode,
+            status.st_mtime_ns,
+            status.st_ctime_ns,
+            status.st_atime_ns if self._needs_access_time else 0,
+        )
