@@ -1,0 +1,344 @@
+"""The collective methods of a communicator: argument handling around the algorithms.
+
+Every method has the same shape: check the arguments, `begin`, run the algorithm unless the call is
+replayed, and `finish`, which records or replays the result.
+"""
+
+import pickle
+import struct
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import numpy as np
+
+from tideover.comm.collectives import Reduction
+from tideover.comm.datatypes import (
+    DOUBLE,
+    IN_PLACE,
+    Datatype,
+    parse_blocks,
+    parse_buffer,
+    parse_vector_blocks,
+)
+from tideover.comm.messages import OperationCode, Payload, create_signature
+from tideover.comm.operations import (
+    DOUBLE_SUM,
+    IMMUTABLE_TYPES,
+    SUM,
+    SYNCHRONIZATION,
+    Op,
+    create_object_reduction,
+    encode_object,
+)
+from tideover.comm.point_to_point import PointToPoint
+from tideover.errors import ProgramError
+
+BlockParser = Callable[[Any, int, bool], tuple[list[memoryview], Datatype]]
+ObjectOperation = Op | Callable[[Any, Any], Any]
+
+_DOUBLE = struct.Struct("=d")
+_BARRIER_SIGNATURE = create_signature("Barrier")
+_DOUBLE_SUM_SIGNATURE = create_signature("Allreduce", -1, 8, DOUBLE.element_type, SUM.code)
+
+
+class CollectiveCalls(PointToPoint):
+    def Barrier(self) -> None:
+        self._synchronize(_BARRIER_SIGNATURE)
+
+    barrier = Barrier
+
+    def Bcast(self, buf: Any, root: int = 0) -> None:
+        is_receiver = not self._is_root(root)
+        view, datatype = parse_buffer(buf, is_receiver)
+        if self._collectives.begin(_create_buffer_signature("Bcast", root, view, datatype)):
+            self._collectives.broadcast(view, root)
+        self._collectives.finish_buffers([view] if is_receiver else [])
+
+    def bcast(self, obj: Any = None, root: int = 0) -> Any:
+        payload = encode_object(obj) if self._is_root(root) else None
+        result = None
+        if self._collectives.begin(create_signature("bcast", root)):
+            result = pickle.loads(self._collectives.broadcast(payload, root))
+        return self._collectives.finish_object(result)
+
+    def Allreduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
+        view, output, datatype = _parse_reduction_buffers("Allreduce", sendbuf, recvbuf)
+        collectives = self._collectives
+        if op is SUM and datatype is DOUBLE and len(view) == 8:
+            if collectives.begin(_DOUBLE_SUM_SIGNATURE):
+                total = collectives.allreduce(_DOUBLE.unpack(view)[0], DOUBLE_SUM)
+                _DOUBLE.pack_into(output, 0, total)
+        elif reduction := self._begin_reduction("Allreduce", -1, view, datatype, op):
+            _store(collectives.allreduce(np.frombuffer(view, datatype.dtype), reduction), output)
+        collectives.finish_buffers((output,))
+
+    def Reduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM, root: int = 0) -> None:
+        outputs = []
+        if self._is_root(root):
+            view, output, datatype = _parse_reduction_buffers("Reduce", sendbuf, recvbuf)
+            outputs.append(output)
+        else:
+            view, datatype = parse_buffer(recvbuf if sendbuf is IN_PLACE else sendbuf)
+        if reduction := self._begin_reduction("Reduce", root, view, datatype, op):
+            result = self._collectives.reduce(np.frombuffer(view, datatype.dtype), reduction, root)
+            if outputs:
+                _store(result, output)
+        self._collectives.finish_buffers(outputs)
+
+    def Reduce_scatter_block(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
+        output, datatype = parse_buffer(recvbuf, True)
+        count = len(output) // datatype.size // (self.size if sendbuf is IN_PLACE else 1)
+        self.Reduce_scatter(sendbuf, recvbuf, [count] * self.size, op)
+
+    def Reduce_scatter(
+        self, sendbuf: Any, recvbuf: Any, recvcounts: Sequence[int] | None = None, op: Op = SUM
+    ) -> None:
+        output, datatype = parse_buffer(recvbuf, True)
+        if recvcounts is None:
+            recvcounts = self.allgather(len(output) // datatype.size)
+        view = output if sendbuf is IN_PLACE else parse_buffer(sendbuf)[0]
+        count = len(view) // datatype.size
+        if len(recvcounts) != self.size or sum(recvcounts) != count:
+            raise ProgramError(
+                f"Reduce_scatter needs {self.size} recvcounts that add up to the {count} items "
+                f"of the send buffer, but got {list(recvcounts)}."
+            )
+        output = parse_buffer([output, recvcounts[self.rank], datatype])[0]
+        if reduction := self._begin_reduction("Reduce_scatter", -1, view, datatype, op):
+            result = self._collectives.allreduce(np.frombuffer(view, datatype.dtype), reduction)
+            _store(result[sum(recvcounts[: self.rank]) :][: recvcounts[self.rank]], output)
+        self._collectives.finish_buffers([output])
+
+    def Scan(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
+        self._scan_buffers("Scan", sendbuf, recvbuf, op)
+
+    def Exscan(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
+        self._scan_buffers("Exscan", sendbuf, recvbuf, op)
+
+    def allreduce(self, sendobj: Any, op: ObjectOperation = SUM) -> Any:
+        result = None
+        if reduction := self._begin_object_reduction("allreduce", -1, op):
+            result = self._collectives.allreduce(_copy_object(sendobj), reduction)
+        return self._collectives.finish_object(result)
+
+    def reduce(self, sendobj: Any, op: ObjectOperation = SUM, root: int = 0) -> Any:
+        self._is_root(root)
+        result = None
+        if reduction := self._begin_object_reduction("reduce", root, op):
+            result = self._collectives.reduce(_copy_object(sendobj), reduction, root)
+        return self._collectives.finish_object(result)
+
+    def scan(self, sendobj: Any, op: ObjectOperation = SUM) -> Any:
+        return self._scan_objects("scan", sendobj, op)
+
+    def exscan(self, sendobj: Any, op: ObjectOperation = SUM) -> Any:
+        return self._scan_objects("exscan", sendobj, op)
+
+    def Gather(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
+        self._gather_buffers("Gather", parse_blocks, sendbuf, recvbuf, root)
+
+    def Gatherv(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
+        self._gather_buffers("Gatherv", parse_vector_blocks, sendbuf, recvbuf, root)
+
+    def Allgather(self, sendbuf: Any, recvbuf: Any) -> None:
+        self._gather_buffers("Allgather", parse_blocks, sendbuf, recvbuf, None)
+
+    def Allgatherv(self, sendbuf: Any, recvbuf: Any) -> None:
+        self._gather_buffers("Allgatherv", parse_vector_blocks, sendbuf, recvbuf, None)
+
+    def Scatter(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
+        self._scatter_buffers("Scatter", parse_blocks, sendbuf, recvbuf, root)
+
+    def Scatterv(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
+        self._scatter_buffers("Scatterv", parse_vector_blocks, sendbuf, recvbuf, root)
+
+    def Alltoall(self, sendbuf: Any, recvbuf: Any) -> None:
+        self._exchange_buffers("Alltoall", parse_blocks, sendbuf, recvbuf)
+
+    def Alltoallv(self, sendbuf: Any, recvbuf: Any) -> None:
+        self._exchange_buffers("Alltoallv", parse_vector_blocks, sendbuf, recvbuf)
+
+    def gather(self, sendobj: Any, root: int = 0) -> Any:
+        is_root = self._is_root(root)
+        result = None
+        if self._collectives.begin(create_signature("gather", root)):
+            blocks = self._collectives.gather(encode_object(sendobj), root)
+            result = _decode_blocks(blocks) if is_root else None
+        return self._collectives.finish_object(result)
+
+    def allgather(self, sendobj: Any) -> Any:
+        result = None
+        if self._collectives.begin(create_signature("allgather")):
+            result = _decode_blocks(self._collectives.allgather(encode_object(sendobj)))
+        return self._collectives.finish_object(result)
+
+    def scatter(self, sendobj: Iterable[Any] | None, root: int = 0) -> Any:
+        items = self._list_one_per_rank("scatter", sendobj) if self._is_root(root) else []
+        result = None
+        if self._collectives.begin(create_signature("scatter", root)):
+            result = pickle.loads(self._collectives.scatter([*map(encode_object, items)], root))
+        return self._collectives.finish_object(result)
+
+    def alltoall(self, sendobj: Iterable[Any] | None) -> Any:
+        items = self._list_one_per_rank("alltoall", sendobj)
+        result = None
+        if self._collectives.begin(create_signature("alltoall")):
+            result = _decode_blocks(self._collectives.alltoall([*map(encode_object, items)]))
+        return self._collectives.finish_object(result)
+
+    def _synchronize(self, signature: bytes) -> None:
+        if self._collectives.begin(signature):
+            self._collectives.allreduce(0, SYNCHRONIZATION)
+        self._collectives.finish_buffers(())
+
+    def _begin_reduction(
+        self, call_name: str, root: int, view: memoryview, datatype: Datatype, op: Op
+    ) -> Reduction | None:
+        """Begin the call. Return None if it is replayed or has no items to combine."""
+        if not isinstance(op, Op):
+            raise ProgramError(f"{call_name} needs an MPI.Op, but got op={op!r}. Use Op.Create.")
+        reduction = op.create_array_reduction(datatype, len(view) // datatype.size)
+        signature = create_signature(call_name, root, len(view), datatype.element_type, op.code)
+        if not self._collectives.begin(signature):
+            return None
+        if not len(view):
+            # Ranks that passed items must still get a message that shows the mismatch.
+            self._collectives.allreduce(0, SYNCHRONIZATION)
+            return None
+        return reduction
+
+    def _begin_object_reduction(
+        self, call_name: str, root: int, op: ObjectOperation
+    ) -> Reduction | None:
+        """Begin the call. Return None if it is replayed."""
+        if isinstance(op, Op):
+            code, reduction = op.code, op.object_reduction
+        else:
+            code, reduction = OperationCode.USER_DEFINED, create_object_reduction(op)
+        is_live = self._collectives.begin(create_signature(call_name, root, -1, -1, code))
+        return reduction if is_live else None
+
+    def _scan_buffers(self, call_name: str, sendbuf: Any, recvbuf: Any, op: Op) -> None:
+        view, output, datatype = _parse_reduction_buffers(call_name, sendbuf, recvbuf)
+        is_inclusive = call_name == "Scan"
+        has_result = is_inclusive or self.rank > 0
+        if reduction := self._begin_reduction(call_name, -1, view, datatype, op):
+            value = np.frombuffer(view, datatype.dtype)
+            result = self._collectives.scan(value, reduction, is_inclusive)
+            if has_result:
+                _store(result, output)
+        self._collectives.finish_buffers([output] if has_result else [])
+
+    def _scan_objects(self, call_name: str, sendobj: Any, op: ObjectOperation) -> Any:
+        result = None
+        if reduction := self._begin_object_reduction(call_name, -1, op):
+            result = self._collectives.scan(_copy_object(sendobj), reduction, call_name == "scan")
+        return self._collectives.finish_object(result)
+
+    def _gather_buffers(
+        self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any, root: int | None
+    ) -> None:
+        outputs: list[memoryview] = []
+        if root is None or self._is_root(root):
+            outputs, datatype = parse(recvbuf, self.size, True)
+        if outputs and (sendbuf is IN_PLACE or sendbuf is None):
+            view = outputs[self.rank]
+        else:
+            view, datatype = parse_buffer(sendbuf)
+        collectives = self._collectives
+        if collectives.begin(_create_buffer_signature(call_name, root, view, datatype)):
+            blocks = collectives.allgather(view) if root is None else collectives.gather(view, root)
+            self._store_blocks(call_name, range(len(blocks)), blocks, outputs)
+        collectives.finish_buffers(outputs)
+
+    def _scatter_buffers(
+        self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any, root: int
+    ) -> None:
+        blocks: list[memoryview] = []
+        if self._is_root(root):
+            blocks, datatype = parse(sendbuf, self.size, False)
+        if blocks and (recvbuf is IN_PLACE or recvbuf is None):
+            view, outputs = blocks[root], []
+        else:
+            view, datatype = parse_buffer(recvbuf, True)
+            outputs = [view]
+        if self._collectives.begin(_create_buffer_signature(call_name, root, view, datatype)):
+            block = self._collectives.scatter(blocks, root)
+            if outputs:
+                self._store_blocks(call_name, [root], [block], outputs)
+        self._collectives.finish_buffers(outputs)
+
+    def _exchange_buffers(
+        self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any
+    ) -> None:
+        outputs, datatype = parse(recvbuf, self.size, True)
+        blocks = outputs if sendbuf is IN_PLACE else parse(sendbuf, self.size, False)[0]
+        if self._collectives.begin(_create_buffer_signature(call_name, None, blocks[0], datatype)):
+            received = self._collectives.alltoall(blocks)
+            self._store_blocks(call_name, range(self.size), received, outputs)
+        self._collectives.finish_buffers(outputs)
+
+    def _store_blocks(
+        self,
+        call_name: str,
+        sources: Iterable[int],
+        blocks: Sequence[Payload],
+        outputs: Sequence[memoryview],
+    ) -> None:
+        for source, block, output in zip(sources, blocks, outputs, strict=True):
+            # As in MPICH, a vector call may have more room for a block than it needs.
+            if len(block) > len(output) or (len(block) < len(output) and call_name[-1] != "v"):
+                raise ProgramError(
+                    f"Mismatched sizes in {call_name}: rank {source} sent {len(block)} bytes, "
+                    f"but rank {self.rank} expects {len(output)} bytes."
+                )
+            output[: len(block)] = block
+
+    def _list_one_per_rank(self, call_name: str, sendobj: Iterable[Any] | None) -> list[Any]:
+        items = [None] * self.size if sendobj is None else list(sendobj)
+        if len(items) != self.size:
+            raise ProgramError(f"{call_name} expects {self.size} items, but got {len(items)}.")
+        return items
+
+    def _is_root(self, root: int) -> bool:
+        """Check `root`, and return whether it is this rank."""
+        if not 0 <= root < self.size:
+            raise ProgramError(f"Invalid root={root}: the communicator has {self.size} ranks.")
+        return bool(root == self.rank)
+
+
+def _create_buffer_signature(
+    call_name: str, root: int | None, view: memoryview, datatype: Datatype
+) -> bytes:
+    peer = -1 if root is None else root
+    if call_name[-1] == "v":
+        return create_signature(call_name, peer)
+    return create_signature(call_name, peer, len(view), datatype.element_type if len(view) else -1)
+
+
+def _parse_reduction_buffers(
+    call_name: str, sendbuf: Any, recvbuf: Any
+) -> tuple[memoryview, memoryview, Datatype]:
+    output, datatype = parse_buffer(recvbuf, True)
+    if sendbuf is IN_PLACE or sendbuf is None:
+        return output, output, datatype
+    view, send_datatype = parse_buffer(sendbuf)
+    if len(view) != len(output) or send_datatype.element_type != datatype.element_type:
+        raise ProgramError(
+            f"{call_name} has a send buffer of {len(view)} bytes of {send_datatype.name}, "
+            f"but a receive buffer of {len(output)} bytes of {datatype.name}."
+        )
+    return view, output, datatype
+
+
+def _store(array: Any, output: memoryview) -> None:
+    output[:] = pickle.PickleBuffer(array).raw()
+
+
+def _copy_object(value: Any) -> Any:
+    """An operation may modify its operands, and must see local and received ones alike."""
+    return value if type(value) in IMMUTABLE_TYPES else pickle.loads(encode_object(value))
+
+
+def _decode_blocks(blocks: Sequence[Payload]) -> list[Any]:
+    return [pickle.loads(block) for block in blocks]

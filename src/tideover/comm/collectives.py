@@ -1,0 +1,252 @@
+"""Collective algorithms on bytes and opaque values. Ranks are communicator ranks."""
+
+from array import array
+from collections.abc import Callable, Sequence
+from functools import cached_property
+from typing import Any, NamedTuple
+
+from tideover.comm.endpoint import Endpoint
+from tideover.comm.messages import NO_SIGNATURE, Payload, Receive
+from tideover.comm.topology import Merge, Topology
+
+# A larger block travels as a message of its own instead of being copied into a bundle.
+_BUNDLE_LIMIT_BYTES = 1 << 15
+
+
+class Reduction(NamedTuple):
+    """How to combine two values, and how to transmit a list of values."""
+
+    combine: Callable[[Any, Any], Any]
+    encode: Callable[[list[Any]], Payload]
+    decode: Callable[[Payload], list[Any]]
+
+
+class Collectives:
+    """The algorithms of one communicator. `begin` precedes each collective call."""
+
+    def __init__(self, endpoint: Endpoint, members: Sequence[int], rank: int, context: int) -> None:
+        self._endpoint = endpoint
+        self._members = members
+        self._rank = rank
+        self._size = len(members)
+        self._context = context + 1
+        self._signature = NO_SIGNATURE
+        self.sequence_number = 0
+
+    @cached_property
+    def _topology(self) -> Topology:
+        return Topology(self._members, self._rank, self._endpoint.group_size)
+
+    def begin(self, signature: bytes) -> bool:
+        """Number the call within its step. Return whether it runs live instead of from a log."""
+        calls = self._endpoint.matcher.collective_calls[self._context]
+        self.sequence_number = len(calls)
+        self._signature = signature
+        calls.append(signature)
+        return not self._endpoint.is_replaying
+
+    def finish_buffers(self, outputs: Sequence[memoryview]) -> None:
+        """Record `outputs` as the result of the call, or fill them from the log."""
+        if self._endpoint.log is not None:
+            self._endpoint.log.transfer_buffers(self._signature, self._context, outputs=outputs)
+
+    def finish_object(self, result: Any) -> Any:
+        """Record and return `result`, or return the logged one."""
+        if self._endpoint.log is not None:
+            return self._endpoint.log.transfer_object(self._signature, self._context, result)
+        return result
+
+    def allreduce(self, value: Any, reduction: Reduction) -> Any:
+        merges, parent, children = self._topology.allreduce_plan
+        values = self._merge([value], merges, reduction) if merges else [value]
+        if parent is not None:
+            self._send(parent, reduction.encode(values))
+            payload = self._receive(parent)
+        elif children:
+            payload = reduction.encode(values)
+        for child in children:
+            self._send(child, payload)
+        return values[0] if parent is None else reduction.decode(payload)[0]
+
+    def reduce(self, value: Any, reduction: Reduction, root: int) -> Any:
+        """Return the result on `root`, and None elsewhere."""
+        values = self._merge([value], self._topology.reduce_merges, reduction)
+        parent = self._topology.parent
+        if parent is None and root == 0:
+            return values[0]
+        self._send(root if parent is None else parent, reduction.encode(values))
+        return reduction.decode(self._receive(0))[0] if self._rank == root else None
+
+    def scan(self, value: Any, reduction: Reduction, is_inclusive: bool) -> Any:
+        """Combine the tree's subtrees to the left of this rank. Exclusive on rank 0 gives None."""
+        combine, encode, decode = reduction
+        prefix = decode(encode([value])) if is_inclusive else []
+        width = 1
+        while width < self._size:
+            peer = self._rank ^ width
+            if peer < self._size:
+                self._send(peer, encode([value]))
+                payload = self._receive(peer)
+                # Each use decodes its own copy, since `combine` may modify its arguments.
+                if peer < self._rank:
+                    (left,) = decode(payload)
+                    prefix = [combine(left, prefix[0]) if prefix else left]
+                    value = combine(decode(payload)[0], value)
+                else:
+                    value = combine(value, decode(payload)[0])
+            width *= 2
+        return prefix[0] if prefix else None
+
+    def broadcast(self, payload: Any, root: int) -> Payload:
+        """Return the `payload` of `root`. Other ranks pass their receive buffer, or None."""
+        upstream, downstream = self._topology.orient(root)
+        if upstream is not None:
+            payload = self._receive(upstream, payload)
+        sends = [
+            self._endpoint.start_send(
+                self._members[peer], self._context, self.sequence_number, self._signature, payload
+            )
+            for peer in downstream
+        ]
+        for send in sends:
+            if send is not None:
+                self._endpoint.wait(send)
+        result: Payload = payload
+        return result
+
+    def gather(self, block: Payload, root: int) -> list[Payload]:
+        """Return every rank's `block` on `root`, and an empty list elsewhere."""
+        upstream, downstream = self._topology.orient(root)
+        blocks = {self._rank: block}
+        for peer in reversed(downstream):
+            ranks = self._topology.list_ranks_behind(peer)
+            blocks.update(zip(ranks, self._receive_blocks(peer, len(ranks)), strict=True))
+        ordered_blocks = [blocks[rank] for rank in sorted(blocks)]
+        if upstream is None:
+            return ordered_blocks
+        self._send_blocks(upstream, ordered_blocks)
+        return []
+
+    def scatter(self, blocks: Sequence[Payload], root: int) -> Payload:
+        """Return this rank's item of the `blocks` of `root`."""
+        upstream, downstream = self._topology.orient(root)
+        ranks_behind = {peer: self._topology.list_ranks_behind(peer) for peer in downstream}
+        ranks = sorted([self._rank, *(rank for part in ranks_behind.values() for rank in part)])
+        if upstream is not None:
+            blocks = self._receive_blocks(upstream, len(ranks))
+        blocks_by_rank = dict(zip(ranks, blocks, strict=True))
+        for peer, part in ranks_behind.items():
+            self._send_blocks(peer, [blocks_by_rank[rank] for rank in part])
+        return blocks_by_rank[self._rank]
+
+    def allgather(self, block: Payload) -> list[Payload]:
+        blocks = self.gather(block, 0)
+        upstream, downstream = self._topology.orient(0)
+        if upstream is not None:
+            blocks = self._receive_blocks(upstream, self._size)
+        messages = _pack_blocks(blocks) if downstream else []
+        for peer in downstream:
+            for message in messages:
+                self._send(peer, message)
+        return blocks
+
+    def alltoall(self, blocks: Sequence[Payload]) -> list[Payload]:
+        """Exchange one block per pair of ranks, over one connection per pair of groups.
+
+        In each group one rank is the gateway to each other group. It collects the blocks for that
+        group, exchanges them with that group's gateway, and distributes what it received.
+        """
+        clusters = self._topology.clusters
+        own_index = next(index for index, ranks in enumerate(clusters) if self._rank in ranks)
+        local_ranks = clusters[own_index]
+
+        def get_gateway(index: int, other_index: int) -> int:
+            return clusters[index][(index + other_index) % len(clusters[index])]
+
+        remote_indices: dict[int, list[int]] = {gateway: [] for gateway in local_ranks}
+        for index in range(len(clusters)):
+            if index != own_index:
+                remote_indices[get_gateway(own_index, index)].append(index)
+        remote_ranks = {
+            gateway: [rank for index in indices for rank in clusters[index]]
+            for gateway, indices in remote_indices.items()
+        }
+        served_indices, served_ranks = remote_indices[self._rank], remote_ranks[self._rank]
+        # The blocks that this rank holds, by source and destination.
+        held = {(self._rank, destination): block for destination, block in enumerate(blocks)}
+
+        def send(peer: int, sources: list[int], destinations: list[int]) -> None:
+            if peer != self._rank and sources:
+                pairs = ((source, target) for source in sources for target in destinations)
+                self._send_blocks(peer, [held.pop(pair) for pair in pairs])
+
+        def receive(peer: int, sources: list[int], destinations: list[int]) -> None:
+            if peer != self._rank and sources:
+                pairs = [(source, target) for source in sources for target in destinations]
+                held.update(zip(pairs, self._receive_blocks(peer, len(pairs)), strict=True))
+
+        for peer in local_ranks:
+            send(peer, [self._rank], [peer, *remote_ranks[peer]])
+        for peer in local_ranks:
+            receive(peer, [peer], [self._rank, *served_ranks])
+        for index in served_indices:
+            send(get_gateway(index, own_index), local_ranks, clusters[index])
+        for index in served_indices:
+            receive(get_gateway(index, own_index), clusters[index], local_ranks)
+        for peer in local_ranks:
+            send(peer, served_ranks, [peer])
+        for peer in local_ranks:
+            receive(peer, remote_ranks[peer], [self._rank])
+        return [held[source, self._rank] for source in range(self._size)]
+
+    def _merge(self, values: list[Any], merges: list[Merge], reduction: Reduction) -> list[Any]:
+        combine, encode, decode = reduction
+        for peer, is_exchange, is_peer_left, indices in merges:
+            if is_exchange:
+                self._send(peer, encode(values))
+            received = decode(self._receive(peer))
+            values = received + values if is_peer_left else values + received
+            for index in indices:
+                values[index] = combine(values[index], values.pop(index + 1))
+        return values
+
+    def _send(self, peer: int, payload: Payload) -> None:
+        # Waiting cannot deadlock: a waiting endpoint also receives, with or without a receive.
+        send = self._endpoint.start_send(
+            self._members[peer], self._context, self.sequence_number, self._signature, payload
+        )
+        if send is not None:
+            self._endpoint.wait(send)
+
+    def _receive(self, peer: int, buffer: memoryview | None = None) -> Payload:
+        receive = Receive(
+            self._members[peer], self._context, self.sequence_number, buffer, self._signature
+        )
+        self._endpoint.matcher.post(receive)
+        if not receive.is_complete:
+            self._endpoint.wait(receive)
+        payload: Payload = receive.buffer
+        return payload
+
+    def _send_blocks(self, peer: int, blocks: Sequence[Payload]) -> None:
+        for message in _pack_blocks(blocks):
+            self._send(peer, message)
+
+    def _receive_blocks(self, peer: int, count: int) -> list[Payload]:
+        bundle = memoryview(self._receive(peer))
+        offset = 8 * count
+        blocks = []
+        for size in bundle[:offset].cast("Q"):
+            if size > _BUNDLE_LIMIT_BYTES:
+                blocks.append(self._receive(peer))
+            else:
+                blocks.append(bundle[offset : offset + size])
+                offset += size
+        return blocks
+
+
+def _pack_blocks(blocks: Sequence[Payload]) -> list[Payload]:
+    """Return one message with all sizes and the small blocks, then one per large block."""
+    small_blocks = [block for block in blocks if len(block) <= _BUNDLE_LIMIT_BYTES]
+    bundle = b"".join([array("Q", map(len, blocks)), *small_blocks])
+    return [bundle, *(block for block in blocks if len(block) > _BUNDLE_LIMIT_BYTES)]

@@ -1,0 +1,343 @@
+"""One rank's connections to all others, and the loop that moves their bytes. Single-threaded."""
+
+import os
+import select
+import socket
+import time
+from collections.abc import Callable, Collection
+from typing import Protocol
+
+from tideover.comm.links import STAGING_BUFFER_BYTES, Link, RingLink, SocketLink
+from tideover.comm.matching import Matcher
+from tideover.comm.messages import (
+    BETWEEN_STEPS,
+    HEADER,
+    Payload,
+    Receive,
+    Send,
+    allocate_buffer,
+    create_signature,
+    describe_step,
+)
+from tideover.comm.replay import Recorder, Replayer
+from tideover.comm.shared_memory import GroupChannels, fence_memory
+from tideover.errors import ProgramError
+
+BLOCKED_REPORT_SECONDS = 1.0
+# A waiting rank polls for this long before it sleeps, which avoids the wake-up latency. It sleeps
+# sooner once other threads have used its core for CONTENTION_SECONDS. See journal/transport.md.
+POLL_SECONDS = 0.01
+CONTENTION_SECONDS = 0.0002
+_POLLS_PER_CLOCK_READ = 16
+_PREDICATE_INTERVAL_SECONDS = 0.05
+_MAX_EVENT_COUNT = 32
+
+_END_OF_STEP_SIGNATURE = create_signature("end of step")
+_pack_header = HEADER.pack
+
+
+class Host(Protocol):
+    """The process around an endpoint."""
+
+    control_descriptor: int
+
+    def handle_control(self) -> None:
+        """Serve the readable `control_descriptor`. An exception ends the user's call."""
+
+    def request_connection(self, peer_rank: int) -> None:
+        """Arrange for `add_connection` on both ranks. Called once per peer until it is dropped."""
+
+    def report_link_lost(self, peer_rank: int) -> None:
+        """A connection ended or was reset. The endpoint keeps waiting."""
+
+    def report_blocked(self, description: str | None) -> None:
+        """A call has moved no byte for BLOCKED_REPORT_SECONDS. None withdraws the report."""
+
+
+class Endpoint:
+    """Ranks with equal `rank // group_size` share memory, and all others use TCP."""
+
+    def __init__(self, rank: int, size: int, group_size: int, host: Host) -> None:
+        self.rank = rank
+        self.size = size
+        self.group_size = group_size
+        self.log: Recorder | Replayer | None = None
+        self.is_replaying = False
+        self._host = host
+        self._control_descriptor = host.control_descriptor
+        self._epoll = select.epoll()
+        self._epoll.register(self._control_descriptor, select.EPOLLIN)
+        self._staging_buffer = allocate_buffer(STAGING_BUFFER_BYTES)
+        self._reset()
+
+    def _reset(self) -> None:
+        self.matcher = Matcher(self.rank)
+        # Nonblocking receives that the program has not yet completed with a wait or a test.
+        self.open_receives: set[Receive] = set()
+        self._sent_count = 0
+        self._channels: GroupChannels | None = None
+        self._doorbell = -1
+        self._sleep_flag = memoryview(bytearray(8)).cast("Q")
+        self._write_positions = self._sleep_flag[:0]
+        self._seen_write_positions: list[int] = []
+        self._ring_links: list[RingLink] = []
+        self._send_links: dict[int, Link] = {}
+        self._socket_links: dict[int, SocketLink] = {}  # By file descriptor.
+        self._backlog: set[Link] = set()
+
+    @property
+    def message_balance(self) -> int:
+        """Messages sent minus messages matched since `attach`."""
+        return self._sent_count - self.matcher.matched_count
+
+    @property
+    def in_flight_balance(self) -> int:
+        """Messages sent minus messages fully arrived since `attach`."""
+        return self._sent_count - self.matcher.arrived_count
+
+    def attach(self, channels: GroupChannels) -> None:
+        """Start live communication on unused `channels`, which `detach` closes."""
+        layout = channels.layout
+        if self._channels is not None:
+            raise RuntimeError(f"The endpoint of rank {self.rank} is already attached.")
+        if layout.group_size != self.group_size:
+            raise ValueError(
+                f"The channels have group_size={layout.group_size}, expected {self.group_size}."
+            )
+        self._channels = channels
+        index = self.rank % self.group_size
+        first_rank = self.rank - index
+        memory = channels.map_memory()
+        words = memoryview(memory).cast("Q")
+        self._sleep_flag = words[layout.get_sleep_flag_offset(index) // 8 :][:1]
+        self._ring_links = [
+            RingLink(peer_rank, self.matcher, channels, memory)
+            for peer_rank in range(first_rank, min(first_rank + self.group_size, self.size))
+        ]
+        first_word = layout.get_write_position_offset(index, 0) // 8
+        self._write_positions = words[first_word : first_word + len(self._ring_links)]
+        self._seen_write_positions = [0] * len(self._ring_links)
+        self._send_links.update((link.peer_rank, link) for link in self._ring_links)
+        self._doorbell = channels.get_doorbell(index)
+        self._epoll.register(self._doorbell, select.EPOLLIN)
+
+    def detach(self) -> None:
+        """Forget every message, receive, connection and counter, and the current step."""
+        for link in list(self._socket_links.values()):
+            self._close_connection(link)
+        for ring_link in self._ring_links:
+            ring_link.incoming = None  # A reference cycle would keep the memory mapped.
+        if self._channels is not None:
+            self._epoll.unregister(self._doorbell)
+            self._channels.close()
+        self._reset()
+
+    def add_connection(self, peer_rank: int, connection: socket.socket) -> None:
+        """Take ownership of `connection`. Only the first one to a peer is used for sending."""
+        link = self._send_links.get(peer_rank)
+        if not isinstance(link, SocketLink) or link.connection is not None or link.is_lost:
+            link = SocketLink(peer_rank, self.matcher, self._staging_buffer)
+            self._send_links.setdefault(peer_rank, link)
+        connection.setblocking(False)
+        link.connection = connection
+        self._socket_links[connection.fileno()] = link
+        self._epoll.register(connection, select.EPOLLIN)
+
+    def drop_connections(self, groups: Collection[int]) -> None:
+        """Close the connections to the ranks of `groups`. The next send requests a new one."""
+        for link in list(self._socket_links.values()):
+            if link.peer_rank // self.group_size in groups:
+                self._close_connection(link)
+        for peer_rank, send_link in list(self._send_links.items()):
+            if peer_rank // self.group_size in groups and isinstance(send_link, SocketLink):
+                del self._send_links[peer_rank]
+                self._backlog.discard(send_link)
+
+    def begin_step(self, step: int) -> None:
+        matcher = self.matcher
+        matcher.step = step
+        matcher.collective_calls.clear()
+        if matcher.unexpected_count:
+            matcher.check_no_late_message()
+
+    def end_step(self) -> None:
+        """Flush queued sends, and check that the step left no message or receive behind."""
+        matcher = self.matcher
+        if self.open_receives:
+            raise ProgramError(
+                f"Rank {self.rank} ended {describe_step(matcher.step)} while "
+                f"{min(receive.describe() for receive in self.open_receives)} was still posted. "
+                "Complete every receive with Wait or Test in the step that posts it."
+            )
+        while self._backlog:
+            link = self._backlog.pop()
+            if link.queue:
+                self._backlog.add(link)
+                self.wait(link.queue[-1])
+        if matcher.unexpected_count:
+            matcher.check_all_received()
+        if self.log is not None:
+            self.log.transfer_buffers(_END_OF_STEP_SIGNATURE, 0)
+        matcher.step = BETWEEN_STEPS
+
+    def wait_until(self, predicate: Callable[[], object]) -> None:
+        """Move bytes and serve the host until `predicate()` is true."""
+        while not predicate():
+            self._sleep(_PREDICATE_INTERVAL_SECONDS)
+
+    def start_recording(self, write: Callable[[Payload], None]) -> None:
+        """Pass the log to `write`, which must consume or copy its argument before it returns."""
+        self._start_log(Recorder(write))
+
+    def stop_recording(self) -> None:
+        if not self.is_replaying:
+            self.log = None
+
+    def start_replay(self, read_into: Callable[[memoryview], None]) -> None:
+        """Take the results of all calls from a log, and discard sends."""
+        self._start_log(Replayer(read_into))
+        self.is_replaying = True
+
+    def stop_replay(self) -> None:
+        if self.is_replaying:
+            self.log = None
+            self.is_replaying = False
+
+    def _start_log(self, log: Recorder | Replayer) -> None:
+        if self.log is not None:
+            raise RuntimeError(f"Rank {self.rank} is already recording or replaying.")
+        self.log = log
+
+    def start_send(
+        self, destination: int, context: int, tag: int, signature: bytes, payload: Payload
+    ) -> Send | None:
+        """Send to a world rank. Return None if `payload` is reusable, else the send to wait for."""
+        link = self._send_links.get(destination) or self._open_link(destination)
+        self._sent_count += 1
+        header = _pack_header(self.matcher.step, context, tag, len(payload), signature)
+        send = link.send(header, payload)
+        if send is not None:
+            self._backlog.add(link)
+        return send
+
+    def wait(self, operation: Send | Receive) -> None:
+        while not operation.is_complete:
+            if not self.poll():
+                self.wait_for_progress(operation.describe)
+
+    def poll(self) -> bool:
+        """Move the bytes that can move without blocking, and return whether any did."""
+        has_moved = self._flush_backlog() if self._backlog else False
+        positions = self._write_positions.tolist()
+        if positions != self._seen_write_positions:
+            self._read_rings(positions)
+            if not has_moved:
+                return True
+        events = self._epoll.poll(0, _MAX_EVENT_COUNT)
+        return (self._handle_events(events) or has_moved) if events else has_moved
+
+    def wait_for_progress(self, describe: Callable[[], str]) -> None:
+        """Block until bytes move. `describe` names the blocked call."""
+        start_time = start_cpu_time = 0.0
+        while True:
+            for _ in range(_POLLS_PER_CLOCK_READ):
+                os.sched_yield()
+                if self.poll():
+                    return
+            if not start_time:
+                start_time, start_cpu_time = time.monotonic(), time.thread_time()
+                continue
+            elapsed_seconds = time.monotonic() - start_time
+            preempted_seconds = elapsed_seconds - (time.thread_time() - start_cpu_time)
+            if elapsed_seconds > POLL_SECONDS or preempted_seconds > CONTENTION_SECONDS:
+                break
+        while (timeout := start_time + BLOCKED_REPORT_SECONDS - time.monotonic()) > 0:
+            if self._sleep(timeout):
+                return
+        self.matcher.check_collectives()
+        self._host.report_blocked(f"{describe()} in {describe_step(self.matcher.step)}")
+        try:
+            while not self._sleep(None):
+                pass
+        finally:
+            self._host.report_blocked(None)
+
+    def _sleep(self, timeout: float | None) -> bool:
+        """Wait for one event of any kind, and return whether bytes moved."""
+        sleep_flag = self._sleep_flag
+        sleep_flag[0] = 1
+        fence_memory()
+        has_moved = self._flush_backlog()
+        if has_moved or self._write_positions.tolist() != self._seen_write_positions:
+            timeout = 0
+        full_sockets = [
+            link.connection
+            for link in self._backlog
+            if isinstance(link, SocketLink) and link.connection is not None
+        ]
+        for connection in full_sockets:
+            self._epoll.modify(connection, select.EPOLLIN | select.EPOLLOUT)
+        try:
+            events = self._epoll.poll(timeout, _MAX_EVENT_COUNT)
+        finally:
+            sleep_flag[0] = 0
+            for connection in full_sockets:
+                self._epoll.modify(connection, select.EPOLLIN)
+        positions = self._write_positions.tolist()
+        if positions != self._seen_write_positions:
+            self._read_rings(positions)
+            has_moved = True
+        return self._handle_events(events) or has_moved
+
+    def _read_rings(self, positions: list[int]) -> None:
+        self._seen_write_positions = positions
+        index = 0
+        for link in self._ring_links:
+            if positions[index] != link.read_position:
+                link.read(positions[index])
+            index += 1  # noqa: SIM113 (enumerate is slower)
+
+    def _flush_backlog(self) -> bool:
+        has_moved = False
+        for link in list(self._backlog):
+            has_moved |= link.flush()
+            if not link.queue:
+                self._backlog.remove(link)
+        return has_moved
+
+    def _handle_events(self, events: list[tuple[int, int]]) -> bool:
+        has_moved = is_control_readable = False
+        for descriptor, _ in events:
+            link = self._socket_links.get(descriptor)
+            if link is not None:
+                if link.read():
+                    has_moved = True
+                elif link.is_lost:
+                    self._close_connection(link)
+                    self._host.report_link_lost(link.peer_rank)
+            elif descriptor == self._doorbell:
+                os.eventfd_read(descriptor)
+            elif descriptor == self._control_descriptor:
+                is_control_readable = True
+        # Last, because the host may close descriptors that `events` names.
+        if is_control_readable:
+            self._host.handle_control()
+        return has_moved
+
+    def _open_link(self, peer_rank: int) -> Link:
+        if self._channels is None:
+            raise RuntimeError(
+                f"Rank {self.rank} cannot send to rank {peer_rank}: its endpoint is not attached."
+            )
+        link = SocketLink(peer_rank, self.matcher, self._staging_buffer)
+        self._send_links[peer_rank] = link
+        self._host.request_connection(peer_rank)
+        return link
+
+    def _close_connection(self, link: SocketLink) -> None:
+        # The agent holds a duplicate, so closing alone would leave the epoll entry in place.
+        assert link.connection is not None
+        self._epoll.unregister(link.connection)
+        del self._socket_links[link.connection.fileno()]
+        link.connection.close()
+        link.connection = None

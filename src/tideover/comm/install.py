@@ -1,0 +1,63 @@
+"""Gives a process its world communicator."""
+
+import os
+import sys
+from importlib.machinery import ModuleSpec
+from importlib.util import module_from_spec
+from types import SimpleNamespace
+from typing import Any
+
+from tideover.comm import mpi
+from tideover.comm.communicator import SELF_CONTEXT, WORLD_CONTEXT, Comm, Intracomm
+from tideover.comm.endpoint import Endpoint
+from tideover.comm.messages import SETUP_STEP
+from tideover.comm.shared_memory import GroupChannels
+from tideover.errors import ProgramError
+
+# The version of mpi4py whose API is implemented.
+_MPI4PY_VERSION = "4.1.0"
+
+
+class _Options(SimpleNamespace):
+    """`mpi4py.rc`. Its options configure a native library, so they have no effect."""
+
+    def __call__(self, **options: object) -> None:
+        vars(self).update(options)
+
+
+class _SerialHost:
+    """The host of the only rank. It has no peers, and its control descriptor stays silent."""
+
+    def __init__(self) -> None:
+        self.control_descriptor = os.eventfd(0)
+
+    def handle_control(self) -> None:
+        os.eventfd_read(self.control_descriptor)
+
+    def request_connection(self, peer_rank: int) -> None:
+        raise RuntimeError(f"A world of one rank has no peer_rank={peer_rank}.")
+
+    report_link_lost = request_connection
+
+    def report_blocked(self, description: str | None) -> None:
+        raise ProgramError(f"Deadlock: the only rank is blocked in {description}.")
+
+
+def install_mpi4py(endpoint: Endpoint) -> Comm:
+    """Bind COMM_WORLD to `endpoint`, and make `import mpi4py` give this implementation."""
+    mpi.COMM_WORLD.bind(endpoint, range(endpoint.size), WORLD_CONTEXT)
+    mpi.COMM_SELF.bind(endpoint, [endpoint.rank], SELF_CONTEXT)
+    package = module_from_spec(ModuleSpec("mpi4py", None, is_package=True))
+    options = _Options(initialize=True, threads=False, thread_level="funneled", finalize=None)
+    vars(package).update(MPI=mpi, rc=options, __version__=_MPI4PY_VERSION)
+    modules: dict[str, Any] = {"mpi4py": package, "mpi4py.MPI": mpi, "mpi4py.rc": options}
+    sys.modules.update(modules)
+    return mpi.COMM_WORLD
+
+
+def create_serial_world() -> Comm:
+    """Return a world of one rank that needs neither an agent nor mpi4py."""
+    endpoint = Endpoint(0, 1, 1, _SerialHost())
+    endpoint.attach(GroupChannels.create(1))
+    endpoint.begin_step(SETUP_STEP)
+    return Intracomm().bind(endpoint, range(1), WORLD_CONTEXT)

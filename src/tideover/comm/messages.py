@@ -1,0 +1,146 @@
+"""The message header, call signatures, and the state of a send or receive in progress."""
+
+import struct
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+
+# The values of MPICH.
+ANY_SOURCE = -2
+ANY_TAG = -1
+PROC_NULL = -1
+UNDEFINED = -32766
+
+SETUP_STEP = -1
+BETWEEN_STEPS = -2
+
+# Step, context, tag, payload size, signature. A communicator's even context carries its
+# point-to-point messages. The next odd one carries its collectives, tagged by sequence number.
+HEADER = struct.Struct("<qQqQ16s")
+
+# Call, element type, operation, root or peer, size in bytes. A negative field does not apply.
+SIGNATURE = struct.Struct("<Bbbxiq")
+NO_SIGNATURE = bytes(SIGNATURE.size)
+
+CALL_NAMES = (
+    *("Send", "send", "Recv", "recv", "Wait", "Waitany", "Waitsome", "Testall", "Testany"),
+    *("Testsome", "Probe", "Iprobe", "end of step", "Barrier", "Bcast", "bcast", "Reduce"),
+    *("reduce", "Allreduce", "allreduce", "Reduce_scatter", "Scan", "scan", "Exscan", "exscan"),
+    *("Gather", "Gatherv", "gather", "Scatter", "Scatterv", "scatter", "Allgather", "Allgatherv"),
+    *("allgather", "Alltoall", "Alltoallv", "alltoall", "Split", "Dup", "Create_cart"),
+)
+CALL_CODES = {name: code for code, name in enumerate(CALL_NAMES, 1)}
+FIRST_COLLECTIVE_CODE = CALL_CODES["Barrier"]
+
+ELEMENT_TYPE_NAMES = (
+    *("byte", "bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
+    *("float16", "float32", "float64", "longdouble", "complex64", "complex128", "clongdouble"),
+)
+
+
+class OperationCode(IntEnum):
+    USER_DEFINED = 0
+    SUM = 1
+    PROD = 2
+    MAX = 3
+    MIN = 4
+    LAND = 5
+    LOR = 6
+    LXOR = 7
+    BAND = 8
+    BOR = 9
+    BXOR = 10
+    MAXLOC = 11
+    MINLOC = 12
+
+
+Payload = bytes | memoryview
+
+
+def create_signature(
+    call_name: str, peer: int = -1, size: int = -1, element_type: int = -1, operation: int = -1
+) -> bytes:
+    return SIGNATURE.pack(CALL_CODES[call_name], element_type, operation, peer, size)
+
+
+def describe_call(signature: bytes, tag: int = -1) -> str:
+    code, element_type, operation, peer, size = SIGNATURE.unpack(signature)
+    fields = (
+        (peer, f"{'root' if code >= FIRST_COLLECTIVE_CODE else 'peer'}={peer}"),
+        (tag, f"tag={tag}"),
+        (size, f"bytes={size}"),
+        (element_type, f"dtype={ELEMENT_TYPE_NAMES[element_type]}"),
+        (operation, f"op={OperationCode(max(operation, 0)).name}"),
+    )
+    return f"{CALL_NAMES[code - 1]}({', '.join(text for value, text in fields if value >= 0)})"
+
+
+def describe_step(step: int) -> str:
+    return {SETUP_STEP: "set-up", BETWEEN_STEPS: "no step"}.get(step, f"step {step}")
+
+
+def describe_envelope(source: int, tag: int) -> str:
+    source_text = "ANY_SOURCE" if source == ANY_SOURCE else source
+    return f"source={source_text}, tag={'ANY_TAG' if tag == ANY_TAG else tag}"
+
+
+def allocate_buffer(size: int) -> memoryview:
+    """Return `size` uninitialised bytes."""
+    return np.empty(size, np.uint8).data
+
+
+class Receive:
+    """A posted receive, or a message that arrived before its receive was posted.
+
+    `source` is a world rank. Matching replaces wildcards in `source` and `tag` and sets `size`.
+    A `buffer` of None accepts any size and is replaced by the payload.
+    """
+
+    __slots__ = (
+        "buffer",
+        "context",
+        "is_complete",
+        "link",
+        "order",
+        "signature",
+        "size",
+        "source",
+        "step",
+        "tag",
+    )
+    size: int
+    order: int  # The number of ANY_SOURCE receives that were posted before this one.
+    step: int  # Set for a message without a receive.
+    link: Any  # Set while the payload is partly received.
+
+    def __init__(self, source: int, context: int, tag: int, buffer: Any, signature: bytes) -> None:
+        self.source = source
+        self.context = context
+        self.tag = tag
+        self.buffer = buffer
+        self.signature = signature
+        self.is_complete = False
+
+    def describe(self) -> str:
+        if self.signature == NO_SIGNATURE:
+            return f"Recv({describe_envelope(self.source, self.tag)})"
+        return f"{describe_call(self.signature)} waiting for rank {self.source}"
+
+
+class Send:
+    """A message that its link has not accepted in full. `header` is the part still to be sent."""
+
+    __slots__ = ("destination", "envelope", "header", "is_complete", "payload")
+
+    def __init__(self, destination: int, header: bytes, payload: Payload) -> None:
+        self.destination = destination
+        self.envelope = self.header = header
+        self.payload = memoryview(payload)
+        self.is_complete = False
+
+    def describe(self) -> str:
+        _, _, tag, _, signature = HEADER.unpack(self.envelope)
+        if signature == NO_SIGNATURE:
+            return f"Send(dest={self.destination}, tag={tag})"
+        return f"{describe_call(signature)} sending to rank {self.destination}"

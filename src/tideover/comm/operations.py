@@ -1,0 +1,183 @@
+"""Reduction operations, and the encodings of the values that they combine."""
+
+import operator
+import pickle
+import struct
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from tideover.comm.collectives import Reduction
+from tideover.comm.datatypes import BYTE, Datatype
+from tideover.comm.messages import OperationCode, Payload
+from tideover.errors import ProgramError
+
+Combine = Callable[[Any, Any], Any]
+
+# An encoded list of objects starts with one of these bytes, or with pickle's 0x80.
+_FLOAT_MARKER, _FLOAT64_MARKER, _NUMPY_SCALAR_MARKER = range(3)
+_MARKED_DOUBLE = struct.Struct("=Bd")
+_DOUBLE = struct.Struct("=d")
+_NUMPY_SCALAR_TYPECHARS = {np.dtype(typechar).type: typechar for typechar in "?bhilqBHILQefgFDG"}
+IMMUTABLE_TYPES = frozenset({bool, int, float, complex, np.float64, *_NUMPY_SCALAR_TYPECHARS})
+
+
+def encode_object(value: Any) -> bytes:
+    return pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+
+
+def _encode_objects(values: list[Any]) -> bytes:
+    # Pickling a NumPy scalar costs more than sending it.
+    if len(values) == 1:
+        value = values[0]
+        value_type = type(value)
+        if value_type is np.float64:
+            return _MARKED_DOUBLE.pack(_FLOAT64_MARKER, value)
+        if value_type is float:
+            return _MARKED_DOUBLE.pack(_FLOAT_MARKER, value)
+        if value_type in _NUMPY_SCALAR_TYPECHARS:
+            marker = bytes((_NUMPY_SCALAR_MARKER, ord(_NUMPY_SCALAR_TYPECHARS[value_type])))
+            return marker + bytes(value.data)
+    elif all(type(value) is np.float64 for value in values):
+        return bytes((_NUMPY_SCALAR_MARKER, ord("d"))) + _encode_doubles(values)
+    return encode_object(values)
+
+
+def _decode_objects(payload: Payload) -> list[Any]:
+    marker = payload[0]
+    if marker == _FLOAT64_MARKER:
+        return [np.float64(_MARKED_DOUBLE.unpack(payload)[1])]
+    if marker == _FLOAT_MARKER:
+        return [_MARKED_DOUBLE.unpack(payload)[1]]
+    if marker == _NUMPY_SCALAR_MARKER:
+        return list(np.frombuffer(payload[2:], chr(payload[1])))
+    values: list[Any] = pickle.loads(payload)
+    return values
+
+
+def _encode_doubles(values: list[float]) -> bytes:
+    if len(values) == 1:
+        return _DOUBLE.pack(values[0])
+    return struct.pack(f"={len(values)}d", *values)
+
+
+def _decode_doubles(payload: Payload) -> list[float]:
+    if len(payload) == 8:
+        return [*_DOUBLE.unpack(payload)]
+    return [*struct.unpack(f"={len(payload) // 8}d", payload)]
+
+
+def _encode_arrays(values: list[Any]) -> Payload:
+    array = values[0] if len(values) == 1 else np.concatenate(values)
+    return pickle.PickleBuffer(array).raw()
+
+
+# The sum of one double per rank, with Python floats instead of arrays.
+DOUBLE_SUM = Reduction(operator.add, _encode_doubles, _decode_doubles)
+# Carries only the fact that ranks have arrived.
+SYNCHRONIZATION = Reduction(
+    operator.or_, lambda values: bytes(len(values)), lambda payload: [*payload]
+)
+
+
+def create_object_reduction(combine: Combine) -> Reduction:
+    return Reduction(combine, _encode_objects, _decode_objects)
+
+
+class Op:
+    """A reduction operation. Operands are always combined in rank order."""
+
+    def __init__(
+        self,
+        code: OperationCode,
+        combine_objects: Combine,
+        combine_arrays: Combine | None = None,
+        dtype_kinds: str = "",
+        is_commutative: bool = True,
+    ) -> None:
+        self.code = int(code)
+        self.is_predefined = code != OperationCode.USER_DEFINED
+        self.is_commutative = is_commutative
+        self.object_reduction = create_object_reduction(combine_objects)
+        self._combine_arrays = combine_arrays
+        self._dtype_kinds = dtype_kinds
+        self._user_function: Any = None
+
+    @classmethod
+    def Create(cls, function: Callable[[Any, Any, Any], Any], commute: bool = False) -> "Op":
+        """`function(left, right, datatype)` updates the buffer `right`, or returns an object."""
+        operation = cls(
+            OperationCode.USER_DEFINED,
+            lambda left, right: function(left, right, None),
+            is_commutative=commute,
+        )
+        operation._user_function = function
+        return operation
+
+    def __call__(self, x: Any, y: Any) -> Any:
+        return self.object_reduction.combine(x, y)
+
+    def __repr__(self) -> str:
+        return f"MPI.{OperationCode(self.code).name}"
+
+    def Is_commutative(self) -> bool:
+        return self.is_commutative
+
+    def Free(self) -> None:
+        """An operation holds nothing but Python objects, so there is nothing to release."""
+
+    free = Free
+
+    def create_array_reduction(self, datatype: Datatype, count: int) -> Reduction:
+        """Return the reduction of one-dimensional arrays of `count` items."""
+        dtype = datatype.dtype
+
+        def decode(payload: Payload) -> list[Any]:
+            array = np.frombuffer(payload, dtype)
+            return [array] if len(array) == count else list(array.reshape(-1, count))
+
+        def call_user_function(left: Any, right: Any) -> Any:
+            result = right.copy()
+            self._user_function(left.view(np.uint8).data, result.view(np.uint8).data, datatype)
+            return result
+
+        if not self.is_predefined:
+            return Reduction(call_user_function, _encode_arrays, decode)
+        kind = "V" if datatype is BYTE else dtype.kind
+        if self._combine_arrays is None or kind not in self._dtype_kinds:
+            raise ProgramError(
+                f"{self!r} is not defined for buffers of {datatype.name}. "
+                "Use another datatype, or the lowercase method for Python objects."
+            )
+        return Reduction(self._combine_arrays, _encode_arrays, decode)
+
+
+def _keep_dtype(function: np.ufunc) -> Combine:
+    return lambda left, right: function(left, right).astype(left.dtype)
+
+
+def _select_location(is_better: Combine) -> Combine:
+    def select(left: Any, right: Any) -> Any:
+        (left_value, left_index), (right_value, right_index) = left, right
+        if is_better(right_value, left_value) or (
+            not is_better(left_value, right_value) and right_index < left_index
+        ):
+            return right_value, right_index
+        return left_value, left_index
+
+    return select
+
+
+SUM = Op(OperationCode.SUM, operator.add, np.add, "iufc")
+PROD = Op(OperationCode.PROD, operator.mul, np.multiply, "iufc")
+MAX = Op(OperationCode.MAX, max, np.maximum, "biuf")
+MIN = Op(OperationCode.MIN, min, np.minimum, "biuf")
+LAND = Op(OperationCode.LAND, lambda x, y: x and y, _keep_dtype(np.logical_and), "biu")
+LOR = Op(OperationCode.LOR, lambda x, y: x or y, _keep_dtype(np.logical_or), "biu")
+LXOR = Op(OperationCode.LXOR, lambda x, y: bool(x) != bool(y), _keep_dtype(np.logical_xor), "biu")
+BAND = Op(OperationCode.BAND, operator.and_, np.bitwise_and, "biuV")
+BOR = Op(OperationCode.BOR, operator.or_, np.bitwise_or, "biuV")
+BXOR = Op(OperationCode.BXOR, operator.xor, np.bitwise_xor, "biuV")
+MAXLOC = Op(OperationCode.MAXLOC, _select_location(operator.gt))
+MINLOC = Op(OperationCode.MINLOC, _select_location(operator.lt))

@@ -1,0 +1,251 @@
+"""The point-to-point methods of a communicator."""
+
+import os
+import pickle
+from collections.abc import Sequence
+from typing import Any
+
+from tideover.comm.collectives import Collectives
+from tideover.comm.datatypes import parse_buffer
+from tideover.comm.endpoint import Endpoint
+from tideover.comm.messages import (
+    ANY_SOURCE,
+    ANY_TAG,
+    NO_SIGNATURE,
+    PROC_NULL,
+    Payload,
+    Receive,
+    Send,
+    create_signature,
+    describe_envelope,
+)
+from tideover.comm.operations import encode_object
+from tideover.comm.requests import Prequest, Request, Status
+from tideover.errors import ProgramError
+
+TAG_UPPER_BOUND = 2**31 - 1
+
+
+class PointToPoint:
+    """A communicator holds no message state, so it stays valid across rollbacks and replay."""
+
+    _endpoint: Endpoint
+    _collectives: Collectives
+    _members: Sequence[int]  # The world rank of each rank.
+    _context: int
+    rank: int
+    size: int
+
+    def Send(self, buf: Any, dest: int, tag: int = 0) -> None:
+        if dest != PROC_NULL:
+            send = self._start_send(parse_buffer(buf)[0], dest, tag)
+            if send is not None:
+                self._endpoint.wait(send)
+
+    def send(self, obj: Any, dest: int, tag: int = 0) -> None:
+        self.isend(obj, dest, tag).wait()
+
+    def Isend(self, buf: Any, dest: int, tag: int = 0) -> Request:
+        if dest == PROC_NULL:
+            return Request(self)
+        return Request(self, self._start_send(parse_buffer(buf)[0], dest, tag))
+
+    def isend(self, obj: Any, dest: int, tag: int = 0) -> Request:
+        if dest == PROC_NULL:
+            return Request(self)
+        return Request(self, self._start_send(encode_object(obj), dest, tag))
+
+    # A ready send may be implemented as a standard one.
+    Rsend = Send
+    Irsend = Isend
+
+    def Recv(
+        self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> None:
+        if source == PROC_NULL:
+            Request(self).wait(status)
+        else:
+            receive = self._start_receive(parse_buffer(buf, True)[0], source, tag)
+            self._finish_receive(receive, tag, status)
+
+    def recv(
+        self,
+        buf: Any = None,
+        source: int = ANY_SOURCE,
+        tag: int = ANY_TAG,
+        status: Status | None = None,
+    ) -> Any:
+        """Receive an object of any size. `buf` is not needed and is ignored."""
+        if source == PROC_NULL:
+            return Request(self).wait(status)
+        receive = self._start_receive(None, source, tag)
+        self._finish_receive(receive, tag, status)
+        return pickle.loads(receive.buffer)
+
+    def Irecv(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Request:
+        if source == PROC_NULL:
+            return Request(self)
+        return self._create_receive_request(parse_buffer(buf, True)[0], source, tag)
+
+    def irecv(self, buf: Any = None, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Request:
+        if source == PROC_NULL:
+            return Request(self)
+        return self._create_receive_request(None, source, tag)
+
+    def Sendrecv(
+        self,
+        sendbuf: Any,
+        dest: int,
+        sendtag: int = 0,
+        recvbuf: Any = None,
+        source: int = ANY_SOURCE,
+        recvtag: int = ANY_TAG,
+        status: Status | None = None,
+    ) -> None:
+        # Starting a send reads nothing, so the receive is still posted before its message is read.
+        send = None
+        if dest != PROC_NULL:
+            send = self._start_send(parse_buffer(sendbuf)[0], dest, sendtag)
+        self.Recv(recvbuf, source, recvtag, status)
+        if send is not None:
+            self._endpoint.wait(send)
+
+    def sendrecv(
+        self,
+        sendobj: Any,
+        dest: int,
+        sendtag: int = 0,
+        recvbuf: Any = None,
+        source: int = ANY_SOURCE,
+        recvtag: int = ANY_TAG,
+        status: Status | None = None,
+    ) -> Any:
+        request = self.isend(sendobj, dest, sendtag)
+        result = self.recv(recvbuf, source, recvtag, status)
+        request.wait()
+        return result
+
+    def Sendrecv_replace(
+        self,
+        buf: Any,
+        dest: int,
+        sendtag: int = 0,
+        source: int = ANY_SOURCE,
+        recvtag: int = ANY_TAG,
+        status: Status | None = None,
+    ) -> None:
+        copy = parse_buffer(buf)[0].tobytes()
+        self.Sendrecv(copy, dest, sendtag, buf, source, recvtag, status)
+
+    def Send_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
+        if dest == PROC_NULL:
+            return Prequest(lambda: Request(self))
+        view = parse_buffer(buf)[0]
+        return Prequest(lambda: Request(self, self._start_send(view, dest, tag)))
+
+    Rsend_init = Send_init
+
+    def Recv_init(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Prequest:
+        if source == PROC_NULL:
+            return Prequest(lambda: Request(self))
+        view = parse_buffer(buf, True)[0]
+        return Prequest(lambda: self._create_receive_request(view, source, tag))
+
+    def Probe(
+        self, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> bool:
+        return self._probe("Probe", source, tag, status)
+
+    def Iprobe(
+        self, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> bool:
+        return self._probe("Iprobe", source, tag, status)
+
+    probe = Probe
+    iprobe = Iprobe
+
+    def _start_send(self, payload: Payload, dest: int, tag: int) -> "PendingSend":
+        """Send a buffer's memoryview, or the bytes of a pickled object."""
+        if not (0 <= dest < self.size and 0 <= tag <= TAG_UPPER_BOUND):
+            raise self._create_envelope_error("dest", dest, tag)
+        endpoint = self._endpoint
+        if endpoint.log is not None:
+            # The size of a pickle may differ between runs, so it is not part of the call.
+            if isinstance(payload, bytes):
+                signature = create_signature("send", dest)
+            else:
+                signature = create_signature("Send", dest, len(payload))
+            endpoint.log.transfer_buffers(signature, self._context, tag)
+            if endpoint.is_replaying:
+                return None
+        return endpoint.start_send(self._members[dest], self._context, tag, NO_SIGNATURE, payload)
+
+    def _start_receive(self, view: memoryview | None, source: int, tag: int) -> Receive:
+        world_source = self._translate_source(source, tag)
+        receive = Receive(world_source, self._context, tag, view, NO_SIGNATURE)
+        endpoint = self._endpoint
+        if endpoint.log is not None:
+            if view is None:
+                signature = create_signature("recv", source)
+            else:
+                signature = create_signature("Recv", source, len(view))
+            endpoint.log.transfer_buffers(signature, self._context, tag)
+            if endpoint.is_replaying:
+                return receive
+        endpoint.matcher.post(receive)
+        return receive
+
+    def _create_receive_request(self, view: memoryview | None, source: int, tag: int) -> Request:
+        receive = self._start_receive(view, source, tag)
+        self._endpoint.open_receives.add(receive)
+        return Request(self, receive, tag, view is None)
+
+    def _finish_receive(self, receive: Receive, tag: int, status: Status | None) -> None:
+        endpoint = self._endpoint
+        if not (receive.is_complete or endpoint.is_replaying):
+            endpoint.wait(receive)
+        if endpoint.log is not None:
+            endpoint.log.transfer_message(receive, tag)
+        if status is not None:
+            status.update(self._members.index(receive.source), receive.tag, receive.size)
+
+    def _probe(self, call_name: str, source: int, tag: int, status: Status | None) -> bool:
+        if source == PROC_NULL:
+            return Request(self).Wait(status)
+        world_source = self._translate_source(source, tag)
+        endpoint = self._endpoint
+        outcome = None
+        while not endpoint.is_replaying:
+            message = endpoint.matcher.find_message(world_source, self._context, tag)
+            if message is not None:
+                outcome = self._members.index(message.source), message.tag, message.size
+                break
+            if endpoint.poll():
+                continue
+            if call_name == "Iprobe":
+                os.sched_yield()
+                break
+            endpoint.wait_for_progress(lambda: f"Probe({describe_envelope(world_source, tag)})")
+        if endpoint.log is not None:
+            signature = create_signature(call_name, source)
+            outcome = endpoint.log.transfer_poll(signature, self._context, outcome, tag)
+        if outcome is not None and status is not None:
+            status.update(*outcome)
+        return outcome is not None
+
+    def _translate_source(self, source: int, tag: int) -> int:
+        if ANY_TAG <= tag <= TAG_UPPER_BOUND:
+            if 0 <= source < self.size:
+                return self._members[source]
+            if source == ANY_SOURCE and self.size:
+                return ANY_SOURCE
+        raise self._create_envelope_error("source", source, tag)
+
+    def _create_envelope_error(self, parameter: str, peer: int, tag: int) -> ProgramError:
+        return ProgramError(
+            f"Invalid {parameter}={peer} or tag={tag}: the communicator has {self.size} ranks, "
+            f"and a tag is between 0 and {TAG_UPPER_BOUND}."
+        )
+
+
+PendingSend = Send | None
