@@ -44,10 +44,11 @@ def compute_identity(program: Program, input_files: Sequence[Path]) -> dict[str,
     identity = {
         "python": f"{sys.version_info.major}.{sys.version_info.minor}",
         "arguments": shlex.join(program.arguments).encode(errors="backslashreplace").decode(),
-        "program": f"-m {program.target}" if program.is_module else Path(program.target).name,
         **scan.source_digests,
     }
-    for package in {RUNTIME_PACKAGE, "numpy", *scan.packages} - {REPLACED_PACKAGE}:
+    if program.is_module:
+        identity["main module"] = program.target
+    for package in {RUNTIME_PACKAGE, "numpy", *scan.packages}:
         for name, version in find_versions(package).items():
             identity[f"version of {name}"] = version
     for index, path in enumerate(input_files, start=1):
@@ -69,7 +70,7 @@ def describe_differences(expected: dict[str, str], actual: dict[str, str]) -> li
 
 
 def list_imported_packages(program: Program) -> set[str]:
-    """Return the installed top-level packages that the program imports, other than the runtime."""
+    """Return the third-party packages that `program` imports, except tideover and mpi4py."""
     return ImportScan(program).packages
 
 
@@ -134,6 +135,7 @@ class ImportScan:
         # The first entry is the one that `python` adds for this kind of program.
         directory = Path.cwd() if program.is_module else Path(program.target).resolve().parent
         self._search_path = [str(directory), *map(os.path.abspath, sys.path)]
+        machinery.PathFinder.invalidate_caches()
         if program.is_module:
             self._pending.append(self._find_main_module(program.target))
         else:
@@ -175,7 +177,9 @@ class ImportScan:
         top_name = name.partition(".")[0]
         if parent_name:
             self._pending.append(parent_name)
-        if top_name == RUNTIME_PACKAGE and not is_inside(name, EXAMPLES_PACKAGE):
+        if top_name in (RUNTIME_PACKAGE, REPLACED_PACKAGE) and not is_inside(
+            name, EXAMPLES_PACKAGE
+        ):
             return
         top_spec = self._find_spec(top_name)
         if top_spec is None or self._is_standard_library(top_spec):

@@ -21,6 +21,7 @@ from tideover.output.manifest import (
 from tideover.output.open_files import OpenFileTracker
 from tideover.output.restore import RestorePlan
 from tideover.output.scanner import FileScanner, list_tree, open_for_reading
+from tideover.store.keys import InvalidKeyError, validate_key
 
 
 class OutputSnapshot:
@@ -65,19 +66,21 @@ def create_modification_error(path: str) -> ProgramError:
 
 def check_path(path: str, status: os.stat_result) -> None:
     """Raise `ProgramError` unless a manifest and the store can represent this directory entry."""
+    try:
+        validate_key(path)
+    except InvalidKeyError as error:
+        raise ProgramError(f"output path {path!r} cannot be published: {error}") from error
     if stat.S_ISLNK(status.st_mode):
         problem = "is a symbolic link"
     elif not (stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)):
         problem = "is a special file"
     elif stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
         problem = f"has {status.st_nlink} hard links"
-    elif not path.isascii() and any("\ud800" <= character <= "\udfff" for character in path):
-        problem = "has a name that is not valid UTF-8"
     else:
         return
     raise ProgramError(
         f"output path {path!r} {problem}; the output directory may hold only directories and "
-        "regular files with one link and a UTF-8 name"
+        "regular files with one link"
     )
 
 
@@ -91,7 +94,9 @@ class OutputDirectory:
         self._scanner = FileScanner(self._root)
         self._open_files = OpenFileTracker(self._root)
         self._stored_digests: set[str] = set()
-        self._set_manifest(Manifest())
+        self._manifest = Manifest()
+        self._encoded_manifest = msgspec.msgpack.encode(self._manifest)
+        self._inline: list[ChunkReference] = []
 
     def check_open_files(self) -> None:
         """Flush logs in append mode. Raise `ProgramError` for any other file open for writing."""
@@ -132,6 +137,13 @@ class OutputDirectory:
         within the output directory are added to it.
         """
         self._plan_restore(section).apply(staging_directory)
+        self.adopt_section(section)
+
+    def adopt_section(self, section: OutputSection) -> None:
+        """Continue from a section that another process wrote, without changing the directory.
+
+        Later snapshots keep its chunk boundaries and omit the chunks that it does not inline.
+        """
         digests = {reference.digest for reference in section.manifest.list_chunks()}
         self.mark_stored(digests - section.inline_chunks.keys())
         self._set_manifest(section.manifest)
