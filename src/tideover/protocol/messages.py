@@ -150,6 +150,7 @@ class InstanceReport(Value, frozen=True):
         position: The checkpoint whose state a held instance has.
         limit: (checkpoint id, step) such that no rank passes the step before the cut is decided.
         end_step: The step at which all of its ranks reached the end of `job.run`.
+        is_routed: The node's plan routes the group to it; otherwise it is a standby.
     """
 
     instance_id: str
@@ -163,6 +164,7 @@ class InstanceReport(Value, frozen=True):
     end_step: int | None = None
     step_count: int | None = None
     failure: Failure | None = None
+    is_routed: bool = False
 
 
 class Progress(Value, frozen=True):

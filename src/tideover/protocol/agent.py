@@ -1,0 +1,124 @@
+"""The agent's state machine: executes the coordinator's directive and reports the node's state."""
+
+from tideover.protocol import events, history, instructions
+from tideover.protocol.cache import CacheState
+from tideover.protocol.identifiers import NO_BALLOT, Ballot
+from tideover.protocol.instance import InstanceState
+from tideover.protocol.instructions import Output
+from tideover.protocol.messages import (
+    Directive,
+    LinkFailure,
+    Measurements,
+    NodeState,
+    Plan,
+    PlanHeader,
+    Report,
+)
+from tideover.protocol.parameters import Parameters
+
+
+class AgentState:
+    """Keeps following the last directive while the node has no coordinator.
+
+    Attributes:
+        link_failures: Failures that have not been sent to the coordinator yet.
+    """
+
+    def __init__(self, node_id: str, parameters: Parameters, output: Output) -> None:
+        self.plan = Plan(PlanHeader(), (None,) * parameters.group_count)
+        self.directive = Directive()
+        self.cache = CacheState(output, parameters.heartbeat_seconds)
+        self.link_failures: list[LinkFailure] = []
+        self.deadline: float | None = None
+        self._node_id = node_id
+        self._parameters = parameters
+        self._output = output
+        self._ballot = NO_BALLOT
+        self._instances: dict[str, InstanceState] = {}
+        self._owned_groups: list[int] = []
+        self._sample = events.Sampled((), Measurements())
+        self._notice_seconds: float | None = None
+        self._is_stop_requested = False
+        self._error: str | None = None
+
+    def handle(self, event: events.Event, now: float) -> None:
+        """Apply an event from the ranks, the cache or the user."""
+        match event:
+            case events.InstanceEvent() if event.instance_id in self._instances:
+                self._instances[event.instance_id].handle(event)
+            case events.BundleEvent():
+                if failure := self.cache.handle(event, now):
+                    self.link_failures.append(failure)
+            case events.LinkFailed() if event.failure not in self.link_failures:
+                self.link_failures.append(event.failure)
+            case events.Sampled():
+                self._sample = event
+            case events.Noticed(notice_seconds=seconds):
+                # A repeated notice can only bring the deadline forward.
+                if self.deadline is None or now + seconds < self.deadline or self.deadline < now:
+                    self.deadline, self._notice_seconds = now + seconds, seconds
+                    self._output.append(history.NoticeReceived(notice_seconds=seconds))
+            case events.StopRequested():
+                self._is_stop_requested = True
+            case events.ErrorRaised():
+                self._error = self._error or event.message
+
+    def apply(self, plan: Plan | None, directive: Directive, ballot: Ballot, now: float) -> None:
+        """Accept a directive, with the plan that preceded it if there is a new one."""
+        self.directive, self._ballot = directive, ballot
+        if plan is not None:
+            self.plan = plan
+            self._owned_groups = [
+                group
+                for group, route in enumerate(plan.routes)
+                if route is not None and route.node_id == self._node_id
+            ]
+        ordered_ids = {order.instance_id for order in directive.instances}
+        for instance_id in [key for key in self._instances if key not in ordered_ids]:
+            self._instances.pop(instance_id).stop()
+        if plan is not None:
+            self._output.append(instructions.ApplyPlan(plan))
+        self._reconcile(now)
+        self.cache.release_unretained(directive.retained_ids)
+
+    def poll(self, now: float) -> None:
+        """Issue the instructions that events and timers call for."""
+        if self.deadline is not None and self._notice_seconds is not None:
+            grace_seconds = max(self._notice_seconds / 2, self._parameters.failure_timeout_seconds)
+            if now > self.deadline + grace_seconds:
+                self.deadline = self._notice_seconds = None
+                self._output.append(history.NoticeExpired())
+        self._reconcile(now)
+
+    def get_state(self) -> NodeState:
+        """Return the part of the report that changes only on an event."""
+        instances = self._instances.values()
+        return NodeState(
+            plan=self.plan.header,
+            instances=tuple(instance.report for instance in instances),
+            bundles=tuple(self.cache.digests.items()),
+            stored=tuple(sorted(self.cache.stored)),
+            corrupt_in_store=tuple(sorted(self.cache.corrupt_in_store)),
+            published=tuple(sorted(self.cache.published)),
+            unusable_ids=tuple(item.unusable_id for item in instances if item.unusable_id),
+            notice_seconds=self._notice_seconds,
+            is_stop_requested=self._is_stop_requested,
+            error=self._error,
+        )
+
+    def create_report(self, state: NodeState | None, now: float) -> Report:
+        """Return a report with the latest sample."""
+        seconds_to_deadline = None if self.deadline is None else self.deadline - now
+        return Report(state, self._sample.progress, self._sample.measurements, seconds_to_deadline)
+
+    def _reconcile(self, now: float) -> None:
+        launch_id = self.plan.header.launch_id
+        for order in self.directive.instances if launch_id else ():
+            if order.instance_id not in self._instances:
+                self._instances[order.instance_id] = InstanceState(
+                    order, launch_id or "", self.cache, self._output
+                )
+            self._instances[order.instance_id].reconcile(
+                order, self.plan, self.directive, self._ballot
+            )
+        self.cache.reconcile(self.directive, self._owned_groups, now)

@@ -1,0 +1,174 @@
+"""The agent's inventory of bundles, and the transfers that the directive orders."""
+
+from collections.abc import Iterable
+
+from tideover.protocol import events, history, instructions
+from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.instructions import Output
+from tideover.protocol.messages import Directive, FetchOrder, LinkFailure, Source
+
+
+class CacheState:
+    """Tracks which bundles this node holds, fetches, uploads and publishes.
+
+    Attributes:
+        digests: Held bundles. The digest is None while the node's own ranks produce the bundle.
+    """
+
+    def __init__(self, output: Output, retry_seconds: float) -> None:
+        self.digests: dict[BundleKey, str | None] = {}
+        self.stored: set[BundleKey] = set()
+        self.corrupt_in_store: set[BundleKey] = set()
+        self.published: set[BundleKey] = set()
+        self.publishing: dict[BundleKey, bool] = {}
+        self._output = output
+        self._retry_seconds = retry_seconds
+        self._fetching: dict[BundleKey, Source | None] = {}
+        self._failed_at: dict[tuple[BundleKey, Source | None], float] = {}
+        self._uploading: set[BundleKey] = set()
+        self._upload_rate: float | None = None
+        self._published_early: set[BundleKey] = set()
+
+    def expect(self, key: BundleKey) -> None:
+        """Note that this node's ranks are about to produce the bundle."""
+        self.release(key)
+        self.digests[key] = None
+
+    def release(self, key: BundleKey, *, is_corrupt: bool = False) -> None:
+        """Drop the bundle, and any transfer of it."""
+        self._cancel_fetch(key)
+        self._cancel_upload(key)
+        if key in self.digests:
+            if self.digests.pop(key) is not None:
+                self._output.append(
+                    history.BundleReleased(
+                        checkpoint_id=key[0], group=key[1], is_corrupt=is_corrupt
+                    )
+                )
+            self._output.append(instructions.ReleaseBundle(key))
+
+    def handle(self, event: events.BundleEvent, now: float) -> LinkFailure | None:
+        """Apply an event. Return the failure to report if a peer was unreachable."""
+        key = event.key
+        checkpoint_id, group = key
+        match event:
+            case events.BundleReady(digest=digest):
+                self._add_bundle(key, digest)
+            case events.BundleCorrupt():
+                self._report_problem(f"the cached copy of {_describe(key)} is corrupt")
+                self.publishing.pop(key, None)
+                self.release(key, is_corrupt=True)
+            case events.FetchFailed() if key in self._fetching:
+                source = self._fetching.pop(key)
+                self._failed_at[key, source] = now
+                if event.cause == "corrupt":
+                    self._report_problem(f"could not fetch {_describe(key)}: {event.message}")
+                    if source is None:
+                        self.corrupt_in_store.add(key)
+                elif event.cause == "unreachable" and source is not None:
+                    return LinkFailure(source.node_id)
+            case events.UploadDone() if key in self._uploading:
+                self._uploading.remove(key)
+                self.stored.add(key)
+                self._output.append(
+                    history.BundleStored(
+                        checkpoint_id=checkpoint_id, group=group, digest=self.digests[key] or ""
+                    )
+                )
+            case events.PublishDone() if key in self.publishing:
+                is_final = self.publishing.pop(key)
+                (self.published if is_final else self._published_early).add(key)
+                self._output.append(
+                    history.OutputPublished(
+                        checkpoint_id=checkpoint_id, group=group, is_final=is_final
+                    )
+                )
+        return None
+
+    def release_unretained(self, retained_ids: Iterable[str]) -> None:
+        """Forget everything about other checkpoints."""
+        retained = set(retained_ids)
+        for key in [key for key in self.digests if key[0] not in retained]:
+            self.release(key)
+        for keys in (self.stored, self.corrupt_in_store, self.published, self._published_early):
+            keys -= {key for key in keys if key[0] not in retained}
+        self._failed_at = {
+            attempt: time for attempt, time in self._failed_at.items() if attempt[0][0] in retained
+        }
+
+    def reconcile(self, directive: Directive, owned_groups: Iterable[int], now: float) -> None:
+        """Start and cancel transfers so that they match the directive."""
+        orders = {order.key: order for order in directive.fetches}
+        for key, source in list(self._fetching.items()):
+            if key not in orders or source not in orders[key].sources:
+                self._cancel_fetch(key)
+        for order in directive.fetches:
+            self._fetch(order, now)
+
+        for key in sorted(self._uploading.difference(directive.uploads)):
+            self._cancel_upload(key)
+        if directive.uploads and directive.upload_bytes_per_second != self._upload_rate:
+            self._upload_rate = directive.upload_bytes_per_second
+            self._output.append(instructions.SetUploadRate(self._upload_rate))
+        for key in directive.uploads:
+            if self.digests.get(key) and key not in self._uploading and key not in self.stored:
+                self._uploading.add(key)
+                self._output.append(instructions.StartUpload(key))
+
+        for key in directive.final_publications:
+            self._publish(key, is_final=True)
+        if directive.committed_id is not None:
+            for group in owned_groups:
+                self._publish((directive.committed_id, group), is_final=False)
+
+    def _add_bundle(self, key: BundleKey, digest: str) -> None:
+        if key in self._fetching:
+            source = self._fetching.pop(key)
+            source_name = source.node_id if source else "store"
+        elif key in self.digests:
+            source_name = "capture"
+        else:
+            self._output.append(instructions.ReleaseBundle(key))
+            return
+        self.digests[key] = digest
+        self._output.append(
+            history.BundleHeld(
+                checkpoint_id=key[0], group=key[1], digest=digest, source=source_name
+            )
+        )
+
+    def _fetch(self, order: FetchOrder, now: float) -> None:
+        key = order.key
+        if order.digest and self.digests.get(key) not in (None, order.digest):
+            self.release(key, is_corrupt=True)
+        if key in self.digests or key in self._fetching or not order.sources:
+            return
+        never = now - self._retry_seconds - 1
+        source = min(order.sources, key=lambda item: self._failed_at.get((key, item), never))
+        if now - self._failed_at.get((key, source), never) >= self._retry_seconds:
+            self._fetching[key] = source
+            self._output.append(instructions.StartFetch(key, source, order.digest))
+
+    def _publish(self, key: BundleKey, *, is_final: bool) -> None:
+        is_done = key in self.published or key in self._published_early
+        is_group_busy = any(group == key[1] for _, group in self.publishing)
+        if self.digests.get(key) and not is_done and not is_group_busy:
+            self.publishing[key] = is_final
+            self._output.append(instructions.PublishOutput(key, is_final))
+
+    def _cancel_fetch(self, key: BundleKey) -> None:
+        if key in self._fetching:
+            del self._fetching[key]
+            self._output.append(instructions.CancelFetch(key))
+
+    def _cancel_upload(self, key: BundleKey) -> None:
+        if key in self._uploading:
+            self._uploading.remove(key)
+            self._output.append(instructions.CancelUpload(key))
+
+    def _report_problem(self, message: str) -> None:
+        self._output.append(history.Problem(message=message))
+
+
+def _describe(key: BundleKey) -> str:
+    return f"checkpoint {key[0]}, group {key[1]}"

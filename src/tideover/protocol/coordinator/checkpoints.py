@@ -1,0 +1,177 @@
+"""One checkpoint attempt at a time: agree on the cut, collect the captures, append the record."""
+
+import math
+from dataclasses import dataclass, field
+
+from tideover.protocol import history, intervals
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.messages import CaptureSummary, Cut, InstanceReport
+from tideover.protocol.records import Commit, Outcome
+
+
+@dataclass
+class Attempt:
+    """One try at a checkpoint.
+
+    Attributes:
+        is_hold: Ranks stay at the cut after they capture, so that they can be moved.
+        is_output: Captures the output directories after all ranks have exited.
+        is_saved: Every bundle was on enough safe nodes, or in the store, at the last look.
+    """
+
+    checkpoint_id: str
+    started_at: float
+    is_hold: bool
+    is_output: bool = False
+    step: int | None = None
+    summaries: dict[int, CaptureSummary] = field(default_factory=dict)
+    digests: dict[int, str] = field(default_factory=dict)
+    is_captured: bool = False
+    is_saved: bool = False
+
+
+class Checkpoints:
+    """Runs attempts.
+
+    Attributes:
+        attempt: The attempt that has no record yet.
+        hold: The attempt at whose cut the ranks stay. It outlives its own commit.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self.attempt: Attempt | None = None
+        self.hold: Attempt | None = None
+        self.started_at = -math.inf
+        self.group_bytes: dict[int, int] = {}
+        self._context = context
+
+    def get_interval(self) -> float:
+        """Return the time between periodic checkpoints."""
+        context = self._context
+        seconds_per_loss = intervals.estimate_seconds_per_sudden_loss(
+            context.parameters, context.observed_seconds, context.sudden_loss_count
+        )
+        return intervals.compute_checkpoint_interval(
+            context.parameters,
+            context.costs.capture_seconds,
+            context.latency_seconds,
+            seconds_per_loss,
+        )
+
+    def get_cut(self) -> Cut | None:
+        """Return the cut that the agents must follow."""
+        attempt = self.attempt if self.attempt and not self.attempt.is_captured else self.hold
+        return Cut(attempt.checkpoint_id, attempt.step, attempt.is_hold) if attempt else None
+
+    def get_captured_hold(self) -> Attempt | None:
+        """Return the hold if every rank has reached it."""
+        return self.hold if self.hold and self.hold.is_captured else None
+
+    def start(self, *, is_hold: bool) -> None:
+        """Start an attempt, in place of any other."""
+        context = self._context
+        self.attempt = Attempt(context.create_id(), context.now, is_hold)
+        self.hold = self.attempt if is_hold else None
+        self.started_at = context.now
+        context.output.append(history.PhaseStarted(phase="snapshot"))
+
+    def start_output(self, step: int) -> None:
+        """Start to capture the output directories of the exited ranks."""
+        context = self._context
+        self.attempt = Attempt(context.create_id(), context.now, False, is_output=True, step=step)
+
+    def release_ranks(self) -> None:
+        """End the hold and any unfinished cut. A captured attempt can still commit."""
+        self.hold = None
+        if self.attempt and not self.attempt.is_captured:
+            self.attempt = None
+
+    def collect(self, instances: list[InstanceReport | None]) -> None:
+        """Advance the attempt from the reports of the routed instances, indexed by group."""
+        attempt, context = self.attempt, self._context
+        if attempt is None:
+            return
+        checkpoint_id = attempt.checkpoint_id
+        if attempt.step is None:
+            limits = [instance.limit if instance else None for instance in instances]
+            steps = [limit[1] for limit in limits if limit and limit[0] == checkpoint_id]
+            if len(steps) == len(instances):
+                attempt.step = max(steps)
+            return
+        if not attempt.is_captured:
+            for group, instance in enumerate(instances):
+                summary = instance.capture if instance else None
+                if summary and summary.checkpoint_id == checkpoint_id:
+                    attempt.summaries[group] = summary
+            if len(attempt.summaries) == len(instances):
+                self._validate(attempt)
+        for group in attempt.summaries:
+            key = (checkpoint_id, group)
+            if group not in attempt.digests:
+                for digest in context.members.get_copies(key).values():
+                    if digest:
+                        attempt.digests[group] = digest
+            if not context.is_available(key, attempt.digests.get(group)):
+                self._abort()
+
+    def commit(self) -> None:
+        """Append the record of a saved attempt as soon as the log is free."""
+        attempt, context = self.attempt, self._context
+        if attempt is None or not attempt.is_saved or context.log.pending:
+            return
+        keys = [(attempt.checkpoint_id, group) for group in context.groups]
+        digests = tuple(attempt.digests[group] for group in context.groups)
+        commit = Commit(
+            checkpoint_id=attempt.checkpoint_id,
+            step=attempt.summaries[0].step,
+            level="store" if all(map(context.is_stored, keys)) else "memory",
+            is_final=attempt.summaries[0].is_final,
+            digests=digests,
+            holders=tuple(
+                tuple(member.node_id for member in context.members.list_holders(key, digest))
+                for key, digest in zip(keys, digests, strict=True)
+            ),
+            largest_group_bytes=max(summary.byte_count for summary in attempt.summaries.values()),
+        )
+        self.attempt = None
+        if attempt.is_output:
+            context.append(context.log.tail.with_output(commit))
+        else:
+            context.output.append(history.PhaseStarted(phase="commit"))
+            context.append(context.log.tail.with_commit(commit))
+
+    def _validate(self, attempt: Attempt) -> None:
+        summaries = attempt.summaries
+        first = summaries[0]
+        balance = sum(summary.message_balance for summary in summaries.values())
+        error = None
+        for group, summary in summaries.items():
+            if (summary.step, summary.is_final) != (first.step, first.is_final):
+                size = self._context.parameters.group_size
+                error = (
+                    "the ranks disagree on the last step; step_count and until must give the same "
+                    f"answer on every rank: rank 0 {_describe_end(first)}, and rank "
+                    f"{group * size} {_describe_end(summary)}"
+                )
+        if error is None and balance:
+            error = (
+                f"{balance} message(s) sent before step {first.step} were not received before it; "
+                "a step must receive every message that is sent in it"
+            )
+        if error is not None:
+            self._context.end_job(Outcome("failed", error))
+            self._abort()
+            return
+        attempt.is_captured = True
+        if not attempt.is_output:
+            self.group_bytes = {group: summary.byte_count for group, summary in summaries.items()}
+
+    def _abort(self) -> None:
+        if self.hold is self.attempt:
+            self.hold = None
+        self.attempt = None
+        self.started_at = -math.inf
+
+
+def _describe_end(summary: CaptureSummary) -> str:
+    return f"{'ended' if summary.is_final else 'goes on'} at step {summary.step}"

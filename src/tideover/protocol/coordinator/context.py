@@ -1,0 +1,146 @@
+"""What all parts of the coordinator share: members, log, store contents, time and output."""
+
+import math
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from tideover.protocol import events, history, instructions
+from tideover.protocol.coordinator.log_writer import LogWriter
+from tideover.protocol.coordinator.members import Members
+from tideover.protocol.identifiers import BundleKey, Epoch, format_epoch
+from tideover.protocol.instructions import Output
+from tideover.protocol.liveness import HeartbeatTracker
+from tideover.protocol.messages import Measurements, NodeState
+from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import Leader, Outcome, Record
+
+
+class Context:
+    """The coordinator's view of the world.
+
+    Attributes:
+        costs: The highest costs that the members measured.
+        outcome: How the job is going to end, once that is decided.
+        surveyed_since: When the last completed survey of all heartbeats was issued.
+    """
+
+    def __init__(
+        self, parameters: Parameters, leader: Leader, tail: Record, output: Output, now: float
+    ) -> None:
+        self.parameters = parameters
+        self.leader = leader
+        self.output = output
+        self.now = now
+        self.groups = range(parameters.group_count)
+        self.members = Members()
+        self.log = LogWriter(tail, output)
+        self.heartbeats = HeartbeatTracker()
+        self.costs = Measurements()
+        self.outcome: Outcome | None = None
+        self.sudden_loss_count = tail.sudden_loss_count
+        self.surveyed_since = -math.inf
+        self.unusable_ids: set[str] = set()
+        self._time_origin = now - tail.observed_seconds
+        self._counter = 0
+        self._stored: set[BundleKey] = set()
+        self._corrupt_in_store: set[BundleKey] = set()
+        self._survey: instructions.Survey | None = None
+        self._survey_issued_at = -math.inf
+        self._needs_full_survey = False
+
+    @property
+    def observed_seconds(self) -> float:
+        """The job's running time under all coordinators."""
+        return self.now - self._time_origin
+
+    @property
+    def latency_seconds(self) -> float:
+        """The expected time from the start of a cut until its pieces are on other nodes."""
+        costs = self.costs
+        return 2 * costs.step_seconds + costs.capture_seconds + costs.transfer_seconds
+
+    def create_epoch(self) -> Epoch:
+        """Return an epoch above all earlier ones."""
+        self._counter += 1
+        return (*self.leader.ballot, self._counter)
+
+    def create_id(self) -> str:
+        """Return an identifier that is unique in the job."""
+        return format_epoch(self.create_epoch())
+
+    def append(self, record: Record) -> None:
+        """Append a record, with the current failure statistics."""
+        self.log.append(
+            replace(
+                record,
+                observed_seconds=round(self.observed_seconds, 3),
+                sudden_loss_count=self.sudden_loss_count,
+            )
+        )
+
+    def end_job(self, outcome: Outcome) -> None:
+        """Decide the outcome, unless it is decided already."""
+        if self.outcome is None:
+            self.outcome = outcome
+
+    def report_problem(self, message: str) -> None:
+        """Tell the user."""
+        self.output.append(history.Problem(message=message))
+
+    def is_stored(self, key: BundleKey) -> bool:
+        """Return whether the store has a copy of the bundle that is not known to be corrupt."""
+        if key in self._corrupt_in_store:
+            return False
+        return key in self._stored or any(
+            commit.level == "store" and commit.checkpoint_id == key[0]
+            for commit in self.log.tail.commits
+        )
+
+    def is_corrupt_in_store(self, key: BundleKey) -> bool:
+        """Return whether the store's copy of the bundle failed verification."""
+        return key in self._corrupt_in_store
+
+    def is_available(self, key: BundleKey, digest: str | None) -> bool:
+        """Return whether a member or the store has the bundle, or a member is producing it."""
+        copies = self.members.get_copies(key).values()
+        is_held = any(digest is None or held in (None, digest) for held in copies)
+        return is_held or self.is_stored(key)
+
+    def note_node_state(self, state: NodeState) -> None:
+        """Remember what a node knows about the store, since that outlives the node."""
+        self._stored.update(state.stored)
+        self._corrupt_in_store.update(state.corrupt_in_store)
+        self.unusable_ids.update(state.unusable_ids)
+
+    def forget_other_checkpoints(self, checkpoint_ids: Collection[str]) -> None:
+        """Bound the memory of store contents."""
+        self._stored = {key for key in self._stored if key[0] in checkpoint_ids}
+        self._corrupt_in_store = {key for key in self._corrupt_in_store if key[0] in checkpoint_ids}
+        self.unusable_ids.intersection_update(checkpoint_ids)
+
+    def request_full_survey(self) -> None:
+        """Have all heartbeats and the uploaded bundles read soon."""
+        self._needs_full_survey = True
+
+    def poll_survey(self, checkpoint_ids: Collection[str]) -> None:
+        """Read the store: on request, and periodically to learn whether this leader is deposed."""
+        parameters = self.parameters
+        is_full = self._needs_full_survey
+        period = parameters.heartbeat_seconds if is_full else parameters.failure_timeout_seconds / 2
+        if self._survey is None and self.now - self._survey_issued_at >= period:
+            self._survey = instructions.Survey(
+                self.create_id(), None if is_full else (), tuple(checkpoint_ids) if is_full else ()
+            )
+            self._survey_issued_at, self._needs_full_survey = self.now, False
+            self.output.append(self._survey)
+
+    def handle_survey(self, event: events.Surveyed) -> None:
+        """Apply the answer to this coordinator's survey."""
+        if self._survey is None or event.survey_id != self._survey.survey_id:
+            return
+        if self._survey.node_ids is None:
+            self.surveyed_since = self._survey_issued_at
+            self.heartbeats.observe(event.heartbeats, self.now)
+            self._stored.update(event.stored)
+        self._survey = None

@@ -1,0 +1,69 @@
+"""The coordinator's position in the commit log."""
+
+from tideover.protocol import history, instructions
+from tideover.protocol.instructions import Output
+from tideover.protocol.records import Commit, Record
+
+
+class LogWriter:
+    """Appends one record at a time, always at the slot after the last applied one.
+
+    Attributes:
+        tail: The last record known to be durable.
+        pending: The record whose append is undecided. It may or may not be in the log, so the
+            pieces of both `tail` and `pending` must be kept.
+    """
+
+    def __init__(self, tail: Record, output: Output) -> None:
+        self.tail = tail
+        self.pending: Record | None = None
+        self._output = output
+
+    def append(self, record: Record) -> None:
+        """Start to append the successor of `tail`."""
+        if self.pending is not None or record.index != self.tail.index + 1:
+            raise RuntimeError(f"record {record.index} does not follow record {self.tail.index}")
+        self.pending = record
+        self._output.append(instructions.Append(record))
+
+    def observe(self, record: Record) -> bool:
+        """Apply a record read from the log. Return False if another leader wrote it."""
+        if record.index <= self.tail.index:
+            return True
+        if record != self.pending:
+            return False
+        candidates = (*record.commits, *record.revoked, record.output)
+        subject = next(
+            (item for item in candidates if item and item.checkpoint_id == record.checkpoint_id),
+            None,
+        )
+        self.tail, self.pending = record, None
+        self._output.append(
+            history.RecordAppended(
+                index=record.index,
+                kind=record.kind,
+                checkpoint_id=record.checkpoint_id,
+                step=subject.step if subject else None,
+                level=subject.level if subject else None,
+            )
+        )
+        return True
+
+    def list_cached_commits(self) -> list[Commit]:
+        """Return the commits whose bundles nodes must keep and protect."""
+        commits: dict[str, Commit] = {}
+        for record in (self.pending, self.tail):
+            for commit in (record.newest_commit, record.output) if record else ():
+                if commit is not None:
+                    commits[commit.checkpoint_id] = commit
+        return list(commits.values())
+
+    def list_referenced_ids(self) -> list[str]:
+        """Return the id of every commit that `tail` or `pending` names."""
+        return [
+            commit.checkpoint_id
+            for record in (self.tail, self.pending)
+            if record is not None
+            for commit in (*record.commits, *record.revoked, record.output)
+            if commit is not None
+        ]

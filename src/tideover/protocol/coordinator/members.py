@@ -1,0 +1,131 @@
+"""The connected nodes and what they last reported."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from tideover.protocol.identifiers import BundleKey, Epoch
+from tideover.protocol.messages import (
+    Directive,
+    InstanceReport,
+    Measurements,
+    NodeDescription,
+    NodeState,
+    Progress,
+    Report,
+    Route,
+)
+
+
+@dataclass(eq=False)
+class Member:
+    """One connected agent.
+
+    Attributes:
+        deadline: When the node will be reclaimed, on the coordinator's clock.
+        is_quarantined: Its links keep failing. It loses its ranks and is dismissed.
+    """
+
+    node: NodeDescription
+    connection_id: str
+    heard_at: float
+    state: NodeState = field(default_factory=NodeState)
+    instances: dict[str, InstanceReport] = field(default_factory=dict)
+    progress: dict[str, Progress] = field(default_factory=dict)
+    measurements: Measurements = field(default_factory=Measurements)
+    deadline: float | None = None
+    noticed_at: float = 0.0
+    is_quarantined: bool = False
+    sent_directive: Directive | None = None
+    sent_plan_epoch: Epoch | None = None
+
+    @property
+    def node_id(self) -> str:
+        """The agent's id."""
+        return self.node.node_id
+
+    @property
+    def is_safe(self) -> bool:
+        """Whether the node may receive ranks and copies."""
+        return self.deadline is None and not self.is_quarantined
+
+
+class Members:
+    """An index of the members by node, connection and bundle."""
+
+    def __init__(self) -> None:
+        self.by_node: dict[str, Member] = {}
+        self.by_connection: dict[str, Member] = {}
+        self._copies: dict[BundleKey, dict[Member, str | None]] = {}
+
+    def add(self, member: Member) -> None:
+        """Add a member that has reported nothing yet."""
+        self.by_node[member.node_id] = self.by_connection[member.connection_id] = member
+
+    def remove(self, member: Member) -> None:
+        """Remove a member and its copies."""
+        self._set_state(member, NodeState())
+        del self.by_node[member.node_id], self.by_connection[member.connection_id]
+
+    def update(self, member: Member, report: Report, now: float) -> None:
+        """Apply a report."""
+        member.heard_at = now
+        member.progress = {progress.instance_id: progress for progress in report.progress}
+        member.measurements = report.measurements
+        if report.seconds_to_deadline is None:
+            member.deadline = None
+        else:
+            if member.deadline is None:
+                member.noticed_at = now
+            member.deadline = now + report.seconds_to_deadline
+        if report.state is not None:
+            self._set_state(member, report.state)
+
+    def list_safe(self) -> list[Member]:
+        """Return the safe members, in natural order of their ids."""
+        safe = [member for member in self.by_node.values() if member.is_safe]
+        return sorted(safe, key=lambda member: (len(member.node_id), member.node_id))
+
+    def get_copies(self, key: BundleKey) -> dict[Member, str | None]:
+        """Return the digest per holder; None where the bundle is still being produced."""
+        return self._copies.get(key, {})
+
+    def list_holders(self, key: BundleKey, digest: str | None) -> list[Member]:
+        """Return the members with a verified copy, which must have `digest` if that is given."""
+        copies = self.get_copies(key).items()
+        return [member for member, held in copies if held and digest in (None, held)]
+
+    def get_instance(self, route: Route | None) -> InstanceReport | None:
+        """Return the last report of the route's instance."""
+        member = self.by_node.get(route.node_id) if route else None
+        return member.instances.get(route.instance_id) if member and route else None
+
+    def get_progress(self, route: Route | None) -> Progress | None:
+        """Return the last sample of the route's instance."""
+        member = self.by_node.get(route.node_id) if route else None
+        return member.progress.get(route.instance_id) if member and route else None
+
+    def get_highest_costs(self) -> Measurements:
+        """Return the highest of each measured time."""
+        samples = [member.measurements for member in self.by_node.values()]
+        return Measurements(
+            step_seconds=_get_maximum(sample.step_seconds for sample in samples),
+            setup_seconds=_get_maximum(sample.setup_seconds for sample in samples),
+            capture_seconds=_get_maximum(sample.capture_seconds for sample in samples),
+            transfer_seconds=_get_maximum(sample.transfer_seconds for sample in samples),
+        )
+
+    def _set_state(self, member: Member, state: NodeState) -> None:
+        bundles = dict(state.bundles)
+        for key, _ in member.state.bundles:
+            if key not in bundles:
+                del self._copies[key][member]
+                if not self._copies[key]:
+                    del self._copies[key]
+        for key, digest in bundles.items():
+            self._copies.setdefault(key, {})[member] = digest
+        member.state = state
+        member.instances = {instance.instance_id: instance for instance in state.instances}
+
+
+def _get_maximum(values: Iterable[float]) -> float:
+    return max(values, default=0.0)

@@ -1,0 +1,119 @@
+"""The plan and the standby instances: which instance runs which group, and on which node."""
+
+from collections import Counter
+from typing import Any
+
+from msgspec.structs import replace
+
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
+from tideover.protocol.messages import InstanceReport, Plan, PlanHeader, Route
+
+# A node takes a second group only with free memory for its live state and two captures.
+PACKING_MEMORY_FACTOR = 3
+
+
+class RankMap:
+    """The one place where ranks are assigned to nodes.
+
+    Attributes:
+        standbys: Per group, the instance that is being prepared to replace the routed one.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self.plan = Plan(PlanHeader(), (None,) * context.parameters.group_count)
+        self.standbys: dict[int, Route] = {}
+        self._context = context
+
+    @property
+    def header(self) -> PlanHeader:
+        """The plan's header."""
+        return self.plan.header
+
+    def change(self, routes: dict[int, Route | None] | None = None, **changes: Any) -> None:
+        """Issue a new plan with these routes and header fields changed."""
+        header = replace(self.header, epoch=self._context.create_epoch(), **changes)
+        changed = routes or {}
+        self.plan = Plan(
+            header, tuple(changed.get(group, old) for group, old in enumerate(self.plan.routes))
+        )
+
+    def clear(self) -> None:
+        """Remove every instance."""
+        self.standbys.clear()
+        self.change(
+            dict.fromkeys(self._context.groups),
+            generation=self._context.create_epoch(),
+            state="waiting",
+            launch_id=None,
+            position=None,
+        )
+
+    def list_instances(self) -> list[InstanceReport | None]:
+        """Return the report of each group's routed instance."""
+        return [self._context.members.get_instance(route) for route in self.plan.routes]
+
+    def list_all_routes(self) -> list[tuple[int, Route]]:
+        """Return the group and route of every routed and standby instance."""
+        routed = [(group, route) for group, route in enumerate(self.plan.routes) if route]
+        return [*routed, *self.standbys.items()]
+
+    def get_owner(self, group: int) -> Member | None:
+        """Return the member that runs the group."""
+        route = self.plan.routes[group]
+        return self._context.members.by_node.get(route.node_id) if route else None
+
+    def get_lowest_step(self) -> int:
+        """Return the lowest sampled step of the routed instances."""
+        samples = map(self._context.members.get_progress, self.plan.routes)
+        return max(0, min((sample.step for sample in samples if sample), default=0))
+
+    def count_groups(self) -> Counter[str]:
+        """Return the number of routed and standby instances per node id."""
+        return Counter(route.node_id for _, route in self.list_all_routes())
+
+    def list_spares(self) -> list[Member]:
+        """Return the safe members without an instance."""
+        counts = self.count_groups()
+        return [item for item in self._context.members.list_safe() if not counts[item.node_id]]
+
+    def list_packing_hosts(self, counts: Counter[str]) -> list[Member]:
+        """Return the safe members that run one group by `counts` and have memory for a second."""
+        commit = self._context.log.tail.newest_commit
+        if commit is None:
+            return []
+        required_bytes = PACKING_MEMORY_FACTOR * commit.largest_group_bytes
+        return [
+            member
+            for member in self._context.members.list_safe()
+            if counts[member.node_id] == 1
+            and member.measurements.free_memory_bytes >= required_bytes
+        ]
+
+    def create_route(self, member: Member) -> Route:
+        """Return the route of a new instance on `member`."""
+        return Route(self._context.create_id(), member.node_id, member.node.address)
+
+    def find_reusable_routes(self) -> dict[int, Route]:
+        """Return, per group, an unrouted instance of this launch on a node that has just joined.
+
+        Only such a node's report is certain: it has received no directive that could have
+        removed the instance since.
+        """
+        used_ids = {route.instance_id for _, route in self.list_all_routes()}
+        return {
+            instance.group: Route(instance.instance_id, member.node_id, member.node.address)
+            for member in self._context.members.by_node.values()
+            if member.sent_directive is None and member.is_safe
+            for instance in member.state.instances
+            if instance.instance_id not in used_ids
+            and instance.launch_id == self.header.launch_id
+            and is_restorable(instance)
+        }
+
+
+def is_restorable(instance: InstanceReport) -> bool:
+    """Return whether the instance can load a checkpoint, now or after replaying its set-up."""
+    if instance.phase in ("pending", "starting"):
+        return instance.generation is None
+    return instance.phase in ("held", "loading", "running")

@@ -1,0 +1,279 @@
+"""Brings the plan to `running`: at the first launch, under a new coordinator and after a loss.
+
+    waiting -> launching -> restoring <-> running        (any state) -> waiting
+
+Any loss starts the current state over. All groups hold at the newest commit before any resumes.
+"""
+
+from collections import Counter
+from typing import Literal
+
+from tideover.protocol import history
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
+from tideover.protocol.coordinator.rank_map import RankMap, is_restorable
+from tideover.protocol.coordinator.restore_point import RestorePoint
+from tideover.protocol.messages import PlanHeader, Route
+
+
+class Recovery:
+    """Assigns the groups that have no instance, and chooses what they load.
+
+    Attributes:
+        waiting_since: Since when a group has had no node.
+        is_returning: `job.run` has been allowed to return, so ranks cannot roll back in place.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        rank_map: RankMap,
+        checkpoints: Checkpoints,
+        restore_point: RestorePoint,
+    ) -> None:
+        self.waiting_since: float | None = None
+        self.is_returning = False
+        self._context = context
+        self._map = rank_map
+        self._checkpoints = checkpoints
+        self._restore_point = restore_point
+        self._kind: Literal["start", "rollback", "relaunch"] = "start"
+        self._paused_at_id: str | None = None
+        self._departed_ids: dict[int, str] = {}
+        self._bootstrap_missing_since: float | None = None
+        self._announced_targets: tuple[str, ...] | None = None
+
+    @property
+    def is_first_start(self) -> bool:
+        """Whether no rank has run under this coordinator or was adopted by it."""
+        return self._kind == "start"
+
+    def adopt(self) -> None:
+        """Continue the running plan if all of its owners report it. Otherwise roll back."""
+        members = list(self._context.members.by_node.values())
+        hosts = [member for member in members if member.state.instances]
+        if not hosts:
+            self._map.clear()
+            return
+        header = max((member.state.plan for member in hosts), key=lambda item: item.epoch)
+        routes: dict[int, Route | None] = {}
+        current_groups = set()
+        for member in hosts:
+            for instance in member.state.instances:
+                is_current = member.state.plan == header and instance.is_routed
+                if instance.launch_id == header.launch_id and instance.group not in current_groups:
+                    if is_current or (instance.is_routed and is_restorable(instance)):
+                        routes[instance.group] = Route(
+                            instance.instance_id, member.node_id, member.node.address
+                        )
+                    if is_current:
+                        current_groups.add(instance.group)
+        self._map.change(
+            routes,
+            generation=header.generation,
+            state=header.state,
+            launch_id=header.launch_id,
+            position=header.position,
+        )
+        self._kind = "rollback"
+        self.is_returning = any(
+            instance is not None and instance.phase in ("finishing", "exited")
+            for instance in self._map.list_instances()
+        )
+        if not self._can_continue(header, len(current_groups)):
+            self._context.sudden_loss_count += 1
+            self.start("the coordinator changed and not every group reports the same plan")
+
+    def start(self, reason: str, lost_groups: tuple[int, ...] = ()) -> None:
+        """Roll back, and replace the instances of `lost_groups`."""
+        state = self._map.header.state
+        if state == "launching" or self.is_returning:
+            self.relaunch(reason)
+            return
+        self._paused_at_id = None
+        if state == "running":
+            self._context.output.append(history.RecoveryStarted(reason=reason))
+            self._kind, self._announced_targets = "rollback", None
+            self._departed_ids.clear()
+        self._checkpoints.release_ranks()
+        self._map.change(
+            dict.fromkeys(lost_groups),
+            generation=self._context.create_epoch(),
+            state="restoring",
+            position=None,
+        )
+
+    def remove_node(self, member: Member, reason: str) -> None:
+        """Replace the instances of a node that is lost or quarantined."""
+        routes = self._map.plan.routes
+        groups = tuple(
+            group for group, route in enumerate(routes) if route and route.node_id == member.node_id
+        )
+        if not groups:
+            return
+        hold = self._checkpoints.get_captured_hold()
+        paused_at_id = hold.checkpoint_id if hold else self._paused_at_id
+        self.start(f"{member.node_id} is lost: {reason}", groups)
+        if member.deadline is None:
+            self._context.sudden_loss_count += 1
+        elif self._map.header.state == "restoring":
+            self._paused_at_id = paused_at_id
+            for group in groups:
+                self._departed_ids.setdefault(group, member.node_id)
+
+    def relaunch(self, reason: str) -> None:
+        """Restart all ranks, run their set-up live, and restore the newest commit."""
+        self._context.output.append(history.RecoveryStarted(reason=f"{reason}; relaunching"))
+        self._kind, self._paused_at_id, self._announced_targets = "relaunch", None, None
+        self.is_returning = False
+        self._checkpoints.release_ranks()
+        self._map.clear()
+
+    def advance(self) -> None:
+        """Take every step towards `running` that the reports allow."""
+        if self._map.header.state == "running":
+            return
+        is_settled = self._checkpoints.attempt is None and self._restore_point.is_settled()
+        commit = self._context.log.tail.newest_commit
+        if self._map.header.state == "restoring":
+            if is_settled and commit is None:
+                self.relaunch("no checkpoint is committed")
+            else:
+                self._assign_missing_groups()
+                self._check_bootstrap_logs()
+        if self._map.header.state == "waiting":
+            self._launch()
+        header = self._map.header
+        if header.state == "launching" and is_settled and self._are_all_held(header.launch_id):
+            if commit is None:
+                self._finish(header.launch_id, step=0)
+                return
+            self._map.change(generation=self._context.create_epoch(), state="restoring")
+        if self._map.header.state == "restoring" and is_settled and commit is not None:
+            if self._map.header.position != commit.checkpoint_id:
+                self._map.change(position=commit.checkpoint_id)
+            self._announce_restore(commit.checkpoint_id)
+            if self._are_all_held(commit.checkpoint_id):
+                self._finish(commit.checkpoint_id, commit.step)
+
+    def _can_continue(self, header: PlanHeader, current_group_count: int) -> bool:
+        """An instance that has yet to enter the generation must still be at its position."""
+        return (
+            header.state == "running"
+            and current_group_count == self._context.parameters.group_count
+            and all(
+                instance is not None
+                and (
+                    instance.generation == header.generation or instance.position == header.position
+                )
+                for instance in self._map.list_instances()
+            )
+        )
+
+    def _launch(self) -> None:
+        hosts = self._choose_hosts(self._context.parameters.group_count, Counter())
+        if len(hosts) == self._context.parameters.group_count:
+            self._map.change(
+                {group: self._map.create_route(host) for group, host in enumerate(hosts)},
+                generation=self._context.create_epoch(),
+                state="launching",
+                launch_id=self._context.create_id(),
+            )
+
+    def _assign_missing_groups(self) -> None:
+        missing = [group for group, route in enumerate(self._map.plan.routes) if route is None]
+        if not missing:
+            return
+        standbys, reusable = self._map.standbys, self._map.find_reusable_routes()
+        routes: dict[int, Route | None] = {}
+        for group in missing:
+            if route := standbys.pop(group, None) or reusable.get(group):
+                routes[group] = route
+        if routes:
+            self._map.change(routes)
+        missing = [group for group in missing if group not in routes]
+        # A stalled job needs a node more urgently than a running group needs its standby.
+        while standbys and len(self._map.list_spares()) < len(missing):
+            standbys.popitem()
+        hosts = self._choose_hosts(len(missing), self._map.count_groups())
+        if hosts:
+            self._map.change(dict(zip(missing, map(self._map.create_route, hosts), strict=False)))
+
+    def _choose_hosts(self, group_count: int, counts: Counter[str]) -> list[Member]:
+        """Return idle nodes; after the pack delay, busy ones too if that completes the job."""
+        context = self._context
+        safe = context.members.list_safe()
+        hosts = [member for member in safe if not counts[member.node_id]][:group_count]
+        delay, since = context.parameters.pack_delay_seconds, self.waiting_since
+        if delay is not None and since is not None and context.now - since >= delay:
+            second_hosts = self._map.list_packing_hosts(
+                counts + Counter(member.node_id for member in hosts)
+            )
+            if len(hosts) + len(second_hosts) >= group_count:
+                hosts = (hosts + second_hosts)[:group_count]
+        if len(hosts) == group_count:
+            self.waiting_since = None
+        elif since is None:
+            self.waiting_since = context.now
+        return hosts
+
+    def _check_bootstrap_logs(self) -> None:
+        context, launch_id = self._context, self._map.header.launch_id or ""
+        is_missing = any(
+            (instance is None or instance.phase == "pending")
+            and not context.is_available((launch_id, group), None)
+            for group, instance in enumerate(self._map.list_instances())
+        )
+        if not is_missing:
+            self._bootstrap_missing_since = None
+            return
+        if self._bootstrap_missing_since is None:
+            self._bootstrap_missing_since = context.now
+        context.request_full_survey()
+        if context.surveyed_since >= self._bootstrap_missing_since:
+            self._bootstrap_missing_since = None
+            self.relaunch("a bootstrap log is lost")
+
+    def _announce_restore(self, checkpoint_id: str) -> None:
+        members = self._context.members
+        sources, targets = [], []
+        for group, route in enumerate(self._map.plan.routes):
+            if route is None:
+                return
+            holder_ids = [
+                item.node_id for item in members.list_holders((checkpoint_id, group), None)
+            ]
+            if route.node_id not in holder_ids:
+                sources += holder_ids
+                targets.append(route.node_id)
+        if self._announced_targets is None or not set(targets) <= set(self._announced_targets):
+            self._announced_targets = tuple(targets)
+            self._context.output.append(
+                history.PhaseStarted(
+                    phase="restore", source_ids=tuple(sources), target_ids=tuple(targets)
+                )
+            )
+
+    def _are_all_held(self, position: str | None) -> bool:
+        return all(
+            instance is not None and instance.phase == "held" and instance.position == position
+            for instance in self._map.list_instances()
+        )
+
+    def _finish(self, position: str | None, step: int) -> None:
+        output, is_pause = self._context.output, position == self._paused_at_id
+        for group, source_id in self._departed_ids.items() if is_pause else ():
+            if route := self._map.plan.routes[group]:
+                output.append(
+                    history.TakeoverFinished(
+                        group=group,
+                        source_id=source_id,
+                        target_id=route.node_id,
+                        step=step,
+                        method="pause",
+                    )
+                )
+        output.append(history.RecoveryFinished(kind="pause" if is_pause else self._kind, step=step))
+        self._kind, self._paused_at_id, self.waiting_since = "rollback", None, None
+        self._map.change(state="running", position=position)

@@ -1,0 +1,71 @@
+"""Chooses the commit to restore, and revokes commits of which a piece is lost."""
+
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.records import Commit
+
+
+class RestorePoint:
+    """The newest unrevoked commit, once it is certain and every bundle of it is available."""
+
+    def __init__(self, context: Context, *, are_holders_gone: bool) -> None:
+        self._context = context
+        # After a stop record no node of the earlier run is left, so waiting for one is useless.
+        self._abandoned_ids = set(context.log.list_referenced_ids() if are_holders_gone else ())
+        self._missing: tuple[str, float] | None = None
+
+    def is_settled(self) -> bool:
+        """Return whether the log's newest commit, or the absence of any, may be acted on."""
+        context = self._context
+        pending, commit = context.log.pending, context.log.tail.newest_commit
+        if pending is not None and _get_id(pending.newest_commit) != _get_id(commit):
+            return False
+        if commit is None:
+            return True
+        missing_groups = [
+            group
+            for group, digest in enumerate(commit.digests)
+            if not context.is_available((commit.checkpoint_id, group), digest)
+        ]
+        is_unusable = commit.checkpoint_id in context.unusable_ids
+        if not missing_groups and not is_unusable:
+            self._missing = None
+            return True
+        if pending is None and (is_unusable or self._is_lost(commit, missing_groups)):
+            self._revoke(commit, missing_groups)
+        return False
+
+    def _is_lost(self, commit: Commit, missing_groups: list[int]) -> bool:
+        context = self._context
+        timeout = context.parameters.failure_timeout_seconds
+        if self._missing is None or self._missing[0] != commit.checkpoint_id:
+            self._missing = (commit.checkpoint_id, context.now)
+        context.request_full_survey()
+        wait_seconds = 0 if commit.checkpoint_id in self._abandoned_ids else 2 * timeout
+        if context.surveyed_since < self._missing[1] + wait_seconds:
+            return False
+        # A holder that is cut off but still writes heartbeats will be back.
+        promised_keys = {
+            key
+            for heartbeat in context.heartbeats.list_alive(context.surveyed_since - timeout)
+            for key in heartbeat.bundles
+        }
+        return any((commit.checkpoint_id, group) not in promised_keys for group in missing_groups)
+
+    def _revoke(self, commit: Commit, missing_groups: list[int]) -> None:
+        context = self._context
+        record = context.log.tail.with_revocation()
+        size = context.parameters.group_size
+        lost_part = "its output files"
+        if missing_groups:
+            ranges = [f"{group * size}-{(group + 1) * size - 1}" for group in missing_groups]
+            lost_part = f"ranks {', '.join(ranges[:8])}{', ...' if ranges[8:] else ''}"
+        fallback = record.newest_commit
+        context.report_problem(
+            f"revoking the checkpoint of step {commit.step}: no valid copy is left for "
+            f"{lost_part}; the job continues from step {fallback.step if fallback else 0}"
+        )
+        context.append(record)
+
+
+def _get_id(commit: Commit | None) -> str | None:
+    return commit.checkpoint_id if commit else None

@@ -1,0 +1,80 @@
+"""Builds the job status from the coordinator's state."""
+
+from collections import defaultdict
+
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.flush import Flush
+from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.status import JobState, JobStatus, NodeStatus
+
+
+def create_status(
+    context: Context,
+    state: JobState,
+    rank_map: RankMap,
+    checkpoints: Checkpoints,
+    flush: Flush,
+    now: float,
+) -> JobStatus:
+    """Return a snapshot of the job and its nodes."""
+    tail = context.log.tail
+    newest, stored = tail.newest_commit, tail.newest_store_commit
+    committed_step = newest.step if newest else 0
+    step_count = next((item.step_count for item in rank_map.list_instances() if item), None)
+    step = max(rank_map.get_lowest_step(), committed_step)
+    outcome = tail.outcome or context.outcome
+    return JobStatus(
+        state=state,
+        step=step,
+        step_count=committed_step if newest and newest.is_final else step_count,
+        committed_step=committed_step,
+        store_step=stored.step if stored else 0,
+        step_seconds=context.costs.step_seconds,
+        seconds_at_risk=(step - committed_step) * context.costs.step_seconds,
+        checkpoint_interval_seconds=checkpoints.get_interval(),
+        store_interval_seconds=flush.get_interval(),
+        message=outcome.message if outcome else "",
+        nodes=_list_nodes(context, rank_map, checkpoints, now),
+    )
+
+
+def _list_nodes(
+    context: Context, rank_map: RankMap, checkpoints: Checkpoints, now: float
+) -> tuple[NodeStatus, ...]:
+    size, newest = context.parameters.group_size, context.log.tail.newest_commit
+    owned: dict[str, list[int]] = defaultdict(list)
+    incoming: dict[str, list[int]] = defaultdict(list)
+    for group, route in rank_map.list_all_routes():
+        (incoming if rank_map.standbys.get(group) is route else owned)[route.node_id].append(group)
+
+    def list_ranks(groups: list[int]) -> tuple[int, ...]:
+        return tuple(rank for group in groups for rank in range(group * size, (group + 1) * size))
+
+    def list_replica_nodes(node_id: str) -> tuple[str, ...]:
+        holder_ids = {
+            holder.node_id
+            for group in (owned[node_id] if newest else ())
+            if newest
+            for holder in context.members.list_holders((newest.checkpoint_id, group), None)
+        }
+        return tuple(sorted(holder_ids - {node_id}))
+
+    members = sorted(
+        context.members.by_node.values(), key=lambda item: (len(item.node_id), item.node_id)
+    )
+    return tuple(
+        NodeStatus(
+            id=member.node_id,
+            pid=member.node.pid,
+            address=member.node.address,
+            failure_domain=member.node.failure_domain,
+            ranks=list_ranks(owned[member.node_id]),
+            incoming_ranks=list_ranks(incoming[member.node_id]),
+            is_coordinator=member.node_id == context.leader.node_id,
+            replica_nodes=list_replica_nodes(member.node_id),
+            seconds_to_deadline=None if member.deadline is None else member.deadline - now,
+            state_bytes=sum(checkpoints.group_bytes.get(item, 0) for item in owned[member.node_id]),
+        )
+        for member in members
+    )

@@ -1,0 +1,184 @@
+"""Moves groups off warned and shared nodes while the job runs, or pauses it in time."""
+
+import math
+from collections import Counter
+
+from tideover.protocol import history
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
+from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.messages import Route
+
+# The last safe moment leaves this many commit latencies, and this share of the notice.
+LATENCY_MARGIN = 3
+NOTICE_MARGIN = 0.15
+MAX_STANDBY_CRASHES = 2
+
+
+class Takeovers:
+    """Prepares a standby for each group that must move, and switches its route at a hold.
+
+    Attributes:
+        relaunch_reason: Why no standby can be made, so that all ranks must be relaunched.
+        paused_since: Since when the ranks have been held for lack of a replacement.
+    """
+
+    def __init__(self, context: Context, rank_map: RankMap, checkpoints: Checkpoints) -> None:
+        self.relaunch_reason: str | None = None
+        self.paused_since: float | None = None
+        self._context = context
+        self._map = rank_map
+        self._checkpoints = checkpoints
+        self._crash_counts: Counter[int] = Counter()
+
+    def is_urgent(self, member: Member) -> bool:
+        """Return whether the last safe moment to save the node's data has come."""
+        if member.deadline is None:
+            return member.is_quarantined
+        return member.deadline - self._context.now <= self._get_margin(member)
+
+    def list_ready_groups(self) -> list[int]:
+        """Return the groups whose standby has finished its bootstrap."""
+        get_instance = self._context.members.get_instance
+        return [
+            group
+            for group, route in self._map.standbys.items()
+            if (instance := get_instance(route)) and instance.phase in ("held", "loading")
+        ]
+
+    def must_pause(self) -> bool:
+        """Return whether a node is about to go with ranks on it."""
+        return any(self.is_urgent(owner) for _, owner in self._list_warned_owners())
+
+    def needs_early_checkpoint(self) -> bool:
+        """Return whether a takeover may finish late, and no cut has followed its notice."""
+        context = self._context
+        takeover_seconds = context.costs.setup_seconds + context.latency_seconds
+        return any(
+            self._checkpoints.started_at < owner.noticed_at
+            and (
+                group not in self._map.standbys
+                or _get_deadline(owner) - owner.noticed_at
+                < 1.5 * takeover_seconds + self._get_margin(owner)
+            )
+            for group, owner in self._list_warned_owners()
+        )
+
+    def remove_failed_standbys(self) -> None:
+        """Drop the standbys that cannot take over."""
+        members = self._context.members
+        for group, route in list(self._map.standbys.items()):
+            member, instance = members.by_node.get(route.node_id), members.get_instance(route)
+            if member is None or not member.is_safe:
+                del self._map.standbys[group]
+            elif instance is not None and instance.failure is not None:
+                is_crash = instance.failure.kind == "crash"
+                self.discard_standby(group, instance.failure.message, may_retry=is_crash)
+
+    def discard_standby(self, group: int, reason: str, *, may_retry: bool) -> None:
+        """Drop a standby that failed or hangs. If another would too, ask for a relaunch."""
+        del self._map.standbys[group]
+        self._crash_counts[group] += 1
+        if not may_retry or self._crash_counts[group] >= MAX_STANDBY_CRASHES:
+            del self._crash_counts[group]
+            self.relaunch_reason = f"a replacement could not replay the program's set-up: {reason}"
+
+    def switch_routes(self) -> None:
+        """Route each group to its standby once that has the state of the hold."""
+        hold, context = self._checkpoints.get_captured_hold(), self._context
+        if hold is None:
+            return
+        routes: dict[int, Route | None] = {}
+        for group, target in list(self._map.standbys.items()):
+            instance, source = context.members.get_instance(target), self._map.plan.routes[group]
+            if source and instance and instance.position == hold.checkpoint_id:
+                routes[group] = self._map.standbys.pop(group)
+                self._crash_counts.pop(group, None)
+                context.output.append(
+                    history.TakeoverFinished(
+                        group=group,
+                        source_id=source.node_id,
+                        target_id=target.node_id,
+                        step=hold.summaries[group].step,
+                        method="copy",
+                    )
+                )
+        if routes:
+            self._map.change(routes, position=hold.checkpoint_id)
+
+    def assign_standbys(self) -> None:
+        """Give the available nodes to the groups that need to move, earliest deadline first."""
+        context, standbys = self._context, self._map.standbys
+        warned = [group for group, _ in self._list_warned_owners()]
+        moving = warned + self._list_packed_groups()
+        for group in set(standbys).difference(moving):
+            del standbys[group]
+        waiting = [group for group in moving if group not in standbys]
+        if waiting and self.relaunch_reason is None:
+            reusable = self._map.find_reusable_routes()
+            for group in waiting:
+                if group in reusable and not self._map.count_groups()[reusable[group].node_id]:
+                    standbys[group] = reusable[group]
+            waiting = [group for group in waiting if group not in standbys]
+            hosts = self._map.list_spares()
+            if self._may_pack():
+                second_hosts = self._map.list_packing_hosts(self._map.count_groups())
+                hosts += second_hosts[: max(0, len(set(waiting) & set(warned)) - len(hosts))]
+            for group, host in zip(waiting, hosts, strict=False):
+                self._start_standby(group, host)
+        is_paused = self._checkpoints.get_captured_hold() is not None and any(
+            self.is_urgent(owner) and group not in standbys
+            for group, owner in self._list_warned_owners()
+        )
+        if not is_paused:
+            self.paused_since = None
+        elif self.paused_since is None:
+            self.paused_since = context.now
+
+    def _start_standby(self, group: int, host: Member) -> None:
+        context, owner = self._context, self._map.get_owner(group)
+        if not context.is_available((self._map.header.launch_id or "", group), None):
+            self.relaunch_reason = "a bootstrap log is lost"
+        elif owner is not None:
+            self._map.standbys[group] = self._map.create_route(host)
+            context.output.append(
+                history.PhaseStarted(
+                    phase="takeover", source_ids=(owner.node_id,), target_ids=(host.node_id,)
+                )
+            )
+
+    def _may_pack(self) -> bool:
+        delay, since = self._context.parameters.pack_delay_seconds, self.paused_since
+        return delay is not None and since is not None and self._context.now - since >= delay
+
+    def _get_margin(self, member: Member) -> float:
+        notice_seconds = member.state.notice_seconds or 0.0
+        return LATENCY_MARGIN * self._context.latency_seconds + NOTICE_MARGIN * notice_seconds
+
+    def _list_warned_owners(self) -> list[tuple[int, Member]]:
+        warned = {
+            node_id: member
+            for node_id, member in self._context.members.by_node.items()
+            if member.deadline is not None
+        }
+        owners = [
+            (group, warned[route.node_id])
+            for group, route in enumerate(self._map.plan.routes if warned else ())
+            if route and route.node_id in warned
+        ]
+        return sorted(owners, key=lambda item: _get_deadline(item[1]))
+
+    def _list_packed_groups(self) -> list[int]:
+        seen_ids, packed = set(), []
+        for group in self._context.groups:
+            owner = self._map.get_owner(group)
+            if owner is not None and owner.is_safe:
+                if owner.node_id in seen_ids:
+                    packed.append(group)
+                seen_ids.add(owner.node_id)
+        return packed
+
+
+def _get_deadline(member: Member) -> float:
+    return math.inf if member.deadline is None else member.deadline

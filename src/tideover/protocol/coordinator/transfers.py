@@ -1,0 +1,185 @@
+"""Decides which node fetches, uploads and publishes which bundle."""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
+from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.messages import FetchOrder, Source
+from tideover.protocol.placement import assign_partners
+
+# A flush is staggered: only this many bundles are uploaded at a time.
+MAX_BACKGROUND_UPLOADS = 16
+
+
+class Transfers:
+    """Collects the orders of one reconciliation round.
+
+    A copy, upload or publication that is under way keeps its node in later rounds, so a change
+    in the membership aborts none of them.
+
+    Attributes:
+        needed_ids: Nodes that an unfinished transfer or an unprotected bundle depends on.
+    """
+
+    def __init__(
+        self, context: Context, rank_map: RankMap, is_urgent: Callable[[Member], bool]
+    ) -> None:
+        self.fetches: dict[str, dict[BundleKey, FetchOrder]] = defaultdict(dict)
+        self.uploads: dict[str, list[BundleKey]] = defaultdict(list)
+        self.publications: dict[str, list[BundleKey]] = defaultdict(list)
+        self.needed_ids: set[str] = set()
+        self._context = context
+        self._map = rank_map
+        self._is_urgent = is_urgent
+        self._safe: list[Member] = []
+        self._placement: tuple[dict[str, str], dict[str, list[str]]] = ({}, {})
+        self._is_placement_current = False
+        self._targets: dict[BundleKey, list[str]] = {}
+        self._previous_targets: dict[BundleKey, list[str]] = {}
+        self._workers: dict[tuple[str, BundleKey], str] = {}
+        self._previous_workers: dict[tuple[str, BundleKey], str] = {}
+        self._has_urgent_upload = False
+
+    def start_round(self) -> None:
+        """Forget the orders, and remember who carried them out."""
+        for orders in (self.fetches, self.uploads, self.publications, self.needed_ids):
+            orders.clear()
+        self._previous_targets, self._targets = self._targets, {}
+        self._previous_workers, self._workers = self._workers, {}
+        self._safe = self._context.members.list_safe()
+        self._is_placement_current = self._has_urgent_upload = False
+
+    def fetch(self, node_id: str, key: BundleKey, digest: str | None) -> None:
+        """Have the node obtain the bundle, unless it has it."""
+        context = self._context
+        holders = [
+            member
+            for member, held in context.members.get_copies(key).items()
+            if digest is None or held in (None, digest)
+        ]
+        if any(member.node_id == node_id for member in holders):
+            return
+        holders.sort(key=lambda member: member.is_quarantined)
+        self.needed_ids.update(member.node_id for member in holders)
+        sources: list[Source | None] = [Source(item.node_id, item.node.address) for item in holders]
+        if context.is_stored(key):
+            sources.append(None)
+        if sources:
+            self.fetches[node_id][key] = FetchOrder(key, digest, tuple(sources))
+
+    def protect(self, key: BundleKey, digest: str | None, *, is_lazy: bool = False) -> bool:
+        """Order the missing copies. Return whether the bundle is saved without any warned node.
+
+        With `is_lazy`, a bundle that has a safe copy is left alone until another of its holders
+        is about to go, because the link is needed for something more urgent.
+        """
+        context = self._context
+        if context.is_stored(key):
+            return True
+        holders = context.members.list_holders(key, digest)
+        safe_count = sum(member.is_safe for member in holders)
+        target_count = min(context.parameters.replica_count, len(self._safe))
+        if safe_count >= max(2, target_count):
+            return True
+        self.needed_ids.update(member.node_id for member in context.members.get_copies(key))
+        is_under_way = key in self._previous_targets
+        if is_lazy and safe_count and not is_under_way and not any(map(self._is_urgent, holders)):
+            return False
+        if holders and (target_count < 2 or all(member.is_quarantined for member in holders)):
+            self._has_urgent_upload = True
+            self._assign_worker("upload", key, holders, self.uploads)
+        self._targets[key] = self._choose_targets(key, digest, target_count)
+        for node_id in self._targets[key]:
+            self.fetch(node_id, key, digest)
+        return False
+
+    def upload_in_background(self, bundles: list[tuple[BundleKey, str | None]]) -> None:
+        """Upload the first few of `bundles` that the store lacks. Urgent uploads go first."""
+        context = self._context
+        remaining = [
+            (key, holders)
+            for key, digest in bundles
+            if not context.is_stored(key)
+            and not context.is_corrupt_in_store(key)
+            and ("upload", key) not in self._workers
+            and (holders := context.members.list_holders(key, digest))
+        ]
+        remaining.sort(key=lambda item: ("upload", item[0]) not in self._previous_workers)
+        for key, holders in remaining[: 0 if self._has_urgent_upload else MAX_BACKGROUND_UPLOADS]:
+            self._assign_worker("upload", key, holders, self.uploads)
+
+    def publish(self, key: BundleKey, digest: str) -> None:
+        """Have one holder of the bundle publish its output files."""
+        holders = self._context.members.list_holders(key, digest)
+        self._assign_worker("publish", key, holders, self.publications)
+
+    def get_upload_rate(self) -> float | None:
+        """Return each uploading node's share of the flush bandwidth."""
+        total = self._context.parameters.flush_bytes_per_second
+        return total / len(self.uploads) if total and self.uploads else None
+
+    def _assign_worker(
+        self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
+    ) -> None:
+        if (task, key) in self._workers:
+            return
+        previous_id, owner = self._previous_workers.get((task, key)), self._map.get_owner(key[1])
+        worker = min(
+            holders,
+            key=lambda member: (
+                member.node_id != previous_id,
+                not member.is_safe,
+                member is not owner,
+            ),
+        )
+        self._workers[task, key] = worker.node_id
+        self.needed_ids.add(worker.node_id)
+        orders[worker.node_id].append(key)
+
+    def _choose_targets(self, key: BundleKey, digest: str | None, count: int) -> list[str]:
+        """Return the safe nodes that should hold the bundle, those that already do included."""
+        members, group = self._context.members, key[1]
+        copies = members.get_copies(key).items()
+        route = self._map.standbys.get(group) or self._map.plan.routes[group]
+        candidates = [
+            *(member.node_id for member, held in copies if held is None or digest in (None, held)),
+            *self._previous_targets.get(key, ()),
+            *([route.node_id] if route else ()),
+        ]
+        targets = [
+            node_id
+            for node_id in dict.fromkeys(candidates)
+            if node_id in members.by_node and members.by_node[node_id].is_safe
+        ][:count]
+        if len(targets) < count:
+            partners = self._get_partners()
+            if not targets:
+                targets.append(list(partners)[group % len(partners)])
+            candidates = partners.get(targets[0]) or self._list_other_nodes(targets[0], group)
+            targets += [node_id for node_id in candidates if node_id not in targets]
+        return targets[:count]
+
+    def _list_other_nodes(self, node_id: str, group: int) -> list[str]:
+        """Return the partners for a holder outside the placement, other failure domains first."""
+        domain = self._context.members.by_node[node_id].node.failure_domain
+        offset = group % len(self._safe)
+        others = self._safe[offset:] + self._safe[:offset]
+        others.sort(key=lambda member: member.node.failure_domain == domain)
+        return [member.node_id for member in others]
+
+    def _get_partners(self) -> dict[str, list[str]]:
+        """Place copies on nodes that run ranks. Spares hold copies only if those are too few."""
+        if not self._is_placement_current:
+            self._is_placement_current = True
+            replica_count, counts = self._context.parameters.replica_count, self._map.count_groups()
+            hosts = [member for member in self._safe if counts[member.node_id]]
+            domains = {
+                member.node_id: member.node.failure_domain
+                for member in (hosts if len(hosts) >= replica_count else self._safe)
+            }
+            if domains != self._placement[0]:
+                self._placement = (domains, assign_partners(domains, replica_count))
+        return self._placement[1]

@@ -1,0 +1,201 @@
+"""Turns failed ranks, hangs, deadlocks and broken links into a recovery or a diagnosis."""
+
+from collections import Counter
+
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
+from tideover.protocol.coordinator.rank_map import RankMap, is_restorable
+from tideover.protocol.coordinator.recovery import Recovery
+from tideover.protocol.coordinator.takeovers import Takeovers
+from tideover.protocol.identifiers import Epoch
+from tideover.protocol.messages import LinkFailure, Progress
+from tideover.protocol.records import Outcome
+
+MAX_ATTEMPTS = 3
+# Set-up and the code after job.run may take this many step timeouts.
+OUTSIDE_STEP_TIMEOUTS = 6
+# A link's failures count together if they are at most this many failure timeouts apart.
+LINK_MEMORY_TIMEOUTS = 10
+
+
+class Watchdog:
+    """Watches the instances and the links between their nodes."""
+
+    def __init__(
+        self,
+        context: Context,
+        rank_map: RankMap,
+        checkpoints: Checkpoints,
+        recovery: Recovery,
+        takeovers: Takeovers,
+    ) -> None:
+        self._context = context
+        self._map = rank_map
+        self._checkpoints = checkpoints
+        self._recovery = recovery
+        self._takeovers = takeovers
+        self._attempt_count = 0
+        self._failed_step = 0
+        self._busy_since: dict[tuple[str, str, int], float] = {}
+        self._stall: tuple[object, float] | None = None
+        self._broken_links: dict[str, tuple[Epoch, float]] = {}
+        self._link_failed_at: dict[frozenset[str], float] = {}
+
+    def note_pause(self) -> None:
+        """Restart the timers after the coordinator's own process was suspended."""
+        self._busy_since.clear()
+        self._stall = None
+
+    def poll(self) -> None:
+        """Act on failed, hung and deadlocked ranks."""
+        is_running = self._map.header.state == "running"
+        if is_running and self._attempt_count and self._get_job_step() > self._failed_step + 1:
+            self._attempt_count = 0
+        self._check_broken_links()
+        self._check_failures()
+        self._check_hangs()
+        self._check_deadlock()
+
+    def handle_link_failure(self, member: Member, failure: LinkFailure) -> None:
+        """Roll back if a current rank connection broke. Evict one end if the link fails again."""
+        context, header = self._context, self._map.header
+        peer = context.members.by_node.get(failure.peer_node_id)
+        if peer is None:
+            return
+        if failure.generation is not None:
+            routed_ids = {route.instance_id for route in self._map.plan.routes if route}
+            is_owner = any(instance_id in routed_ids for instance_id in member.instances)
+            is_current = failure.generation == header.generation and is_owner
+            if not is_current or failure.peer_instance_id not in routed_ids:
+                return
+            self._broken_links.setdefault(peer.node_id, (header.generation, context.now))
+        if peer is not member and not peer.is_quarantined and not member.is_quarantined:
+            self._count_link_failure(member, peer)
+
+    def _check_broken_links(self) -> None:
+        """A dying node's rank connections break just before its loss is seen, so wait for it."""
+        context = self._context
+        for node_id, (generation, time) in list(self._broken_links.items()):
+            if generation != self._map.header.generation:
+                del self._broken_links[node_id]
+            elif context.now - time >= context.parameters.heartbeat_seconds:
+                del self._broken_links[node_id]
+                self._recovery.start(f"a rank's connection to {node_id} is broken")
+
+    def _count_link_failure(self, member: Member, peer: Member) -> None:
+        now, timeout = self._context.now, self._context.parameters.failure_timeout_seconds
+        self._link_failed_at = {
+            link: time
+            for link, time in self._link_failed_at.items()
+            if now - time < LINK_MEMORY_TIMEOUTS * timeout
+        }
+        link = frozenset((member.node_id, peer.node_id))
+        first_failed_at = self._link_failed_at.setdefault(link, now)
+        if now - first_failed_at < timeout or peer.heard_at <= first_failed_at + timeout / 2:
+            return
+        counts = Counter(node_id for link in self._link_failed_at for node_id in link)
+        leader_id = self._context.leader.node_id
+        evicted = max(
+            (peer, member), key=lambda item: (counts[item.node_id], item.node_id != leader_id)
+        )
+        del self._link_failed_at[link]
+        evicted.is_quarantined = True
+        reason = f"the link between {member.node_id} and {peer.node_id} keeps failing"
+        self._context.report_problem(f"evicting {evicted.node_id}: {reason}")
+        self._recovery.remove_node(evicted, reason)
+
+    def _check_failures(self) -> None:
+        for group, instance in enumerate(self._map.list_instances()):
+            if instance is None:
+                continue
+            failure = instance.failure
+            if failure is None:
+                if self._map.header.state == "restoring" and not is_restorable(instance):
+                    self._recovery.relaunch("ranks have left job.run or not yet reached it")
+                    return
+            elif failure.kind == "error":
+                self._context.end_job(Outcome("failed", failure.message))
+                return
+            elif failure.kind == "mismatch":
+                self._recovery.relaunch(
+                    f"a replacement could not replay the program's set-up: {failure.message}"
+                )
+                return
+            else:
+                self._retry(failure.message, (group,))
+                return
+
+    def _check_hangs(self) -> None:
+        context = self._context
+        previous, self._busy_since = self._busy_since, {}
+        for group, route in self._map.list_all_routes():
+            instance = context.members.get_instance(route)
+            progress = context.members.get_progress(route)
+            if instance is None or progress is None or not progress.busy_ranks:
+                continue
+            marker = (route.instance_id, instance.phase, progress.step)
+            since = self._busy_since[marker] = previous.get(marker, context.now)
+            timeout = context.parameters.step_timeout_seconds
+            location = f"in step {progress.step}"
+            if instance.phase in ("starting", "finishing"):
+                timeout *= OUTSIDE_STEP_TIMEOUTS
+                location = (
+                    "in set-up or step 0" if instance.phase == "starting" else "after job.run"
+                )
+            if context.now - since > timeout:
+                message = (
+                    f"rank(s) {', '.join(map(str, progress.busy_ranks))} made no progress "
+                    f"{location} for {timeout:g} s (raise --step-timeout if that is normal)"
+                )
+                if self._map.standbys.get(group) == route:
+                    self._takeovers.discard_standby(group, message, may_retry=True)
+                else:
+                    self._retry(message, (group,))
+                return
+
+    def _check_deadlock(self) -> None:
+        context, header, cut = self._context, self._map.header, self._checkpoints.get_cut()
+        samples: list[Progress] = []
+        if header.state in ("launching", "running") and (cut is None or cut.step is not None):
+            candidates = map(context.members.get_progress, self._map.plan.routes)
+            samples = [sample for sample in candidates if sample and not sample.busy_ranks]
+        calls = [call for sample in samples for call in sample.blocked_calls]
+        if len(samples) < context.parameters.group_count or not calls:
+            self._stall = None
+            return
+        marker = (header.epoch, samples)
+        if self._stall is None or self._stall[0] != marker:
+            self._stall = (marker, context.now)
+        # Every node has confirmed its sample by then, or has been removed.
+        if context.now - self._stall[1] < 2 * context.parameters.failure_timeout_seconds:
+            return
+        self._stall = None
+        description = "; ".join(calls[:8]) + ("; ..." if calls[8:] else "")
+        if sum(sample.in_flight_balance for sample in samples):
+            self._retry(f"messages between ranks do not arrive: {description}", ())
+            return
+        context.end_job(
+            Outcome(
+                "failed",
+                f"deadlock: no rank can continue and no message is in flight. {description}. "
+                "All ranks must make the same collective calls, receive each message in the step "
+                "in which it is sent, and end at the same step",
+            )
+        )
+
+    def _retry(self, message: str, lost_groups: tuple[int, ...]) -> None:
+        """Roll back, unless the job has failed too often without passing the failing step."""
+        self._failed_step = max(self._get_job_step(), self._failed_step * bool(self._attempt_count))
+        self._attempt_count += 1
+        if self._attempt_count >= MAX_ATTEMPTS:
+            self._context.end_job(
+                Outcome("failed", f"giving up after {MAX_ATTEMPTS} attempts: {message}")
+            )
+        else:
+            self._context.report_problem(message)
+            self._recovery.start(message, lost_groups)
+
+    def _get_job_step(self) -> int:
+        commit = self._context.log.tail.newest_commit
+        return max(self._map.get_lowest_step(), commit.step if commit else 0)

@@ -1,0 +1,171 @@
+"""Finds the coordinator through the store, and decides when to campaign for the role.
+
+Safety comes from the log alone: a leader record takes the next slot, so the previous leader's next
+append collides. The timers here only keep a cut-off node from deposing a healthy leader.
+"""
+
+import math
+
+from tideover.protocol import events, instructions
+from tideover.protocol.identifiers import NO_BALLOT, Ballot
+from tideover.protocol.instructions import Output
+from tideover.protocol.liveness import HeartbeatTracker
+from tideover.protocol.messages import NodeDescription
+from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import Leader, Outcome, Record
+
+SURVEY_ID = "election"
+
+
+class Election:
+    """One agent's knowledge of who leads.
+
+    Attributes:
+        leader: The holder of the highest known ballot. Lower ballots are never followed.
+        heard_at: When the leader last sent a message, or became known.
+        outcome: Set when the log says that this run of the job has ended.
+    """
+
+    def __init__(
+        self,
+        node: NodeDescription,
+        parameters: Parameters,
+        start_index: int | None,
+        output: Output,
+    ) -> None:
+        self.leader: Leader | None = None
+        self.heard_at = -math.inf
+        self.outcome: Outcome | None = None
+        self._node = node
+        self._parameters = parameters
+        self._start_index = start_index
+        self._output = output
+        self._heartbeats = HeartbeatTracker()
+        self._campaign: Record | None = None
+        self._is_surveying = False
+        self._surveyed_at = -math.inf
+        self._watched_since: float | None = None
+        self._trusts_refusal = True
+        self._is_leader_gone = False
+        self._reads_all_heartbeats = False
+        self._term_count = 0
+        self.campaign_base: Record | None = None
+
+    @property
+    def ballot(self) -> Ballot:
+        """The highest known ballot."""
+        return self.leader.ballot if self.leader else NO_BALLOT
+
+    def learn(self, leader: Leader | None, now: float) -> None:
+        """Follow `leader` if its ballot is higher than any known one."""
+        if leader is not None and leader.ballot > self.ballot:
+            # A refusal may come from a firewall, so it proves nothing about a new leader.
+            self._trusts_refusal = self.leader is None
+            self.leader = leader
+            self._reset_timers(now)
+
+    def note_message(self, now: float) -> None:
+        """The leader sent a message."""
+        self._trusts_refusal = True
+        self._reset_timers(now)
+
+    def note_refusal(self) -> None:
+        """The leader's host says that the leader is not there."""
+        if self._trusts_refusal and not self._is_leader_gone:
+            self.note_resignation()
+
+    def note_resignation(self) -> None:
+        """The leader says that it does not lead."""
+        if not self._is_leader_gone:
+            self._is_leader_gone = True
+            self._surveyed_at = -math.inf
+
+    def note_pause(self, now: float) -> None:
+        """This process did not run for a while, so the leader's silence means nothing."""
+        self._watched_since = None
+        self.heard_at = max(self.heard_at, now - self._parameters.failure_timeout_seconds / 2)
+
+    def is_suspicious(self, now: float) -> bool:
+        """Return whether the leader is unknown, gone or silent."""
+        is_silent = now - self.heard_at > self._parameters.failure_timeout_seconds / 2
+        return self.leader is None or self._is_leader_gone or is_silent
+
+    def is_cut_off(self, now: float) -> bool:
+        """Return whether a known leader has been silent for the whole failure timeout."""
+        is_silent = now - self.heard_at > self._parameters.failure_timeout_seconds
+        return self.leader is not None and is_silent
+
+    def poll(self, now: float) -> None:
+        """Read the store while the leader is in doubt."""
+        is_due = now - self._surveyed_at >= self._parameters.heartbeat_seconds
+        if self.is_suspicious(now) and is_due and not self._is_surveying and not self._campaign:
+            self._is_surveying, self._surveyed_at = True, now
+            leader_ids = (self.leader.node_id,) if self.leader else ()
+            node_ids = None if self._reads_all_heartbeats else leader_ids
+            self._output.append(instructions.Survey(SURVEY_ID, node_ids))
+
+    def handle_survey(self, event: events.Surveyed, now: float) -> None:
+        """Follow the recorded leader, or campaign if it is dead or leads the smaller group."""
+        self._is_surveying = False
+        self._heartbeats.observe(event.heartbeats, now)
+        tail = event.tail
+        self._observe(tail, now)
+        if self.outcome is not None or (not self.is_suspicious(now) and not self._is_vacant(tail)):
+            return
+        if self._watched_since is None:
+            self._watched_since = now
+        if self._is_vacant(tail) or self._is_leader_gone or self._should_depose():
+            ballot = (self.ballot[0] + 1, 0)
+            self.campaign_base = tail
+            self._campaign = tail.with_leader(
+                Leader(ballot, self._node.node_id, self._node.address)
+            )
+            self._output.append(instructions.Append(self._campaign))
+
+    def handle_slot(self, record: Record, now: float) -> bool:
+        """Return whether `record` makes this node the leader."""
+        campaign = self._campaign
+        if campaign is None or campaign.index != record.index:
+            self._observe(record, now)
+            return False
+        self._campaign = None
+        has_won = record == campaign and record.ballot > self.ballot
+        self._term_count += has_won
+        self._watched_since = None
+        self._observe(record, now)
+        return has_won
+
+    def _observe(self, record: Record, now: float) -> None:
+        if self._start_index is None:
+            self._start_index = record.index
+        outcome = record.outcome
+        if outcome and (outcome.state == "finished" or record.index > self._start_index):
+            self.outcome = outcome
+        self.learn(record.leader, now)
+
+    def _is_vacant(self, tail: Record) -> bool:
+        return (tail.leader is None or tail.outcome is not None) and tail.ballot >= self.ballot
+
+    def _should_depose(self) -> bool:
+        # Judge by the time at which the survey was issued: a slow read is old when it arrives.
+        read_at, timeout = self._surveyed_at, self._parameters.failure_timeout_seconds
+        alive = self._heartbeats.list_alive(read_at - timeout)
+        leader_id = self.leader.node_id if self.leader else None
+        member_count = next(
+            (heartbeat.member_count for heartbeat in alive if heartbeat.node_id == leader_id), None
+        )
+        self._reads_all_heartbeats = member_count is not None
+        if self._watched_since is None or read_at - self._watched_since < timeout:
+            return False
+        if member_count is None:
+            return True
+        # A node that has led before waits longer, in case it is the one that is isolated.
+        if read_at - self._watched_since < timeout * (1 + min(self._term_count, 4)):
+            return False
+        cut_off_ids = {heartbeat.node_id for heartbeat in alive if heartbeat.is_cut_off}
+        return len(cut_off_ids | {self._node.node_id}) > member_count
+
+    def _reset_timers(self, now: float) -> None:
+        self.heard_at = now
+        self._watched_since = None
+        self._is_leader_gone = self._reads_all_heartbeats = False

@@ -1,0 +1,56 @@
+"""The checkpoint interval policy: Daly's formula per level, within the bound on lost work."""
+
+import math
+
+from tideover.protocol.parameters import Parameters
+
+# Priors: 5% of the reclaims on 64 nodes, one per 40 minutes, come without notice, and a loss that
+# takes every copy of a piece happens about once a day.
+PRIOR_NODE_COUNT = 64
+PRIOR_SECONDS_PER_SUDDEN_LOSS = 48_000.0
+PRIOR_SECONDS_PER_COPY_LOSS = 86_400.0
+
+# Background replication and flushing slow the ranks by about this share of their duration.
+BACKGROUND_COST_SHARE = 0.02
+MINIMUM_COST_SECONDS = 0.001
+# With a fixed checkpoint interval, the store is at most this many checkpoints behind.
+CHECKPOINTS_PER_FLUSH = 10
+
+
+def compute_daly_interval(cost_seconds: float, seconds_per_failure: float) -> float:
+    """Return the computing time between checkpoints that minimises the expected loss."""
+    if cost_seconds >= 2 * seconds_per_failure:
+        return seconds_per_failure
+    ratio = cost_seconds / (2 * seconds_per_failure)
+    first_order = math.sqrt(2 * cost_seconds * seconds_per_failure)
+    return first_order * (1 + math.sqrt(ratio) / 3 + ratio / 9) - cost_seconds
+
+
+def estimate_seconds_per_sudden_loss(
+    parameters: Parameters, observed_seconds: float, sudden_loss_count: int
+) -> float:
+    """Return the mean time between losses, with the prior weighted as one observation."""
+    prior = PRIOR_SECONDS_PER_SUDDEN_LOSS * min(1.0, PRIOR_NODE_COUNT / parameters.group_count)
+    return (prior / parameters.time_scale + observed_seconds) / (1 + sudden_loss_count)
+
+
+def compute_checkpoint_interval(
+    parameters: Parameters, pause_seconds: float, latency_seconds: float, seconds_per_loss: float
+) -> float:
+    """Return the time between cuts. With the commit latency, it stays below `max_loss_seconds`."""
+    interval = parameters.checkpoint_interval_seconds
+    if interval is None:
+        cost = max(MINIMUM_COST_SECONDS, pause_seconds + BACKGROUND_COST_SHARE * latency_seconds)
+        interval = compute_daly_interval(cost, seconds_per_loss)
+    return max(0.0, min(interval, 0.8 * parameters.max_loss_seconds - 2 * latency_seconds))
+
+
+def compute_store_interval(parameters: Parameters, flush_seconds: float) -> float:
+    """Return the time between the starts of flushes. The store is idle at least half of it."""
+    if parameters.store_interval_seconds is not None:
+        return parameters.store_interval_seconds
+    cost = max(MINIMUM_COST_SECONDS, BACKGROUND_COST_SHARE * flush_seconds)
+    interval = compute_daly_interval(cost, PRIOR_SECONDS_PER_COPY_LOSS / parameters.time_scale)
+    if parameters.checkpoint_interval_seconds is not None:
+        interval = min(interval, CHECKPOINTS_PER_FLUSH * parameters.checkpoint_interval_seconds)
+    return max(interval, 2 * flush_seconds)
