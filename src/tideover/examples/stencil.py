@@ -1,0 +1,48 @@
+"""A 3D reaction-diffusion stencil, with a halo exchange and a global reduction in every step."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+import tideover
+from tideover.examples import driver, kernels
+from tideover.examples.grid import INTERIOR, HaloExchange
+
+
+def main(arguments: Sequence[str] | None = None) -> None:
+    parser = driver.create_parser("stencil", __doc__, block_size=32, step_count=1000)
+    parser.add_argument("--land", action="store_true", help="add coasts and a sea floor")
+    options = parser.parse_args(arguments)
+    job = tideover.init()
+    block = driver.create_rank_block(job, parser, options)
+    seed = np.uint64(options.seed)
+
+    # Constants and scratch memory are not state: every process creates them in set-up.
+    levels = [block.create_field(), block.create_field()]
+    exchanges = [HaloExchange(job.comm, block, level) for level in levels]
+    depths = np.full(block.shape[:2], block.shape[2], np.int64)
+    kernels.fill_with_noise(levels[0], block.start, seed)
+    if options.land:
+        kernels.fill_depths(depths, block.start, block.global_shape[2], ~seed)
+        depths = np.clip(depths - block.start[2], 0, block.shape[2])
+        levels[0][INTERIOR] *= np.arange(block.shape[2]) < depths[..., np.newaxis]
+    exchanges[0].exchange_halo()
+
+    def advance_model(state: driver.State) -> None:
+        # The state alone determines which level is scratch, also after a restore.
+        target_index = 1 if state["field"] is levels[0] else 0
+        target, exchange = levels[target_index], exchanges[target_index]
+        # The checksum sets the growth rate, within the chaotic range of the logistic map.
+        rate = 3.7 + 0.25 * (state["checksum"] >> 11) * 2.0**-53
+        bit_sum = kernels.apply_stencil(state["field"], target, depths, rate)
+        requests = exchange.start_exchange()
+        driver.update_checksum(job.comm, state, bit_sum)
+        exchange.finish_exchange(requests)
+        state["field"] = target
+
+    state = {"field": levels[0], "checksum": options.seed}
+    driver.run_model(job, options, block, advance_model, state)
+
+
+if __name__ == "__main__":
+    main()
