@@ -1,0 +1,166 @@
+"""`tideover agent`."""
+
+import os
+import re
+import secrets
+import socket
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tideover.cli.options import JobOptions, add_job_options, create_option
+from tideover.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from tideover.node.settings import NodeSettings
+
+
+def parse_node_prefix(text: str) -> str:
+    """Return `text` if it can be part of a key in the store."""
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,99}", text):
+        raise ConfigurationError(
+            f"expected up to 100 letters, digits, '.', '_' and '-', not {text!r}"
+        )
+    return text
+
+
+def parse_listen_address(text: str) -> tuple[str, int]:
+    """Return the host and the port of `HOST:PORT`."""
+    match = re.fullmatch(r"(?:\[([^\s\]]+)\]|([^\s:]+)):([0-9]{1,5})", text)
+    if match is None or int(match[3]) > 65535:
+        raise ConfigurationError(
+            f"invalid --listen {text!r}: expected HOST:PORT with a port from 0 to 65535"
+        )
+    return match[1] or match[2], int(match[3])
+
+
+@add_job_options
+def agent(
+    options: JobOptions,
+    listen: Annotated[
+        str, typer.Option(metavar="HOST:PORT", help="Where to listen. Port 0 is any free port.")
+    ] = "0.0.0.0:0",
+    advertise: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST",
+            help="The name or address under which other nodes reach this one.",
+            show_default="the host of --listen, or the host name",
+        ),
+    ] = None,
+    failure_domain: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME",
+            help="Nodes that tend to be lost together share a name.",
+            show_default="the host name",
+        ),
+    ] = None,
+    node_id: Annotated[
+        str | None,
+        create_option(
+            "PREFIX",
+            parse_node_prefix,
+            "The node's id is PREFIX and a random suffix.",
+            show_default="the host name",
+        ),
+    ] = None,
+    work_directory: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="PATH",
+            help="A node-local directory for the ranks' files.",
+            show_default="the temporary directory",
+        ),
+    ] = None,
+) -> None:
+    """Run one node of a real cluster. It finds the other nodes through the store."""
+    import tempfile
+    from contextlib import ExitStack
+
+    from msgspec.structs import replace
+
+    from tideover.cli.node_settings import (
+        create_node_settings,
+        create_parameters,
+        prepare_directory,
+    )
+    from tideover.cli.summary_file import check_summary_file
+    from tideover.node.main import preload_modules, run_agent
+
+    _apply_rank_environment()
+    listen_host, listen_port = parse_listen_address(listen)
+    check_summary_file(options.summary)
+    settings = create_node_settings(options, create_parameters(options), _load_token(options))
+    if options.is_fresh:
+        _discard_previous_job(settings)
+    host_name = socket.gethostname()
+    with ExitStack() as stack:
+
+        def create_directory(parent: str | None) -> str:
+            return stack.enter_context(
+                tempfile.TemporaryDirectory(
+                    prefix="tideover-node-", dir=parent, ignore_cleanup_errors=True
+                )
+            )
+
+        settings = replace(
+            settings,
+            node_id=f"{node_id or host_name.partition('.')[0]}-{secrets.token_hex(4)}",
+            failure_domain=failure_domain or host_name,
+            listen_host=listen_host,
+            listen_port=listen_port,
+            advertised_host=advertise
+            or (host_name if listen_host in ("0.0.0.0", "::") else listen_host),
+            work_directory=create_directory(prepare_directory(work_directory, "--work-directory")),
+            cache_directory=settings.cache_directory and create_directory(settings.cache_directory),
+        )
+        preload_modules(settings.program)
+        exit_code = run_agent(settings, None)
+    if options.summary:
+        _write_summary(options.summary, settings)
+    raise typer.Exit(exit_code)
+
+
+def _apply_rank_environment() -> None:
+    """Start this command again if a variable that the interpreter reads at its start differs."""
+    from tideover.node.main import get_rank_environment
+
+    environment = {**os.environ, **get_rank_environment()}
+    if environment != dict(os.environ):
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
+
+
+def _discard_previous_job(settings: "NodeSettings") -> None:
+    """Discard the job in a child process, since the store's client may start threads."""
+    from concurrent.futures import ProcessPoolExecutor
+
+    from tideover.cluster.preparation import discard_idle_job
+
+    with ProcessPoolExecutor(max_workers=1) as executor:
+        executor.submit(discard_idle_job, settings).result()
+
+
+def _load_token(options: JobOptions) -> str:
+    from tideover.job_token import TOKEN_VARIABLE, load_token
+
+    if token := load_token(options.token_file):
+        return token
+    raise ConfigurationError(
+        "every agent of a job needs the same token. Create one with\n"
+        "  (umask 077; python -c 'import secrets; print(secrets.token_hex())' > token)\n"
+        f"and give it to each agent with --token-file or in {TOKEN_VARIABLE}."
+    )
+
+
+def _write_summary(path: Path, settings: "NodeSettings") -> None:
+    from tideover.analysis.summary import summarize
+    from tideover.cli.summary_file import write_summary_file
+    from tideover.node.client import read_stored_status
+    from tideover.store.event_log import read_events
+    from tideover.store.location import open_store
+
+    store = open_store(settings.store_location, settings.job_name, settings.token)
+    write_summary_file(path, summarize(read_events(store), read_stored_status(store).state))

@@ -1,0 +1,56 @@
+"""The `tideover` command. Each command imports the runtime only when it runs."""
+
+import sys
+from typing import Annotated, cast
+
+import typer
+from typer.core import TyperGroup
+
+from tideover.cli import agent, check, configuration, demo, run, status, store
+from tideover.cli.console import print_message
+from tideover.cli.options import PROGRAM_CONTEXT
+from tideover.errors import TideoverError
+
+app = typer.Typer(
+    help="Keeps tightly coupled simulations running on preemptible machines.",
+    no_args_is_help=True,
+    add_completion=False,
+    rich_markup_mode=None,
+)
+app.command()(demo.demo)
+app.command(context_settings=PROGRAM_CONTEXT)(run.run)
+app.command(context_settings=PROGRAM_CONTEXT)(agent.agent)
+app.command()(status.status)
+app.command()(check.check)
+app.add_typer(store.app, name="store")
+
+
+def print_version(is_requested: bool) -> None:
+    """Print the installed version and exit."""
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"tideover {version('tideover')}")
+        raise typer.Exit
+
+
+@app.callback()
+def load_configuration(
+    context: typer.Context,
+    version: Annotated[
+        bool,
+        typer.Option("--version", callback=print_version, is_eager=True, help="Show the version."),
+    ] = False,
+) -> None:
+    context.default_map = configuration.read_defaults(cast(TyperGroup, context.command))
+
+
+def main() -> None:
+    """Run the command line, and print a `TideoverError` without a traceback."""
+    group = cast(TyperGroup, typer.main.get_command(app))
+    configuration.bind_variables(group)
+    try:
+        group.main(prog_name="tideover")
+    except TideoverError as error:
+        print_message(f"error: {error}")
+        sys.exit(1)

@@ -1,0 +1,102 @@
+"""Turns the shared options into the settings of a node."""
+
+import math
+import os
+import tempfile
+from pathlib import Path
+
+from tideover.cli.options import JobOptions
+from tideover.errors import ConfigurationError
+from tideover.node.program import Program, get_default_job_name
+from tideover.node.settings import NodeSettings
+from tideover.protocol.parameters import Parameters
+from tideover.units import format_duration
+
+# Process start-up and scheduling delays do not shrink with the time scale.
+_MIN_SCALED_SECONDS = 2.0
+_FLUSH_SHARE = 0.9
+
+
+def create_parameters(
+    options: JobOptions, time_scale: float = 1.0, store_bytes_per_second: float | None = None
+) -> Parameters:
+    """Return the protocol's parameters. Only defaults are divided by `time_scale`."""
+    max_loss_seconds = options.max_loss or 600.0 / time_scale
+    if options.max_loss and (options.checkpoint_interval or 0) > options.max_loss:
+        raise ConfigurationError(
+            f"--checkpoint-interval {format_duration(options.checkpoint_interval or 0)} exceeds "
+            f"--max-loss {format_duration(options.max_loss)}"
+        )
+    pack_delay_seconds = options.pack_delay
+    if pack_delay_seconds is None:
+        pack_delay_seconds = max(_MIN_SCALED_SECONDS, 30.0 / time_scale)
+    return Parameters(
+        group_count=options.nodes,
+        group_size=options.ranks_per_node,
+        replica_count=options.replicas,
+        checkpoint_interval_seconds=options.checkpoint_interval,
+        store_interval_seconds=options.store_interval,
+        max_loss_seconds=max_loss_seconds,
+        failure_timeout_seconds=options.failure_timeout
+        or max(_MIN_SCALED_SECONDS, 5.0 / time_scale),
+        step_timeout_seconds=options.step_timeout,
+        pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
+        flush_bytes_per_second=options.flush_bandwidth
+        or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
+        time_scale=time_scale,
+    )
+
+
+def create_node_settings(options: JobOptions, parameters: Parameters, token: str) -> NodeSettings:
+    """Return a template. The caller sets the node's id, failure domain and own directories."""
+    target, *arguments = options.command
+    for argument in options.command:
+        if not is_encodable(argument):
+            raise ConfigurationError(f"the program argument {argument!r} is not valid UTF-8")
+    if not options.is_module:
+        target = os.path.abspath(target)
+    program = Program(target, options.is_module, tuple(arguments))
+    return NodeSettings(
+        program=program,
+        input_files=tuple(str(path.absolute()) for path in options.input_files or ()),
+        parameters=parameters,
+        store_location=resolve_location(options.store),
+        job_name=get_default_job_name(program) if options.job is None else options.job,
+        token=token,
+        node_id="",
+        failure_domain="",
+        notice_seconds=options.notice,
+        work_directory=tempfile.gettempdir(),
+        cache_memory_bytes=options.cache_memory,
+        cache_directory=prepare_directory(options.cache_directory, "--cache-directory"),
+    )
+
+
+def is_encodable(text: str) -> bool:
+    """Return whether `text` is free of the surrogates that stand for undecodable bytes."""
+    return not any("\ud800" <= character <= "\udfff" for character in text)
+
+
+def is_directory_location(location: str) -> bool:
+    """Return whether a `--store` value names a directory."""
+    return bool(location.strip()) and ":" not in location.partition("/")[0]
+
+
+def resolve_location(location: str) -> str:
+    """Make a directory's path absolute, so that a change of directory does not move the store."""
+    if is_directory_location(location):
+        return os.path.abspath(os.path.expanduser(location))
+    return location
+
+
+def prepare_directory(path: Path | None, option_name: str) -> str | None:
+    """Create `path` if needed, check that it is writable, and return it as an absolute path."""
+    if path is None:
+        return None
+    path = path.expanduser().absolute()
+    try:
+        path.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=path).close()
+    except OSError as error:
+        raise ConfigurationError(f"cannot use {option_name} {path}: {error.strerror}") from error
+    return str(path)

@@ -1,0 +1,202 @@
+"""The options that several commands share, and the parsers of their values."""
+
+import dataclasses
+import functools
+import inspect
+import math
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from tideover import units
+from tideover.errors import ConfigurationError
+
+DEFAULT_STORE = "./tideover-store"
+# Option parsing ends at the first argument that is not an option, and the rest is the program's.
+PROGRAM_CONTEXT = {"allow_interspersed_args": False}
+
+
+def create_option(
+    metavar: str, parse: Callable[[str], Any], help_text: str, *names: str, **arguments: Any
+) -> Any:
+    """Return an option whose parser's `ConfigurationError` is reported with the option's name."""
+
+    def parse_value(value: Any) -> Any:
+        try:
+            # Typer also passes the default, which is parsed already.
+            return parse(value) if isinstance(value, str) else value
+        except ConfigurationError as error:
+            raise typer.BadParameter(str(error)) from None
+
+    return typer.Option(*names, parser=parse_value, metavar=metavar, help=help_text, **arguments)
+
+
+def parse_positive_duration(text: str) -> float:
+    """Return the seconds of a duration above zero."""
+    seconds = units.parse_duration(text)
+    if seconds <= 0:
+        raise ConfigurationError(f"the duration {text!r} must be greater than zero")
+    return seconds
+
+
+def parse_interval(text: str) -> float | None:
+    """Return seconds, or None for `auto`."""
+    return None if text == "auto" else parse_positive_duration(text)
+
+
+def parse_delay(text: str) -> float:
+    """Return seconds, or infinity for `never`."""
+    return math.inf if text == "never" else units.parse_duration(text)
+
+
+def parse_factor(text: str) -> float:
+    """Return a finite number above zero."""
+    try:
+        factor = float(text)
+    except ValueError:
+        factor = math.nan
+    if not 0 < factor < math.inf:
+        raise ConfigurationError(f"expected a number greater than zero, not {text!r}")
+    return factor
+
+
+StoreOption = Annotated[
+    str,
+    typer.Option(
+        "--store", metavar="LOCATION", help="A directory, s3://BUCKET/PREFIX or http://HOST:PORT."
+    ),
+]
+TokenFileOption = Annotated[
+    Path | None,
+    typer.Option("--token-file", metavar="FILE", help="A private file that holds the job token."),
+]
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class JobOptions:
+    """The arguments and options of both `run` and `agent`. Durations are in seconds."""
+
+    command: Annotated[
+        list[str],
+        typer.Argument(metavar="SCRIPT [ARGS]", help="The program and its arguments."),
+    ]
+    is_module: Annotated[
+        bool, typer.Option("-m", help="SCRIPT is a module name, as for `python -m`.")
+    ] = False
+    nodes: Annotated[
+        int, typer.Option(min=1, metavar="N", help="The number of nodes that run ranks.")
+    ] = 2
+    ranks_per_node: Annotated[
+        int, typer.Option(min=1, metavar="R", help="The job has N x R ranks.")
+    ] = 1
+    spares: Annotated[int, typer.Option(min=0, metavar="K", help="Idle nodes kept ready.")] = 1
+    store: StoreOption = DEFAULT_STORE
+    job: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="The job's name.", show_default="the script's name"),
+    ] = None
+    input_files: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--input", metavar="FILE", help="A file that must not change on resume. Repeatable."
+        ),
+    ] = None
+    is_fresh: Annotated[
+        bool, typer.Option("--fresh", help="Discard the job's state and output first.")
+    ] = False
+    summary: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Write the job summary as JSON.")
+    ] = None
+    token_file: TokenFileOption = None
+    checkpoint_interval: Annotated[
+        float | None,
+        create_option("DURATION", parse_interval, "Between checkpoints.", show_default="auto"),
+    ] = None
+    store_interval: Annotated[
+        float | None,
+        create_option(
+            "DURATION", parse_interval, "Between flushes to the store.", show_default="auto"
+        ),
+    ] = None
+    max_loss: Annotated[
+        float | None,
+        create_option(
+            "DURATION",
+            parse_positive_duration,
+            "The most progress that a reclaim may cost.",
+            show_default="10m",
+        ),
+    ] = None
+    replicas: Annotated[
+        int, typer.Option(min=2, metavar="COUNT", help="The nodes that hold each piece.")
+    ] = 2
+    notice: Annotated[
+        float,
+        create_option(
+            "DURATION",
+            units.parse_duration,
+            "From SIGTERM to an agent until the end of its node.",
+            show_default="120s",
+        ),
+    ] = 120.0
+    failure_timeout: Annotated[
+        float | None,
+        create_option(
+            "DURATION",
+            parse_positive_duration,
+            "The silence after which a node counts as lost.",
+            show_default="5s",
+        ),
+    ] = None
+    step_timeout: Annotated[
+        float,
+        create_option(
+            "DURATION",
+            parse_positive_duration,
+            "The time without a finished step after which ranks count as hung.",
+            show_default="10m",
+        ),
+    ] = 600.0
+    pack_delay: Annotated[
+        float | None,
+        create_option(
+            "DURATION",
+            parse_delay,
+            "The wait for a replacement before ranks are packed onto survivors, or `never`.",
+            show_default="30s",
+        ),
+    ] = None
+    flush_bandwidth: Annotated[
+        float | None,
+        create_option("RATE", units.parse_rate, "The whole job's rate of flushes to the store."),
+    ] = None
+    cache_memory: Annotated[
+        int | None,
+        create_option(
+            "SIZE",
+            units.parse_size,
+            "The memory budget of each node's piece cache.",
+            show_default="from free memory",
+        ),
+    ] = None
+    cache_directory: Annotated[
+        Path | None,
+        typer.Option(metavar="PATH", help="Where the piece cache spills beyond its budget."),
+    ] = None
+
+
+def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the command's first parameter, a `JobOptions`, with that class's fields."""
+    shared = inspect.signature(JobOptions).parameters
+    _, *own = inspect.signature(command).parameters.values()
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        command(JobOptions(**{name: arguments.pop(name) for name in shared}), **arguments)
+
+    parameters = [p.replace(kind=p.KEYWORD_ONLY) for p in (*shared.values(), *own)]
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {p.name: p.annotation for p in parameters}
+    return run_command

@@ -1,0 +1,128 @@
+"""`tideover status`."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tideover.cli.options import DEFAULT_STORE, StoreOption, TokenFileOption
+from tideover.errors import ConfigurationError
+from tideover.units import format_duration, format_size
+
+if TYPE_CHECKING:
+    from tideover.protocol.status import JobStatus, NodeStatus
+
+
+def status(
+    store: StoreOption = DEFAULT_STORE,
+    job: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="The job's name.", show_default="the store's only job"),
+    ] = None,
+    is_json: Annotated[bool, typer.Option("--json", help="Print JSON, not a table.")] = False,
+    token_file: TokenFileOption = None,
+) -> None:
+    """Show a job's progress and its nodes."""
+    import msgspec
+
+    from tideover.job_token import load_token
+    from tideover.node.client import query_status, read_stored_status
+    from tideover.store.commit_log import CommitLog
+    from tideover.store.location import open_store
+
+    token = load_token(token_file)
+    job_name = find_only_job(store) if job is None else job
+    job_store = open_store(store, job_name, token)
+    tail = CommitLog(job_store).read_tail()
+    if tail is None:
+        raise ConfigurationError(f"the store {store} holds no job named {job_name!r}")
+    job_status = None
+    if tail.outcome is None:
+        if token is None:
+            raise ConfigurationError(
+                "the status of an unfinished job needs its token: set TIDEOVER_TOKEN or "
+                "--token-file"
+            )
+        job_status = query_status(job_store, token)
+    job_status = job_status or read_stored_status(job_store)
+    if is_json:
+        print(msgspec.json.format(msgspec.json.encode(job_status).decode()))
+    else:
+        print(format_status(job_name, job_status))
+
+
+def find_only_job(location: str) -> str:
+    """Return the name of the only job in a directory store."""
+    from tideover.cli.node_settings import is_directory_location
+
+    if not is_directory_location(location):
+        raise ConfigurationError("--job is required unless --store is a directory")
+    records = Path(location).expanduser().glob("*/log/0000000000.json")
+    names = sorted(record.parents[1].name for record in records)
+    if not names:
+        raise ConfigurationError(f"the store {location} holds no job; set --store")
+    if len(names) > 1:
+        raise ConfigurationError(
+            f"the store {location} holds several jobs; set --job to one of: {', '.join(names)}"
+        )
+    return names[0]
+
+
+def format_status(job_name: str, job_status: "JobStatus") -> str:
+    """Return the job's figures, and a table of its nodes."""
+    total = "" if job_status.step_count is None else f" of {job_status.step_count}"
+    rows = [
+        ("Job", job_name),
+        ("State", job_status.state),
+        ("Step", f"{job_status.step}{total}"),
+        ("Committed step", str(job_status.committed_step)),
+        ("Step in the store", str(job_status.store_step)),
+    ]
+    if job_status.nodes:
+        rows.append(("Work at risk", format_duration(job_status.seconds_at_risk)))
+    if job_status.checkpoint_interval_seconds is not None:
+        rows.append(
+            ("Checkpoint interval", format_duration(job_status.checkpoint_interval_seconds))
+        )
+    if job_status.step_count and job_status.step_seconds and job_status.state == "running":
+        remaining_step_count = job_status.step_count - job_status.step
+        rows.append(("ETA", format_duration(remaining_step_count * job_status.step_seconds)))
+    sections = [_format_table(rows), job_status.message.rstrip()]
+    if job_status.nodes:
+        header = ("NODE", "PID", "DOMAIN", "RANKS", "STATE SIZE", "REPLICAS", "NOTES")
+        sections.append(_format_table([header, *map(_format_node, job_status.nodes)]))
+    return "\n\n".join(filter(None, sections))
+
+
+def format_ranks(ranks: Sequence[int]) -> str:
+    """Return ranks as ranges: `0-3,8`."""
+    members = set(ranks)
+    starts = sorted(rank for rank in members if rank - 1 not in members)
+    ends = sorted(rank for rank in members if rank + 1 not in members)
+    return ",".join(
+        str(start) if start == end else f"{start}-{end}"
+        for start, end in zip(starts, ends, strict=True)
+    )
+
+
+def _format_node(node: "NodeStatus") -> tuple[str, ...]:
+    notes = ["coordinator"] if node.is_coordinator else []
+    if node.incoming_ranks:
+        notes.append(f"receiving ranks {format_ranks(node.incoming_ranks)}")
+    if node.seconds_to_deadline is not None:
+        notes.append(f"reclaimed in {format_duration(max(0.0, node.seconds_to_deadline))}")
+    return (
+        node.id,
+        str(node.pid),
+        node.failure_domain,
+        format_ranks(node.ranks) or "spare",
+        format_size(node.state_bytes) if node.ranks else "-",
+        ",".join(node.replica_nodes) or "-",
+        ", ".join(notes),
+    )
+
+
+def _format_table(rows: Sequence[Sequence[str]]) -> str:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)

@@ -1,0 +1,79 @@
+"""Brings a job's store into the state from which a new cluster can start."""
+
+import contextlib
+import re
+from pathlib import Path
+
+from tideover.cluster.job_lock import create_running_error
+from tideover.cluster.settings import ClusterSettings
+from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.node.client import is_job_running
+from tideover.node.program import compute_identity
+from tideover.node.registration import check_prefix, register_job
+from tideover.node.settings import NodeSettings
+from tideover.protocol.history import NodeKilled
+from tideover.protocol.records import Outcome, Record
+from tideover.store.base import Store
+from tideover.store.commit_log import CommitLog
+from tideover.store.event_log import read_events
+from tideover.store.location import open_store
+
+
+def prepare_job(settings: ClusterSettings) -> tuple[Store, Record]:
+    """Register or resume the job, and return its store and the tail of its commit log.
+
+    The caller holds the job's lock. Every refusal comes before the first change.
+    """
+    node = settings.node
+    compute_identity(node.program, [Path(path) for path in node.input_files])
+    store = open_store(node.store_location, node.job_name, node.token, create=True)
+    if CommitLog(store).read_job() and is_job_running(store, node.token, node.parameters):
+        raise create_running_error(node.store_location, node.job_name)
+    if settings.is_fresh:
+        discard_job(store)
+    register_job(store, node.program, node.input_files, node.parameters)
+    log = CommitLog(store)
+    tail = log.read_tail()
+    if tail is None:
+        raise CorruptDataError("the commit log was deleted while the job was starting")
+    if tail.leader and tail.outcome is None:
+        # Without an outcome the new agents would wait for the dead ones.
+        stop = tail.with_outcome(Outcome("stopped", "every node of the previous run is gone"))
+        tail = log.append(stop)
+        if tail.outcome is None:
+            raise create_running_error(node.store_location, node.job_name)
+    return store, tail
+
+
+def discard_idle_job(settings: NodeSettings) -> None:
+    """Apply an agent's `--fresh`. A job that other agents run, or are starting, is kept."""
+    compute_identity(settings.program, [Path(path) for path in settings.input_files])
+    store = open_store(settings.store_location, settings.job_name, settings.token, create=True)
+    tail = CommitLog(store).read_tail()
+    if tail is None or is_job_running(store, settings.token, settings.parameters):
+        return
+    if not tail.commits and not tail.outcome:
+        with contextlib.suppress(ConfigurationError):
+            register_job(store, settings.program, settings.input_files, settings.parameters)
+            return
+    discard_job(store)
+
+
+def discard_job(store: Store) -> None:
+    """Delete a job. Its log goes last, so that an interrupted deletion can be repeated."""
+    check_prefix(store)
+    for directory in store.list_directories(""):
+        if directory != "log":
+            store.delete_prefix(directory)
+    store.delete_prefix("")
+
+
+def find_next_node_index(store: Store, tail: Record) -> int:
+    """Return a number above that of every `node-N` in the job's history."""
+    node_ids = {tail.leader.node_id} if tail.leader else set()
+    for commit in (*tail.commits, *tail.revoked):
+        node_ids.update(*commit.holders)
+    for entry in read_events(store):
+        node_ids.add(entry.member_id if isinstance(entry, NodeKilled) else entry.node_id)
+    matches = (re.fullmatch(r"node-([0-9]+)", node_id) for node_id in node_ids)
+    return max((int(match[1]) + 1 for match in matches if match), default=0)
