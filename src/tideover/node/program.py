@@ -157,7 +157,7 @@ class ImportScan:
         if name not in self._specs:
             parent_name, _, child_name = name.rpartition(".")
             spec = None
-            if child_name.isidentifier() and not parent_name:
+            if name and "." not in name:
                 # Finders other than PathFinder provide some editable installations.
                 spec = machinery.PathFinder.find_spec(name, self._search_path)
                 for finder in sys.meta_path:

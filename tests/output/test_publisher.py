@@ -1,0 +1,140 @@
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from tests.output.support import (
+    MemoryStore,
+    capture_section,
+    commit_section,
+    get_file_contents,
+    read_tree,
+)
+from tideover.errors import ProgramError, StoreError
+from tideover.output.directory import OutputDirectory
+from tideover.output.publisher import Publisher
+from tideover.store.directory import DirectoryStore
+
+
+def publish(store, section, rank=0, is_final=False):
+    """Publish with a new publisher, as a new process does."""
+    if is_final:
+        store.fence_guarded_writes()
+    Publisher(store).publish(rank, section, lambda: not is_final, is_final)
+
+
+def write_files(directory, files):
+    """Replace the contents of the directory."""
+    shutil.rmtree(directory.path)
+    directory.path.mkdir()
+    for name, data in files.items():
+        (directory.path / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory.path / name).write_bytes(data)
+    return capture_section(directory)
+
+
+def test_empty_manifest_costs_one_request_in_total(directory, store):
+    publish(store, capture_section(directory))
+    assert store.requests == []
+    publish(store, capture_section(directory), is_final=True)
+    assert len(store.requests) == 1
+
+
+def test_file_with_one_version_is_written_once_and_never_read(directory, store):
+    (directory.path / "field").write_bytes(b"field")
+    for index in range(3):
+        (directory.path / "log").write_bytes(b"%d" % index)
+        section = commit_section(directory, store)
+        publish(store, section)
+        assert store.read_output() == {"field": b"field", "log": b"%d" % index}
+    publish(store, section)
+    publish(store, section, is_final=True)
+    assert store.count_requests("put", "output/") == {"output/field": 1, "output/log": 4}
+    assert not store.count_requests("get", "output/")
+    assert not store.count_requests("get", "chunks/")
+
+
+def test_false_guard_writes_no_file(directory, store):
+    Publisher(store).publish(0, write_files(directory, {"a": b"1"}), lambda: False, False)
+    assert store.read_output() == {}
+
+
+def test_only_final_publication_deletes(directory, store):
+    publish(store, write_files(directory, {"a": b"1"}))
+    section = write_files(directory, {"b": b"2"})
+    publish(store, section)
+    assert not store.count_requests("delete", "")
+    publish(store, section, is_final=True)
+    assert store.read_output() == {"b": b"2"}
+
+
+def test_final_publication_repairs_late_stale_write(directory, store):
+    store.suspends_guarded_writes = True
+    with pytest.raises(StoreError):
+        publish(store, write_files(directory, {"a": b"old"}))
+    store.suspends_guarded_writes = False
+    section = write_files(directory, {"a": b"new"})
+    publish(store, section)
+    store.resume_writes()
+    assert store.read_output() == {"a": b"old"}
+    publish(store, section, is_final=True)
+    assert store.read_output() == {"a": b"new"}
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+def test_publication_continues_after_failure_at_every_request(directory, is_final):
+    first = write_files(directory, {"changed": b"1", "removed": b"2"})
+    expected = {"changed": b"3", "data/a": b"4", "data/b": b"5"}
+    second = write_files(directory, expected)
+    for request_count in range(25):
+        store = MemoryStore()
+        publish(store, first)
+        store.remaining_request_count = request_count
+        with suppress(StoreError):
+            publish(store, second, is_final=is_final)
+        was_interrupted = store.remaining_request_count < 0
+        store.remaining_request_count = None
+        publish(store, second, is_final=True)
+        assert store.read_output() == expected
+        assert set(store.count_requests("put", "output/data/").values()) == {1}
+    assert not was_interrupted
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "message"),
+    [
+        ("d/a", "d/a", "'d/a' is written by rank 3 and rank 5"),
+        ("d", "d/e/a", "'d' is a file on rank 3 and a directory on rank 5"),
+        ("d/e/a", "d", "'d' is a file on rank 5 and a directory on rank 3"),
+    ],
+)
+def test_path_of_two_ranks_is_an_error(directory, store, first, second, message):
+    publish(store, write_files(directory, {first: b"1"}), rank=3)
+    for is_final in (False, True):
+        with pytest.raises(ProgramError, match=message):
+            publish(store, write_files(directory, {second: b"2"}), rank=5, is_final=is_final)
+    assert store.read_output() == {first: b"1"}
+
+
+def test_consume_receives_moved_bytes(directory, store):
+    byte_counts = []
+    section = write_files(directory, {"a": bytes(1000)})
+    Publisher(store, byte_counts.append).publish(0, section, lambda: True, False)
+    assert sum(byte_counts) == 2000  # The chunk and the published file.
+
+
+def test_directory_store_ends_with_exactly_the_final_files(tmp_path, directory):
+    store = DirectoryStore(tmp_path / "store")
+    store.create_root()
+    other = write_files(OutputDirectory(tmp_path / "other"), {"shared/1": b""})
+    publish(store, other, rank=1)
+    publish(store, write_files(directory, {"a": b"1", "b/c/d": b"2", "e/f": b"3"}))
+    expected = {"a/x": b"4", "b": b"5", "shared/température 0": b"6"}
+    section = write_files(directory, expected)
+    publish(store, section)
+    for _ in range(2):
+        publish(store, section, is_final=True)
+        publish(store, other, rank=1, is_final=True)
+        tree = read_tree(tmp_path / "store/output")
+        assert get_file_contents(tree) == {**expected, "shared/1": b""}
+        assert {path for path, (_, data) in tree.items() if data is None} == {"a", "shared"}
