@@ -70,15 +70,18 @@ class DirectoryStore(Store):
                 yield data
 
     def get_size(self, key: str) -> int | None:
-        status = self.get_status(key)
-        return None if status is None else status.st_size
+        file = self.open_object(key)
+        if file is None:
+            return None
+        with translate_os_errors("read", self.root / key), file:
+            return os.fstat(file.fileno()).st_size
 
     def create(self, key: str, data: Bytes) -> bytes:
         validate_key(key)
         with self.create_staged_file() as staged_file:
             staged_file.write(data)
             staged_file.sync_and_close()
-            if self.link_staged_file(staged_file, key):
+            if self.link_staged_file(staged_file.path, key):
                 return bytes(data)
         existing_data = self.get(key)
         if existing_data is None:
@@ -99,7 +102,7 @@ class DirectoryStore(Store):
 
     def list_keys(self, prefix: str) -> list[str]:
         keys = []
-        directories = [self._get_prefix_path(prefix)]
+        directories = [self.get_prefix_path(prefix)]
         while directories:
             directory = directories.pop()
             directory_names, file_names = self.list_entries(directory)
@@ -109,7 +112,7 @@ class DirectoryStore(Store):
         return sorted(keys)
 
     def list_directories(self, prefix: str) -> list[str]:
-        return sorted(self.list_entries(self._get_prefix_path(prefix))[0])
+        return sorted(self.list_entries(self.get_prefix_path(prefix))[0])
 
     def delete(self, key: str) -> None:
         path = self._get_path(key)
@@ -119,7 +122,7 @@ class DirectoryStore(Store):
             self._remove_empty_directories(path.parent)
 
     def delete_prefix(self, prefix: str) -> None:
-        path = self._get_prefix_path(prefix)
+        path = self.get_prefix_path(prefix)
         with translate_os_errors("delete", path):
             self._delete_contents(path)
             self._remove_empty_directories(path)
@@ -143,13 +146,9 @@ class DirectoryStore(Store):
         self.check_root()
         return None
 
-    def get_status(self, key: str) -> os.stat_result | None:
-        """Return the status of the object's file, or None if it does not exist."""
-        file = self.open_object(key)
-        if file is None:
-            return None
-        with translate_os_errors("read", self.root / key), file:
-            return os.fstat(file.fileno())
+    def get_prefix_path(self, prefix: str) -> Path:
+        """Return the path of the directory `prefix`, which need not exist."""
+        return self._get_path(normalize_prefix(prefix)) if prefix else self.root
 
     def list_entries(self, directory: Path) -> tuple[list[str], list[str]]:
         """Return the names of the directories and of the regular files in `directory`."""
@@ -171,7 +170,7 @@ class DirectoryStore(Store):
         self.check_root()
         return self.staging_directory.create_file(is_guarded=is_guarded)
 
-    def link_staged_file(self, staged_file: StagedFile, key: str) -> bool:
+    def link_staged_file(self, staged_path: Path, key: str) -> bool:
         """Install a synced file if `key` is absent. Either way, `key` is durable afterwards.
 
         NFS can report an existing name after a successful link, so after False the object may
@@ -180,7 +179,7 @@ class DirectoryStore(Store):
         path = self._get_path(key)
         with translate_os_errors("create", path):
             try:
-                if not self._install(os.link, staged_file, path):
+                if not self._install(os.link, staged_path, path):
                     raise StoreError(f"cannot create {path}: its staged file was removed")
             except FileExistsError:
                 if not stat.S_ISREG(path.lstat().st_mode):
@@ -191,12 +190,12 @@ class DirectoryStore(Store):
                 return False
         return True
 
-    def rename_staged_file(self, staged_file: StagedFile, key: str) -> bool:
+    def rename_staged_file(self, staged_path: Path, key: str) -> bool:
         """Durably replace `key` with a synced file. Return False if the file was removed."""
         path = self._get_path(key)
         with translate_os_errors("write", path):
             try:
-                return self._install(os.rename, staged_file, path)
+                return self._install(os.rename, staged_path, path)
             except IsADirectoryError:
                 raise InvalidKeyError(f"cannot write {path}: it is a directory") from None
 
@@ -207,19 +206,19 @@ class DirectoryStore(Store):
             for part in parts:
                 staged_file.write(part)
             staged_file.sync_and_close()
-            return (guard is None or guard()) and self.rename_staged_file(staged_file, key)
+            return (guard is None or guard()) and self.rename_staged_file(staged_file.path, key)
 
     def _install(
-        self, operation: Callable[[Path, Path], None], staged_file: StagedFile, path: Path
+        self, operation: Callable[[Path, Path], None], staged_path: Path, path: Path
     ) -> bool:
         # A concurrent delete can remove the parents while they are still empty.
         for _ in range(_MAX_ATTEMPT_COUNT):
             try:
-                operation(staged_file.path, path)
+                operation(staged_path, path)
             except NotADirectoryError:
                 raise InvalidKeyError(f"cannot write {path}: a parent is a file") from None
             except FileNotFoundError:
-                if not staged_file.path.exists():
+                if not staged_path.exists():
                     self.check_root()
                     return False
                 for directory in reversed(self._get_ancestors(path.parent)):
@@ -259,9 +258,6 @@ class DirectoryStore(Store):
         """Return `directory` and its parents, innermost first, without the root."""
         depth = len(directory.parts) - len(self.root.parts)
         return [directory, *directory.parents][:depth]
-
-    def _get_prefix_path(self, prefix: str) -> Path:
-        return self._get_path(normalize_prefix(prefix)) if prefix else self.root
 
     def _get_path(self, key: str) -> Path:
         validate_key(key)

@@ -17,7 +17,7 @@ DIRECTORY_MODE = 0o700
 FILE_MODE = 0o600
 ABANDONED_AFTER_SECONDS = 3600
 _CLEANUP_INTERVAL_SECONDS = 600
-_GUARDED_PREFIX = "guarded-"
+GUARDED_PREFIX = "guarded-"
 
 
 @contextmanager
@@ -27,6 +27,12 @@ def translate_os_errors(action: str, path: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise StoreError(f"cannot {action} {path}: {error.strerror or error}") from error
+
+
+def view_bytes(data: Bytes) -> memoryview:
+    """Return a flat view of the bytes of a contiguous buffer with any shape and item size."""
+    view = memoryview(data)
+    return view.cast("B") if view.nbytes else memoryview(b"")
 
 
 def sync_path(path: Path) -> None:
@@ -50,11 +56,13 @@ def create_directory(path: Path) -> None:
 class StagedFile:
     """A uniquely named file in the staging directory. Leaving its context removes the name."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, offset: int | None = None) -> None:
+        """Create the file or, if `offset` is given, open the existing one to write there."""
         self.path = path
-        self._descriptor: int | None = os.open(
-            path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, FILE_MODE
-        )
+        self._offset = offset or 0
+        flags = os.O_WRONLY | (os.O_CREAT | os.O_EXCL if offset is None else 0)
+        with translate_os_errors("open", path):
+            self._descriptor: int | None = os.open(path, flags, FILE_MODE)
 
     def __enter__(self) -> Self:
         return self
@@ -64,32 +72,27 @@ class StagedFile:
 
     def write(self, data: Bytes) -> None:
         """Append `data`."""
-        view = memoryview(data)
-        if not view.nbytes:
-            return
-        view = view.cast("B")
+        view = view_bytes(data)
         with translate_os_errors("write", self.path):
             while view:
-                view = view[os.write(self._get_descriptor(), view) :]
+                byte_count = os.pwrite(self._get_descriptor(), view, self._offset)
+                self._offset += byte_count
+                view = view[byte_count:]
 
-    def append_file(self, source_path: Path) -> None:
-        """Append the contents of `source_path` without copying them through this process."""
-        with translate_os_errors("append", source_path), source_path.open("rb", 0) as source:
-            while os.sendfile(self._get_descriptor(), source.fileno(), None, 1 << 30):
-                pass
-
-    def sync_and_close(self) -> os.stat_result:
-        """Make the contents durable, and return the file's status."""
+    def sync_and_close(self) -> None:
+        """Make the contents durable."""
         with translate_os_errors("write", self.path):
             os.fsync(self._get_descriptor())
-            status = os.fstat(self._get_descriptor())
             self._close()
-        return status
+
+    def close(self) -> None:
+        """Close the file without making it durable."""
+        with suppress(OSError):
+            self._close()
 
     def discard(self) -> None:
         """Remove the staged name. After a failure here the file is removed as abandoned."""
-        with suppress(OSError):
-            self._close()
+        self.close()
         with suppress(OSError):
             self.path.unlink()
 
@@ -113,7 +116,7 @@ class StagingDirectory:
 
     def create_file(self, *, is_guarded: bool = False) -> StagedFile:
         """Return a new empty file. Now and then, also remove what killed writers left."""
-        name = (_GUARDED_PREFIX if is_guarded else "") + uuid.uuid4().hex
+        name = (GUARDED_PREFIX if is_guarded else "") + uuid.uuid4().hex
         with translate_os_errors("create a file in", self.path):
             self.path.mkdir(DIRECTORY_MODE, exist_ok=True)
             staged_file = StagedFile(self.path / name)
@@ -131,7 +134,7 @@ class StagingDirectory:
         """Remove the files of all guarded writes, so that their renames fail."""
         with suppress(FileNotFoundError):
             for name in os.listdir(self.path):
-                if name.startswith(_GUARDED_PREFIX):
+                if name.startswith(GUARDED_PREFIX):
                     (self.path / name).unlink(missing_ok=True)
 
     def _remove_older_entries(self, timestamp: float) -> None:

@@ -1,10 +1,15 @@
 """Bandwidth limits for threads and for asyncio tasks."""
 
+import asyncio
 import math
 import threading
 import time
 
 _BURST_SECONDS = 0.01
+_SHARED_BURST_SECONDS = 0.05
+_QUANTUM_SECONDS = 0.004
+_MIN_QUANTUM_SIZE = 1 << 10
+_MAX_QUANTUM_SIZE = 1 << 20
 
 
 class TokenBucket:
@@ -48,3 +53,42 @@ class TokenBucket:
             start_time = max(self._schedule_end_time, now - self._burst_seconds)
             self._schedule_end_time = start_time + byte_count / bytes_per_second
             return max(0.0, self._schedule_end_time - now)
+
+    def get_backlog_seconds(self) -> float:
+        """Return the time until all reservations have ended."""
+        return max(0.0, self._schedule_end_time - time.monotonic())
+
+
+class FairThrottle:
+    """Shares a bandwidth among asyncio tasks, round-robin.
+
+    A bulk transfer reserves one quantum at a time, so concurrent transfers get equal shares. A
+    small transfer counts against the same total, but need not wait behind the queued quanta. That
+    priority is limited to half of the bandwidth, so small transfers cannot starve bulk ones.
+    """
+
+    def __init__(self, bytes_per_second: float | None) -> None:
+        self._total_bucket = TokenBucket(None, _SHARED_BURST_SECONDS)
+        self._priority_bucket = TokenBucket(None)
+        self.set_rate(bytes_per_second)
+
+    def set_rate(self, bytes_per_second: float | None) -> None:
+        """Change the total bandwidth, for running transfers too."""
+        self._total_bucket.bytes_per_second = bytes_per_second
+        self._priority_bucket.bytes_per_second = bytes_per_second and bytes_per_second / 2
+
+    def get_quantum_size(self, is_small: bool) -> int:
+        """Return the number of bytes to pass to the next `consume` call."""
+        bytes_per_second = self._total_bucket.bytes_per_second
+        if is_small or bytes_per_second is None:
+            return _MAX_QUANTUM_SIZE
+        quantum_size = min(bytes_per_second * _QUANTUM_SECONDS, _MAX_QUANTUM_SIZE)
+        return max(int(quantum_size), _MIN_QUANTUM_SIZE)
+
+    async def consume(self, byte_count: int, is_small: bool) -> None:
+        """Wait until `byte_count` more bytes are within the limit."""
+        delay_seconds = self._total_bucket.reserve(byte_count)
+        if is_small and self._priority_bucket.get_backlog_seconds() < delay_seconds:
+            delay_seconds = min(delay_seconds, self._priority_bucket.reserve(byte_count))
+        if delay_seconds:
+            await asyncio.sleep(delay_seconds)

@@ -1,0 +1,340 @@
+"""The subset of the S3 protocol that the file server speaks. Each job is a bucket."""
+
+import asyncio
+import hashlib
+import logging
+import os
+import re
+import time
+import uuid
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from email.utils import formatdate
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import quote, unquote
+from xml.sax.saxutils import escape
+
+from aiohttp import web
+
+from tideover.errors import ConfigurationError, StoreError
+from tideover.store.directory import MissingRootError
+from tideover.store.keys import InvalidKeyError
+from tideover.store.s3_settings import CREATE_JOB_KEY, SMALL_OBJECT_SIZE
+from tideover.store.server_storage import (
+    BodyWriter,
+    Bucket,
+    MultipartUpload,
+    RequestError,
+    get_etag,
+    verify_digest,
+)
+from tideover.store.signature import AuthenticationError, verify_signature
+from tideover.store.throttle import FairThrottle
+
+LIST_PAGE_SIZE = 1000
+_BODY_TIMEOUT_SECONDS = 120
+_SEND_TIMEOUT_SECONDS = 600
+_MAX_DOCUMENT_SIZE = 4 << 20
+_DISK_BLOCK_SIZE = 256 << 10
+
+_Result = TypeVar("_Result")
+_logger = logging.getLogger(__name__)
+
+
+@dataclass
+class ServerState:
+    """What all requests of one server share."""
+
+    directory: Path
+    secret_key: str = field(repr=False)
+    throttle: FairThrottle
+    is_available: Callable[[], bool]
+    buckets: dict[str, Bucket] = field(default_factory=dict)
+    uploads: dict[str, MultipartUpload] = field(default_factory=dict)
+    # Separate pools, so that a small request never queues behind bulk disk operations.
+    small_executor: ThreadPoolExecutor = field(
+        default_factory=lambda: ThreadPoolExecutor(32, "store-small")
+    )
+    bulk_executor: ThreadPoolExecutor = field(
+        default_factory=lambda: ThreadPoolExecutor(32, "store-bulk")
+    )
+
+
+class RequestHandler:
+    """Serves one request. All disk access runs in the server's thread pools."""
+
+    def __init__(self, state: ServerState, request: web.BaseRequest) -> None:
+        self._state = state
+        self._request = request
+        self._is_small = (request.content_length or 0) <= SMALL_OBJECT_SIZE
+        self._streamed_response: web.StreamResponse | None = None
+
+    async def respond(self) -> web.StreamResponse:
+        """Return the response, which is an S3 error document if the request fails."""
+        request = self._request
+        try:
+            verify_signature(
+                self._state.secret_key,
+                request.method,
+                request.raw_path,
+                request.headers,
+                time.time(),
+            )
+            self._check_available()
+            return await self._dispatch()
+        except AuthenticationError as error:
+            failure = RequestError(403, "AccessDenied", str(error))
+        except RequestError as error:
+            failure = error
+        except MissingRootError as error:
+            failure = RequestError(404, "NoSuchBucket", str(error))
+        except (InvalidKeyError, ConfigurationError, UnicodeDecodeError) as error:
+            failure = RequestError(400, "InvalidKey", str(error))
+        except (ConnectionError, TimeoutError, web.RequestPayloadError):
+            failure = RequestError(400, "IncompleteBody", "the transfer was interrupted")
+        except (StoreError, OSError) as error:
+            _logger.warning("%s %s failed: %s", request.method, request.raw_path, error)
+            failure = RequestError(500, "InternalError", str(error))
+        if self._streamed_response is not None:
+            # The status has been sent, so only a reset can tell the client.
+            if request.transport is not None:
+                request.transport.abort()
+            return self._streamed_response
+        content = _format_elements(Code=failure.code, Message=str(failure))
+        return _create_document("Error", content, failure.status)
+
+    async def _dispatch(self) -> web.StreamResponse:
+        request = self._request
+        job_name, key = _split_path(request.raw_path.partition("?")[0])
+        if job_name not in self._state.buckets:
+            self._state.buckets[job_name] = Bucket(self._state.directory, job_name)
+        bucket = self._state.buckets[job_name]
+        if (request.method, key) == ("PUT", CREATE_JOB_KEY):
+            await self._run(bucket.create_root)
+            return web.Response(headers={"ETag": '"0"'})
+        await self._run(bucket.check_root)
+
+        match request.method:
+            case "GET" if not key and request.query.get("list-type") == "2":
+                return await self._list_objects(bucket)
+            case "GET" if key:
+                return await self._get_object(bucket, key)
+            case "PUT" if "uploadId" in request.query:
+                return await self._put_part(self._get_upload(bucket, key))
+            case "PUT" if "x-amz-copy-source" in request.headers:
+                return await self._copy_object(bucket, job_name, key)
+            case "PUT" if "If-Match" not in request.headers:
+                return await self._put_object(bucket, key)
+            case "POST" if "uploads" in request.query:
+                return await self._create_upload(bucket, key)
+            case "POST" if "uploadId" in request.query:
+                return await self._complete_upload(self._get_upload(bucket, key))
+            case "DELETE" if "uploadId" in request.query:
+                await self._run(self._get_upload(bucket, key).abort)
+                self._state.uploads.pop(request.query["uploadId"], None)
+                return web.Response(status=204)
+            case "DELETE":
+                await self._run(lambda: bucket.delete_object(key))
+                return web.Response(status=204)
+        raise RequestError(501, "NotImplemented", f"this {request.method} is not supported")
+
+    async def _get_object(self, bucket: Bucket, key: str) -> web.StreamResponse:
+        file = await self._run(lambda: bucket.store.open_object(key))
+        if file is None:
+            raise RequestError(404, "NoSuchKey", f"{key!r} does not exist")
+        try:
+            status = await self._run(lambda: os.fstat(file.fileno()))
+            response = web.StreamResponse(
+                headers={
+                    "ETag": get_etag(status),
+                    "Last-Modified": formatdate(status.st_mtime, usegmt=True),
+                }
+            )
+            offset, end = 0, status.st_size
+            if "Range" in self._request.headers:
+                offset, end = _parse_range(self._request.headers["Range"], status.st_size)
+                response.set_status(206)
+                response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{status.st_size}"
+            response.content_length = end - offset
+            self._is_small = end - offset <= SMALL_OBJECT_SIZE
+            self._streamed_response = response
+            await response.prepare(self._request)
+            while offset < end:
+                block_size = min(end - offset, max(self._get_quantum_size(), _DISK_BLOCK_SIZE))
+                block = await self._run(partial(os.pread, file.fileno(), block_size, offset))
+                if not block:
+                    raise StoreError(f"{key!r} was truncated while it was read")
+                offset += len(block)
+                view = memoryview(block)
+                while view:
+                    quantum = view[: self._get_quantum_size()]
+                    await self._consume(len(quantum))
+                    async with asyncio.timeout(_SEND_TIMEOUT_SECONDS):
+                        await response.write(quantum)
+                    view = view[len(quantum) :]
+            return response
+        finally:
+            await self._run(file.close)
+
+    async def _put_object(self, bucket: Bucket, key: str) -> web.Response:
+        is_exclusive = "If-None-Match" in self._request.headers
+        file = await self._run(bucket.store.create_staged_file)
+        try:
+            await self._receive_file(BodyWriter(file))
+            etag = await self._run(
+                lambda: bucket.install_file(file.path, key, is_exclusive=is_exclusive)
+            )
+        finally:
+            await self._run(file.discard)
+        return web.Response(headers={"ETag": etag})
+
+    async def _copy_object(self, bucket: Bucket, job_name: str, key: str) -> web.Response:
+        source_job_name, source_key = _split_path(self._request.headers["x-amz-copy-source"])
+        if source_job_name != job_name:
+            raise RequestError(501, "NotImplemented", "a copy must stay within one job")
+        await self._run(lambda: bucket.move_staged_object(source_key, key))
+        return _create_document("CopyObjectResult", "")
+
+    async def _create_upload(self, bucket: Bucket, key: str) -> web.Response:
+        upload_id = uuid.uuid4().hex
+        self._state.uploads[upload_id] = await self._run(lambda: MultipartUpload(bucket, key))
+        return _create_document(
+            "InitiateMultipartUploadResult", _format_elements(UploadId=upload_id)
+        )
+
+    async def _put_part(self, upload: MultipartUpload) -> web.Response:
+        part_number = self._request.query.get("partNumber", "")
+        size = self._request.content_length
+        if size is None or not re.fullmatch("[0-9]{1,5}", part_number):
+            raise RequestError(400, "InvalidPart", "a part needs partNumber and Content-Length")
+        writer = await self._run(lambda: upload.open_part(int(part_number), size))
+        try:
+            await self._receive_file(writer)
+        finally:
+            await self._run(writer.file.close)
+        return web.Response(headers={"ETag": f'"{part_number}"'})
+
+    async def _complete_upload(self, upload: MultipartUpload) -> web.Response:
+        document = bytearray()
+        async for chunks in self._receive_blocks():
+            document += b"".join(chunks)
+            if len(document) > _MAX_DOCUMENT_SIZE:
+                raise RequestError(400, "MalformedXML", f"over {_MAX_DOCUMENT_SIZE} bytes of XML")
+        verify_digest(hashlib.sha256(document).hexdigest(), self._get_signed_digest())
+        etag = await self._run(lambda: upload.complete(document.count(b"<PartNumber>")))
+        self._state.uploads.pop(self._request.query["uploadId"], None)
+        return _create_document("CompleteMultipartUploadResult", _format_elements(ETag=etag))
+
+    async def _list_objects(self, bucket: Bucket) -> web.Response:
+        query = self._request.query
+        start_after = unquote(query.get("continuation-token", ""))
+        entries = await self._run(
+            lambda: bucket.list_page(
+                query.get("prefix", ""), start_after, "delimiter" not in query, LIST_PAGE_SIZE + 1
+            )
+        )
+        page = entries[:LIST_PAGE_SIZE]
+        # The client's parser needs the elements of each name to be adjacent.
+        elements = [_format_object(key, status) for key, status in page if status]
+        elements += [
+            f"<CommonPrefixes>{_format_elements(Prefix=key)}</CommonPrefixes>"
+            for key, status in page
+            if not status
+        ]
+        if len(entries) > len(page):
+            elements.append(
+                _format_elements(IsTruncated="true", NextContinuationToken=quote(page[-1][0]))
+            )
+        return _create_document("ListBucketResult", "".join(elements))
+
+    async def _receive_file(self, writer: BodyWriter) -> None:
+        async for chunks in self._receive_blocks():
+            await self._run(partial(writer.write, chunks))
+        await self._run(lambda: writer.finish(self._get_signed_digest()))
+        self._check_available()
+
+    async def _receive_blocks(self) -> AsyncIterator[list[bytes]]:
+        """Yield the body at the throttled rate, in blocks that are worth a disk operation."""
+        content = self._request.content
+        chunks: list[bytes] = []
+        block_size = 0
+        while not content.at_eof():
+            quantum_size, received_size = self._get_quantum_size(), 0
+            async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
+                while received_size < quantum_size and not content.at_eof():
+                    chunks.append(await content.read(quantum_size - received_size))
+                    received_size += len(chunks[-1])
+            await self._consume(received_size)
+            block_size += received_size
+            if block_size >= _DISK_BLOCK_SIZE:
+                yield chunks
+                chunks, block_size = [], 0
+        if block_size:
+            yield chunks
+
+    def _get_upload(self, bucket: Bucket, key: str) -> MultipartUpload:
+        upload = self._state.uploads.get(self._request.query["uploadId"])
+        if upload is None or (upload.bucket, upload.key) != (bucket, key):
+            raise RequestError(404, "NoSuchUpload", f"the upload of {key!r} has ended")
+        return upload
+
+    def _get_signed_digest(self) -> str:
+        return self._request.headers["x-amz-content-sha256"]
+
+    def _get_quantum_size(self) -> int:
+        return self._state.throttle.get_quantum_size(self._is_small)
+
+    async def _consume(self, byte_count: int) -> None:
+        await self._state.throttle.consume(byte_count, self._is_small)
+        self._check_available()
+
+    def _check_available(self) -> None:
+        if not self._state.is_available():
+            raise RequestError(503, "ServiceUnavailable", "the file server is unavailable")
+
+    async def _run(self, function: Callable[[], _Result]) -> _Result:
+        """Call `function` in a thread. If cancelled, wait for it: it may be using a descriptor."""
+        executor = self._state.small_executor if self._is_small else self._state.bulk_executor
+        future = asyncio.get_running_loop().run_in_executor(executor, function)
+        try:
+            return await asyncio.shield(future)
+        except asyncio.CancelledError:
+            with suppress(Exception):
+                await future
+            raise
+
+
+def _split_path(raw_path: str) -> tuple[str, str]:
+    job_name, _, key = unquote(raw_path, errors="strict").removeprefix("/").partition("/")
+    return job_name, key
+
+
+def _parse_range(header: str, size: int) -> tuple[int, int]:
+    match = re.fullmatch(r"bytes=([0-9]{1,19})-([0-9]{0,19})", header)
+    if match:
+        start, end = int(match[1]), min(int(match[2] or size) + 1, size)
+        if start < end:
+            return start, end
+    raise RequestError(416, "InvalidRange", f"{header!r} is not a range within {size} bytes")
+
+
+def _format_elements(**texts: object) -> str:
+    return "".join(f"<{name}>{escape(str(text))}</{name}>" for name, text in texts.items())
+
+
+def _format_object(key: str, status: os.stat_result) -> str:
+    modification_time = datetime.fromtimestamp(status.st_mtime, UTC).isoformat()
+    content = _format_elements(Key=key, Size=status.st_size, LastModified=modification_time)
+    return f"<Contents>{content}</Contents>"
+
+
+def _create_document(root_name: str, content: str, status: int = 200) -> web.Response:
+    text = f'<?xml version="1.0" encoding="UTF-8"?><{root_name}>{content}</{root_name}>'
+    return web.Response(
+        status=status, body=text.encode(errors="backslashreplace"), content_type="application/xml"
+    )

@@ -1,0 +1,250 @@
+"""The file server's blocking operations: S3 objects, uploads and listings on a directory store."""
+
+import hashlib
+import itertools
+import os
+import re
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from tideover.errors import StoreError
+from tideover.store.directory import DirectoryStore
+from tideover.store.keys import (
+    STAGING_DIRECTORY_NAME,
+    InvalidKeyError,
+    validate_job_name,
+    validate_key,
+)
+from tideover.store.s3_settings import PART_SIZE
+from tideover.store.staging import GUARDED_PREFIX, StagedFile
+
+MAX_PART_COUNT = 10_000
+_STAGING_PREFIX = f"{STAGING_DIRECTORY_NAME}/"
+_GUARDED_NAME = re.compile(rf"{GUARDED_PREFIX}[0-9a-f]{{32}}")
+
+
+class RequestError(Exception):
+    """Ends a request with an HTTP status and an S3 error code."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+
+
+class Bucket:
+    """A job's directory. The client's staged objects are the directory's guarded staged files."""
+
+    def __init__(self, directory: Path, job_name: str) -> None:
+        validate_job_name(job_name)
+        self.store = DirectoryStore(directory / job_name)
+        self._staging_store = DirectoryStore(self.store.staging_directory.path)
+
+    def check_root(self) -> None:
+        """Raise unless the job's directory exists and is not a symbolic link."""
+        if self.store.root.is_symlink():
+            raise InvalidKeyError(f"the job directory {self.store.root} is a symbolic link")
+        self.store.check_root()
+
+    def create_root(self) -> None:
+        """Create the job's directory, but never the server's."""
+        DirectoryStore(self.store.root.parent).check_root()
+        self.store.create_root()
+
+    def install_file(self, staged_path: Path, key: str, *, is_exclusive: bool = False) -> str:
+        """Durably store a synced file as `key`, and return its ETag."""
+        store, key = self._resolve(key)
+        etag = get_etag(staged_path.stat())
+        if is_exclusive:
+            if not store.link_staged_file(staged_path, key):
+                raise RequestError(412, "PreconditionFailed", f"{key!r} exists")
+        elif not store.rename_staged_file(staged_path, key):
+            raise StoreError(f"the staged file of {key!r} was removed")
+        return etag
+
+    def move_staged_object(self, source_key: str, key: str) -> None:
+        """Rename a client's staged object to `key`, which is atomic with respect to a fence."""
+        store, name = self._resolve(source_key)
+        if store is self.store:
+            raise RequestError(501, "NotImplemented", "only a staged object can be copied")
+        if not self.store.rename_staged_file(store.root / name, key):
+            raise RequestError(404, "NoSuchKey", f"{source_key!r} does not exist")
+
+    def delete_object(self, key: str) -> None:
+        """Delete an object or a client's staged object."""
+        store, key = self._resolve(key)
+        store.delete(key)
+
+    def list_page(
+        self, prefix: str, start_after: str, is_recursive: bool, entry_count: int
+    ) -> list[tuple[str, os.stat_result | None]]:
+        """Return the next keys in order with their status. Directories end in `/` and have none."""
+        if prefix == _STAGING_PREFIX:
+            names = self.store.list_entries(self._staging_store.root)[1]
+            keys = (prefix + name for name in sorted(names) if _GUARDED_NAME.fullmatch(name))
+            entries = self._add_status(key for key in keys if key > start_after)
+        elif prefix.endswith("/") or not prefix:
+            entries = self._add_status(self._walk(prefix, start_after, is_recursive))
+        else:
+            raise RequestError(501, "NotImplemented", f"prefix {prefix!r} does not end in '/'")
+        return list(itertools.islice(entries, entry_count))
+
+    def _walk(self, prefix: str, start_after: str, is_recursive: bool) -> Iterator[str]:
+        directory_names, file_names = self.store.list_entries(self.store.get_prefix_path(prefix))
+        for name in sorted([*(f"{name}/" for name in directory_names), *file_names]):
+            key = prefix + name
+            if is_recursive and key.endswith("/"):
+                if (key > start_after or start_after.startswith(key)) and _is_valid(name):
+                    yield from self._walk(key, start_after, is_recursive)
+            elif key > start_after and _is_valid(name):
+                yield key
+
+    def _add_status(self, keys: Iterator[str]) -> Iterator[tuple[str, os.stat_result | None]]:
+        for key in keys:
+            with suppress(FileNotFoundError, NotADirectoryError):  # Deleted since it was listed.
+                yield key, None if key.endswith("/") else (self.store.root / key).stat()
+
+    def _resolve(self, key: str) -> tuple[DirectoryStore, str]:
+        name = key.removeprefix(_STAGING_PREFIX)
+        if name != key and _GUARDED_NAME.fullmatch(name):
+            return self._staging_store, name
+        validate_key(key)
+        return self.store, key
+
+
+class BodyWriter:
+    """Writes a request's body to a staged file, and checks it against its signed digest."""
+
+    def __init__(self, file: StagedFile) -> None:
+        self.file = file
+        self._hash = hashlib.sha256()
+
+    def write(self, chunks: list[bytes]) -> None:
+        """Append `chunks`."""
+        data = b"".join(chunks)
+        self._hash.update(data)
+        self._write_file(data)
+
+    def finish(self, expected_digest: str) -> None:
+        """Verify the body and make it durable."""
+        verify_digest(self._hash.hexdigest(), expected_digest)
+        self.file.sync_and_close()
+
+    def _write_file(self, data: bytes) -> None:
+        self.file.write(data)
+
+
+class MultipartUpload:
+    """One staged file in which part n starts at (n - 1) x PART_SIZE, so completion copies nothing.
+
+    A client that retries a part can have two requests for it in progress. Only the newest one
+    may write, and none may after the upload is closed.
+    """
+
+    def __init__(self, bucket: Bucket, key: str) -> None:
+        self.bucket = bucket
+        self.key = key
+        self.last_use_time = time.monotonic()
+        self.lock = threading.Lock()
+        self.part_writers: dict[int, PartWriter] = {}
+        self._is_closed = False
+        self._file = bucket.store.create_staged_file()
+        self._file.close()
+
+    def open_part(self, part_number: int, size: int) -> "PartWriter":
+        """Return the writer of a part, which supersedes any earlier one."""
+        if not 1 <= part_number <= MAX_PART_COUNT or size > PART_SIZE:
+            raise RequestError(
+                400,
+                "InvalidPart",
+                f"part {part_number} has {size} bytes, and the limits are {MAX_PART_COUNT} parts "
+                f"of {PART_SIZE} bytes",
+            )
+        with self.lock:
+            self._check_open()
+            file = StagedFile(self._file.path, (part_number - 1) * PART_SIZE)
+            writer = self.part_writers[part_number] = PartWriter(file, self, part_number, size)
+        return writer
+
+    def complete(self, part_count: int) -> str:
+        """Store parts 1 to `part_count` as the object, and return its ETag."""
+        with self.lock:
+            self._check_open()
+            writers = [self.part_writers.get(index + 1) for index in range(part_count)]
+            sizes = [writer.size for writer in writers if writer and writer.is_durable]
+            if (
+                not len(sizes) == len(self.part_writers) == part_count
+                or any(size != PART_SIZE for size in sizes[:-1])
+                or self._file.path.stat().st_size != sum(sizes)
+            ):
+                raise RequestError(
+                    400,
+                    "InvalidPart",
+                    f"expected parts 1 to {part_count}, all but the last of {PART_SIZE} bytes",
+                )
+            self._close()
+        with self._file:
+            return self.bucket.install_file(self._file.path, self.key)
+
+    def abort(self) -> None:
+        """Discard the parts, unless the upload is complete."""
+        with self.lock:
+            if not self._is_closed:
+                self._close()
+                self._file.discard()
+
+    def _close(self) -> None:
+        self._is_closed = True
+        self.part_writers.clear()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise RequestError(404, "NoSuchUpload", f"the upload of {self.key!r} has ended")
+
+
+class PartWriter(BodyWriter):
+    """Writes one part of a multipart upload."""
+
+    def __init__(
+        self, file: StagedFile, upload: MultipartUpload, part_number: int, size: int
+    ) -> None:
+        super().__init__(file)
+        self.size = size
+        self.is_durable = False
+        self._upload = upload
+        self._part_number = part_number
+
+    def finish(self, expected_digest: str) -> None:
+        super().finish(expected_digest)
+        self.is_durable = True
+
+    def _write_file(self, data: bytes) -> None:
+        with self._upload.lock:
+            if self._upload.part_writers.get(self._part_number) is not self:
+                raise RequestError(400, "InvalidPart", f"part {self._part_number} was superseded")
+            self._upload.last_use_time = time.monotonic()
+            self.file.write(data)
+
+
+def get_etag(status: os.stat_result) -> str:
+    """Return a tag that changes whenever a file is replaced."""
+    return f'"{status.st_ino:x}-{status.st_mtime_ns:x}-{status.st_size:x}"'
+
+
+def verify_digest(digest: str, expected_digest: str) -> None:
+    """Raise unless a body's SHA-256 digest is the one that the client signed."""
+    if digest != expected_digest:
+        raise RequestError(
+            400, "XAmzContentSHA256Mismatch", f"the body has digest {digest}, not {expected_digest}"
+        )
+
+
+def _is_valid(name: str) -> bool:
+    try:
+        validate_key(name.removesuffix("/"))
+    except InvalidKeyError:
+        return False
+    return True
