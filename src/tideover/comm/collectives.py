@@ -39,10 +39,11 @@ class Collectives:
 
     def begin(self, signature: bytes) -> bool:
         """Number the call within its step. Return whether it runs live instead of from a log."""
-        calls = self._endpoint.matcher.collective_calls[self._context]
-        self.sequence_number = len(calls)
+        matcher, context = self._endpoint.matcher, self._context
+        self.sequence_number = sequence_number = matcher.collective_counts.get(context, 0)
         self._signature = signature
-        calls.append(signature)
+        matcher.collective_counts[context] = sequence_number + 1
+        matcher.recent_collectives.append((context, sequence_number, signature))
         return not self._endpoint.is_replaying
 
     def finish_buffers(self, outputs: Sequence[memoryview]) -> None:

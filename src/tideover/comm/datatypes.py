@@ -92,7 +92,7 @@ def parse_buffer(specification: Any, is_output: bool = False) -> tuple[memoryvie
     """
     if type(specification) is np.ndarray:
         try:
-            view = PickleBuffer(specification).raw()
+            view = PickleBuffer(specification).raw()  # type: ignore[arg-type, unused-ignore]
             if not (is_output and view.readonly):
                 return view, _DATATYPES_BY_DTYPE[specification.dtype]
         except (BufferError, KeyError, ValueError):

@@ -126,7 +126,8 @@ class Endpoint:
         for link in list(self._socket_links.values()):
             self._close_connection(link)
         for ring_link in self._ring_links:
-            ring_link.incoming = None  # A reference cycle would keep the memory mapped.
+            if ring_link.incoming is not None:
+                ring_link.incoming.link = None  # A reference cycle would keep the memory mapped.
         if self._channels is not None:
             self._epoll.unregister(self._doorbell)
             self._channels.close()
@@ -156,7 +157,8 @@ class Endpoint:
     def begin_step(self, step: int) -> None:
         matcher = self.matcher
         matcher.step = step
-        matcher.collective_calls.clear()
+        matcher.collective_counts.clear()
+        matcher.recent_collectives.clear()
         if matcher.unexpected_count:
             matcher.check_no_late_message()
 

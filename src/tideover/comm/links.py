@@ -83,7 +83,7 @@ class Link(ABC):
         if self.incoming_offset == message.size:
             message.is_complete = True
             self.matcher.arrived_count += 1
-            self.incoming = None
+            self.incoming = message.link = None
 
 
 class RingLink(Link):

@@ -1,6 +1,6 @@
 """Matches messages with receives in MPI's order, and checks the rules for steps."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from itertools import chain
 
@@ -28,8 +28,10 @@ class Matcher:
         self.matched_count = 0
         self.arrived_count = 0
         self.unexpected_count = 0
-        # The signatures of this step's collective calls, by context and sequence number.
-        self.collective_calls: defaultdict[int, list[bytes]] = defaultdict(list)
+        # This step's collective calls: their number by context, and the context, sequence number
+        # and signature of the newest ones, for error messages.
+        self.collective_counts: dict[int, int] = {}
+        self.recent_collectives: deque[tuple[int, int, bytes]] = deque(maxlen=1024)
         self._posted: defaultdict[int, list[Receive]] = defaultdict(list)
         self._posted_for_any_source = self._posted[ANY_SOURCE]
         self._any_source_count = 0
@@ -107,10 +109,11 @@ class Matcher:
     def check_collectives(self) -> None:
         """Compare unexpected collective messages with the calls that this rank has made."""
         for message in self._list_messages():
-            calls = self.collective_calls.get(message.context, ())
-            if message.step == self.step and message.tag < len(calls):
-                own_signature = calls[message.tag]
-                if own_signature != message.signature:
+            if message.step != self.step:
+                continue
+            for context, sequence_number, own_signature in self.recent_collectives:
+                is_same_call = context == message.context and sequence_number == message.tag
+                if is_same_call and own_signature != message.signature:
                     raise self._create_mismatch_error(
                         own_signature, message.source, message.tag, message.signature
                     )

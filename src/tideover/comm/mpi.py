@@ -1,5 +1,8 @@
 """The module that a rank gets from `from mpi4py import MPI`."""
 
+# Every imported name is part of the API.
+# ruff: noqa: F401
+
 import socket as _socket
 import time as _time
 from typing import Any as _Any
@@ -38,16 +41,6 @@ from tideover.comm.operations import (
 )
 from tideover.comm.requests import Prequest, Request, Status
 from tideover.errors import ProgramError as _ProgramError
-
-__all__ = [
-    *("ANY_SOURCE", "ANY_TAG", "PROC_NULL", "UNDEFINED", "IN_PLACE", "SUCCESS", "TAG_UB", "CART"),
-    *("IDENT", "CONGRUENT", "SIMILAR", "UNEQUAL", "INFO_NULL", "REQUEST_NULL"),
-    *("THREAD_SINGLE", "THREAD_FUNNELED", "THREAD_SERIALIZED", "THREAD_MULTIPLE"),
-    *("COMM_WORLD", "COMM_SELF", "COMM_NULL", "Comm", "Intracomm", "Topocomm", "Cartcomm"),
-    *("Request", "Prequest", "Status", "Datatype", "Op", "Compute_dims", "Wtime", "Wtick"),
-    *("SUM", "PROD", "MAX", "MIN", "LAND", "LOR", "LXOR", "BAND", "BOR", "BXOR"),
-    *("MAXLOC", "MINLOC"),
-]
 
 SUCCESS = 0
 THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED, THREAD_MULTIPLE = range(4)

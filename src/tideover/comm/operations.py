@@ -69,7 +69,7 @@ def _decode_doubles(payload: Payload) -> list[float]:
 
 
 def _encode_arrays(values: list[Any]) -> Payload:
-    array = values[0] if len(values) == 1 else np.concatenate(values)
+    array: Any = values[0] if len(values) == 1 else np.concatenate(values)
     return pickle.PickleBuffer(array).raw()
 
 
@@ -173,8 +173,8 @@ SUM = Op(OperationCode.SUM, operator.add, np.add, "iufc")
 PROD = Op(OperationCode.PROD, operator.mul, np.multiply, "iufc")
 MAX = Op(OperationCode.MAX, max, np.maximum, "biuf")
 MIN = Op(OperationCode.MIN, min, np.minimum, "biuf")
-LAND = Op(OperationCode.LAND, lambda x, y: x and y, _keep_dtype(np.logical_and), "biu")
-LOR = Op(OperationCode.LOR, lambda x, y: x or y, _keep_dtype(np.logical_or), "biu")
+LAND = Op(OperationCode.LAND, lambda x, y: bool(x) and bool(y), _keep_dtype(np.logical_and), "biu")
+LOR = Op(OperationCode.LOR, lambda x, y: bool(x) or bool(y), _keep_dtype(np.logical_or), "biu")
 LXOR = Op(OperationCode.LXOR, lambda x, y: bool(x) != bool(y), _keep_dtype(np.logical_xor), "biu")
 BAND = Op(OperationCode.BAND, operator.and_, np.bitwise_and, "biuV")
 BOR = Op(OperationCode.BOR, operator.or_, np.bitwise_or, "biuV")
