@@ -65,6 +65,7 @@ class CacheState:
                     self._report_problem(f"could not fetch {_describe(key)}: {event.message}")
                     if source is None:
                         self.corrupt_in_store.add(key)
+                        self._output.append(history.BundleUnusable(*key, cause="store"))
                 elif event.cause == "unreachable" and source is not None:
                     return LinkFailure(source.node_id)
             case events.UploadDone() if key in self._uploading:
@@ -113,7 +114,7 @@ class CacheState:
         for key in directive.uploads:
             if self.digests.get(key) and key not in self._uploading and key not in self.stored:
                 self._uploading.add(key)
-                self._output.append(instructions.StartUpload(key))
+                self._output += [history.UploadStarted(*key), instructions.StartUpload(key)]
 
         for key in directive.final_publications:
             self._publish(key, is_final=True)

@@ -128,6 +128,16 @@ class BundleReleased(BundleEntry, frozen=True):
     is_corrupt: bool
 
 
+class UploadStarted(BundleEntry, frozen=True):
+    """The bundle can appear in the store from now on, even if `BundleStored` never follows."""
+
+
+class BundleUnusable(BundleEntry, frozen=True):
+    """The store's copy, or output data that every copy refers to, failed verification."""
+
+    cause: Literal["store", "output"]
+
+
 class BundleStored(BundleEntry, frozen=True):
     digest: str
 
@@ -164,6 +174,14 @@ class PhaseStarted(Entry, frozen=True):
     phase: Phase
     source_ids: tuple[str, ...] = ()
     target_ids: tuple[str, ...] = ()
+
+
+class AppendStarted(Entry, frozen=True):
+    """A record can appear in the log from now on."""
+
+    index: int
+    kind: RecordKind
+    checkpoint_id: str | None
 
 
 class RecordAppended(Entry, frozen=True):
@@ -246,6 +264,8 @@ AnyEntry = (
     | InstanceEnded
     | BundleHeld
     | BundleReleased
+    | UploadStarted
+    | BundleUnusable
     | BundleStored
     | OutputPublished
     | Problem
@@ -253,6 +273,7 @@ AnyEntry = (
     | NodeJoined
     | NodeLost
     | PhaseStarted
+    | AppendStarted
     | RecordAppended
     | TakeoverFinished
     | RecoveryStarted

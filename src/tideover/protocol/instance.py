@@ -80,6 +80,9 @@ class InstanceState:
                     self._cache.release((self._loading[0], self._group), is_corrupt=True)
                 else:
                     self.unusable_id = self._loading[0]
+                    self._output.append(
+                        history.BundleUnusable(self.unusable_id, self._group, cause="output")
+                    )
             case events.EndReached() if phase in ("running", "held"):
                 self._update(end_step=event.step)
             case events.InstanceExited() if phase == "finishing":

@@ -24,7 +24,10 @@ class LogWriter:
         if self.pending is not None or record.index != self.tail.index + 1:
             raise RuntimeError(f"record {record.index} does not follow record {self.tail.index}")
         self.pending = record
-        self._output.append(instructions.Append(record))
+        self._output += [
+            history.AppendStarted(record.index, record.kind, record.checkpoint_id),
+            instructions.Append(record),
+        ]
 
     def observe(self, record: Record) -> bool:
         """Apply a record read from the log. Return False if another leader wrote it."""

@@ -1,0 +1,207 @@
+"""Checks of what reclaims and losses cost: P4, P5 and P6."""
+
+import math
+from dataclasses import dataclass
+
+from tideover.analysis.event_index import group_by
+from tideover.analysis.evidence import Evidence, Verdict
+from tideover.analysis.losses import Interruption, compute_losses
+from tideover.protocol.history import (
+    BundleReleased,
+    BundleUnusable,
+    Captured,
+    FaultInjected,
+    InstanceEnded,
+    InstanceStarted,
+    JobEnded,
+    Loaded,
+    NodeExited,
+    NodeKilled,
+    NodeLost,
+    NoticeExpired,
+    NoticeReceived,
+    Resumed,
+)
+
+_ORDERLY_ENDS = ("exited", "removed")
+
+
+@dataclass
+class Reclaim:
+    """A notice, and the time until the node's groups ran elsewhere.
+
+    Attributes:
+        is_single: No other fault overlaps it or the work that it lost.
+    """
+
+    node_id: str
+    start_time: float
+    end_time: float
+    interruptions: list[Interruption]
+    is_single: bool = False
+
+
+def find_reclaims(evidence: Evidence) -> list[Reclaim]:
+    """Return the notices after which ranks moved to another node."""
+    interruptions = compute_losses(evidence).interruptions if evidence.entries else []
+    resumptions = group_by(evidence.select(Resumed), lambda entry: entry.group)
+    expiry_times = {entry.node_id: entry.time for entry in evidence.select(NoticeExpired)}
+    notices = group_by(evidence.select(NoticeReceived), lambda entry: entry.node_id)
+    faults, reclaims = _list_other_faults(evidence, set(notices) - set(expiry_times)), []
+    for node_id, (notice, *repeats) in notices.items():
+        end_times = []
+        for entries in resumptions.values():
+            earlier = [entry for entry in entries if entry.time <= notice.time]
+            later = (entry for entry in entries[len(earlier) :] if entry.node_id != node_id)
+            if earlier and earlier[-1].node_id == node_id and (moved := next(later, None)):
+                end_times.append(moved.time)
+        deadline = max(entry.time + entry.notice_seconds for entry in (notice, *repeats))
+        end_time = max(end_times, default=min(deadline, evidence.end_times.get(node_id, deadline)))
+        faults.append((node_id, notice.time, end_time))
+        if end_times and end_time < expiry_times.get(node_id, math.inf):
+            overlapping = [
+                item
+                for item in interruptions
+                if item.resume_time > notice.time and item.stop_time < end_time
+            ]
+            reclaims.append(Reclaim(node_id, notice.time, end_time, overlapping))
+    for reclaim in reclaims:
+        start_time = min(
+            [reclaim.start_time]
+            + [item.stop_time - item.recomputation_seconds for item in reclaim.interruptions]
+        )
+        end_time = max([reclaim.end_time] + [item.resume_time for item in reclaim.interruptions])
+        reclaim.is_single = not any(
+            node_id != reclaim.node_id and start <= end_time and end >= start_time
+            for node_id, start, end in faults
+        )
+    return reclaims
+
+
+def check_loss_bound(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
+    """P4: a single warned reclaim costs at most `max_loss_seconds`, capacity waits apart."""
+    verdict, losses = Verdict("P4"), []
+    for reclaim in reclaims:
+        if not reclaim.is_single:
+            continue
+        seconds = sum(item.seconds for item in reclaim.interruptions)
+        losses.append(seconds)
+        limit = evidence.max_loss_seconds.get(reclaim.node_id)
+        if limit is None:
+            verdict.doubts.append(f"{reclaim.node_id} logged no max_loss_seconds")
+        elif seconds > limit:
+            verdict.violations.append(
+                f"the reclaim of {reclaim.node_id} lost {seconds:.3f} s; the limit is {limit:g} s"
+            )
+    verdict.examined = (
+        f"{len(losses)} single warned reclaims, which lost at most {max(losses, default=0):.3f} s "
+        f"each; {len(reclaims) - len(losses)} more overlapped another fault"
+    )
+    return verdict
+
+
+def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
+    """P5: surviving ranks keep running, and a takeover at a cut repeats no step."""
+    verdict, rollback_count = Verdict("P5"), 0
+    commit_times = [
+        (evidence.proposal_times[record.index], record.newest_commit.is_final)
+        for record in evidence.records
+        if record.kind == "commit" and record.newest_commit
+    ]
+    single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
+    for reclaim in single_reclaims:
+        start, end = reclaim.start_time, reclaim.end_time
+        # Before the first commit and after the last one, a relaunch is the only way back.
+        can_restore = any(time < start for time, _ in commit_times) and not any(
+            time < end and is_final for time, is_final in commit_times
+        )
+        is_relaunched = any(
+            start < entry.time < end and not entry.is_replay
+            for entry in evidence.select(InstanceStarted)
+        )
+        if is_relaunched and can_restore and len(evidence.groups) > 1:
+            verdict.violations.append(f"the reclaim of {reclaim.node_id} restarted all ranks")
+        rollback_count += any(item.recomputed_step_count for item in reclaim.interruptions)
+    holds = {
+        (entry.checkpoint_id, entry.instance_id): entry.step
+        for entry in evidence.select(Captured)
+        if entry.is_hold
+    }
+    hold_steps = {checkpoint_id: step for (checkpoint_id, _), step in holds.items()}
+    move_count = 0
+    for entry in evidence.select(Resumed):
+        if (step := hold_steps.get(entry.position)) is not None:
+            move_count += (entry.position, entry.instance_id) not in holds
+            if entry.step != step:
+                verdict.violations.append(
+                    f"group {entry.group} stopped at step {step} and went on at step {entry.step}"
+                )
+    repeat_count = sum((load.interrupted_step or 0) > load.step for load in evidence.select(Loaded))
+    verdict.examined = (
+        f"{move_count} groups moved at a cut; {len(single_reclaims)} single warned reclaims, of "
+        f"which {rollback_count} ended in a rollback; {repeat_count} in-place restores"
+    )
+    return verdict
+
+
+def check_survival(evidence: Evidence) -> Verdict:
+    """P6: after the loss of a node that ran ranks, they ran again or the job finished."""
+    verdict, outcome = Verdict("P6"), evidence.records[-1].outcome
+    ended_ids = {entry.instance_id for entry in evidence.select(InstanceEnded)}
+    exited_ids = {entry.node_id for entry in evidence.select(NodeExited)}
+    lost_ids = {entry.member_id for entry in evidence.select(NodeLost)} - exited_ids
+    lost_ids |= {entry.member_id for entry in evidence.select(NodeKilled)}
+    last_resume_times = {entry.group: entry.time for entry in evidence.select(Resumed)}
+    has_rank_failure = any(
+        entry.reason not in _ORDERLY_ENDS for entry in evidence.select(InstanceEnded)
+    )
+    instances = {entry.instance_id: entry for entry in evidence.select(Resumed)}
+    lost = [
+        entry
+        for entry in instances.values()
+        if entry.node_id in lost_ids and entry.instance_id not in ended_ids
+    ]
+    for entry in lost:
+        if last_resume_times[entry.group] > entry.time or (outcome and outcome.state == "finished"):
+            continue
+        subject = f"group {entry.group} has not run since {entry.node_id} was lost"
+        if outcome is None:
+            verdict.add_finding(subject, is_certain=_is_stalled(evidence, entry.node_id))
+        else:
+            verdict.add_finding(
+                f"{subject}, and the job {outcome.state}",
+                is_certain=outcome.state == "failed" and not has_rank_failure,
+            )
+    verdict.examined = (
+        f"{len({entry.node_id for entry in lost})} lost nodes that ran ranks and "
+        f"{len({record.ballot for record in evidence.records[1:]})} coordinators; the job "
+        f"{outcome.state if outcome else 'has not ended'}"
+    )
+    return verdict
+
+
+def _is_stalled(evidence: Evidence, node_id: str) -> bool:
+    """Return whether enough nodes have been up for `max_loss_seconds` since the last fault."""
+    faults = _list_other_faults(evidence, set())
+    start_time = max(end for _, _, end in faults)
+    end_time = start_time + evidence.max_loss_seconds.get(node_id, math.inf)
+    node_count = sum(
+        start <= start_time and end >= end_time for start, end in evidence.lifetimes.values()
+    )
+    return node_count >= len(evidence.groups)
+
+
+def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[str, float, float]]:
+    """Return (node id, start, end) of everything but the reclaims of `warned_ids`."""
+    faults = []
+    for entry in evidence.entries:
+        match entry:
+            case NodeKilled() | NodeLost() if entry.member_id not in warned_ids:
+                faults.append(("", entry.time, entry.time))
+            case FaultInjected() if entry.kind != "reclaim":
+                faults.append(("", entry.time, entry.time + (entry.duration_seconds or 0.0)))
+            case InstanceEnded() if entry.reason not in _ORDERLY_ENDS:
+                faults.append(("", entry.time, entry.time))
+            case JobEnded() | BundleUnusable() | BundleReleased(is_corrupt=True):
+                faults.append(("", entry.time, entry.time))
+    return faults
