@@ -1,0 +1,157 @@
+import errno
+import os
+import shutil
+import stat
+
+import pytest
+
+from tideover.errors import StoreError
+from tideover.store.directory import DirectoryStore
+from tideover.store.keys import STAGING_DIRECTORY_NAME
+from tideover.store.staging import ABANDONED_AFTER_SECONDS
+
+
+@pytest.fixture
+def store(tmp_path):
+    store = DirectoryStore(tmp_path / "job")
+    store.create_root()
+    return store
+
+
+@pytest.fixture
+def system_calls(monkeypatch):
+    calls = []
+
+    def record_calls(name, get_path):
+        function = getattr(os, name)
+
+        def call_and_record(*arguments):
+            function(*arguments)
+            calls.append((name, str(get_path(*arguments))))
+
+        monkeypatch.setattr(os, name, call_and_record)
+
+    record_calls("fsync", lambda descriptor: os.readlink(f"/proc/self/fd/{descriptor}"))
+    record_calls("link", lambda source, target: target)
+    record_calls("rename", lambda source, target: target)
+    return calls
+
+
+def list_paths(root):
+    return sorted(str(path.relative_to(root)) for path in root.rglob("*"))
+
+
+@pytest.mark.parametrize(("method", "operation"), [("create", "link"), ("put", "rename")])
+def test_write_syncs_the_file_then_every_directory(store, system_calls, method, operation):
+    getattr(store, method)("a/b/c", b"1")
+    assert system_calls[0][0] == "fsync"
+    assert STAGING_DIRECTORY_NAME in system_calls[0][1]
+    assert system_calls[1:] == [
+        (operation, f"{store.root}/a/b/c"),
+        *[("fsync", f"{store.root}{suffix}") for suffix in ["/a/b", "/a", ""]],
+    ]
+
+
+def test_create_syncs_an_existing_object(store, system_calls):
+    (store.root / "log").mkdir()
+    (store.root / "log/0").write_bytes(b"first")
+    assert store.create("log/0", b"second") == b"first"
+    assert system_calls[1:] == [("fsync", f"{store.root}{end}") for end in ["/log/0", "/log", ""]]
+
+
+def test_create_root_syncs_every_new_directory(tmp_path, system_calls):
+    DirectoryStore(tmp_path / "a/job").create_root()
+    assert system_calls == [("fsync", f"{tmp_path}/a"), ("fsync", str(tmp_path))]
+
+
+def test_link_that_reports_failure_after_succeeding(store, monkeypatch):
+    link = os.link
+
+    def link_twice(source, target):
+        link(source, target)
+        link(source, target)
+
+    monkeypatch.setattr(os, "link", link_twice)
+    assert store.create("log/0", b"mine") == b"mine"
+
+
+def test_failed_sync_is_an_error_and_changes_nothing(store, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    store.put("a", b"previous")
+    monkeypatch.setattr(os, "fsync", fail_sync)
+    with pytest.raises(StoreError, match="No space left"):
+        store.put("a", b"next")
+    assert store.get("a") == b"previous"
+    assert list_paths(store.root) == [STAGING_DIRECTORY_NAME, "a"]
+
+
+@pytest.mark.parametrize("backend", ["directory", "file_server"])
+def test_missing_root_is_an_error(store, backend, request):
+    root = store.root
+    if backend == "file_server":
+        file_server = request.getfixturevalue("file_server")
+        store, root = file_server.open_store(), file_server.directory / "job"
+    shutil.rmtree(root)
+    for operation in [
+        store.get,
+        store.get_size,
+        store.list_keys,
+        store.list_directories,
+        store.delete,
+        store.delete_prefix,
+        lambda key: list(store.get_stream(key)),
+        lambda key: store.put(key, b"1"),
+        lambda key: store.create(key, b"1"),
+        lambda key: store.put_guarded(key, [b"1"], lambda: True),
+        lambda key: store.fence_guarded_writes(),
+    ]:
+        with pytest.raises(StoreError, match="does not exist"):
+            operation("a")
+    assert not root.exists()
+
+
+def test_data_is_private(store):
+    store.put("a/b", b"1")
+    for path in [store.root, *store.root.rglob("*")]:
+        assert stat.S_IMODE(path.stat().st_mode) == (0o700 if path.is_dir() else 0o600)
+
+
+def test_symbolic_links_are_not_followed(store, tmp_path):
+    (tmp_path / "outside").mkdir()
+    (tmp_path / "outside/file").write_bytes(b"1")
+    (store.root / "link").symlink_to(tmp_path / "outside")
+    for operation in [store.get, store.delete, lambda key: store.put(key, b"2")]:
+        with pytest.raises(StoreError, match="symbolic link"):
+            operation("link/file")
+    assert store.list_keys("") == []
+    store.delete_prefix("")
+    assert (tmp_path / "outside/file").read_bytes() == b"1"
+
+
+def test_key_cannot_be_both_a_file_and_a_directory(store):
+    store.put("a/b", b"1")
+    for operation in [store.put, store.create]:
+        with pytest.raises(StoreError, match="is a directory"):
+            operation("a", b"1")
+        with pytest.raises(StoreError, match="a parent is a file"):
+            operation("a/b/c", b"1")
+
+
+def test_deletion_removes_empty_directories(store):
+    for key in ["a/b/c/d", "a/b/e", "f/g/h"]:
+        store.put(key, b"1")
+    store.delete_prefix("a/b")
+    store.delete("f/g/h")
+    assert list_paths(store.root) == [STAGING_DIRECTORY_NAME]
+
+
+def test_only_abandoned_staged_files_are_removed(store):
+    abandoned_file, active_file = store.create_staged_file(), store.create_staged_file()
+    abandoned_file.close()
+    timestamp = abandoned_file.path.stat().st_mtime - ABANDONED_AFTER_SECONDS - 10
+    os.utime(abandoned_file.path, (timestamp, timestamp))
+    with active_file:
+        DirectoryStore(store.root).put("a", b"1")
+        assert list(store.staging_directory.path.iterdir()) == [active_file.path]

@@ -1,0 +1,108 @@
+"""The client's handling of S3's replies, and of AWS_* variables."""
+
+import dataclasses
+
+import pytest
+
+from tests.store.servers import TOKEN, ScriptedServer, create_error_response
+from tideover.errors import ConfigurationError, StoreError
+from tideover.store import s3
+from tideover.store.location import open_store
+
+CONFLICT = create_error_response(409, "ConditionalRequestConflict")
+EXISTS = create_error_response(412, "PreconditionFailed")
+NO_SUCH_KEY = create_error_response(404, "NoSuchKey")
+INTERNAL_ERROR = create_error_response(500, "InternalError")
+
+
+@pytest.fixture
+def open_bucket(monkeypatch):
+    def open_at_endpoint(server):
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy-id")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy-secret")
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.url)
+        return open_store("s3://bucket/some/prefix/", "job")
+
+    return open_at_endpoint
+
+
+@pytest.mark.parametrize(
+    ("responses", "expected_data"),
+    [
+        ([(200, b"")], b"mine"),
+        ([EXISTS, (200, b"theirs")], b"theirs"),
+        ([CONFLICT, NO_SUCH_KEY, (200, b"")], b"mine"),
+        ([CONFLICT, NO_SUCH_KEY, EXISTS, (200, b"theirs")], b"theirs"),
+        ([INTERNAL_ERROR, EXISTS, (200, b"mine")], b"mine"),
+    ],
+)
+def test_create_returns_what_the_key_holds(open_bucket, responses, expected_data):
+    with ScriptedServer(responses) as server:
+        assert open_bucket(server).create("log/0", b"mine") == expected_data
+    assert server.responses == []
+    assert {request.path for request in server.requests} == {"/bucket/some/prefix/job/log/0"}
+    for request in server.requests:
+        assert request.headers["If-None-Match"] == ("*" if request.command == "PUT" else None)
+
+
+def test_endless_conflicts_are_an_error(open_bucket, monkeypatch):
+    monkeypatch.setattr(s3, "_CONFLICT_DELAYS_SECONDS", [0, 0])
+    with (
+        ScriptedServer([CONFLICT, NO_SUCH_KEY] * 2) as server,
+        pytest.raises(StoreError, match="concurrent writes"),
+    ):
+        open_bucket(server).create("a", b"1")
+
+
+@pytest.mark.parametrize("method", ["get", "get_size", "list_keys"])
+@pytest.mark.parametrize("response", [create_error_response(404, "NoSuchBucket"), (404, b"<html>")])
+def test_missing_bucket_does_not_look_empty(open_bucket, method, response):
+    with ScriptedServer([response]) as server, pytest.raises(StoreError, match="s3://bucket"):
+        getattr(open_bucket(server), method)("a")
+
+
+def test_rejected_credentials_are_a_configuration_error(open_bucket):
+    with (
+        ScriptedServer([create_error_response(403, "InvalidAccessKeyId")]) as server,
+        pytest.raises(ConfigurationError, match=r"InvalidAccessKeyId.*AWS_"),
+    ):
+        open_bucket(server).get("a")
+
+
+def test_silent_server_times_out(open_bucket, monkeypatch):
+    limits = dataclasses.replace(s3.SMALL_LIMITS, read_timeout_seconds=0.2, retry_count=0)
+    monkeypatch.setattr(s3, "SMALL_LIMITS", limits)
+    with ScriptedServer([None]) as server, pytest.raises(StoreError, match="TimedOut"):
+        open_bucket(server).create("a", b"1")
+
+
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {},
+        {"AWS_ACCESS_KEY_ID": "dummy-id"},
+        {"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""},
+        {"AWS_PROFILE": "default"},
+        {"AWS_ROLE_ARN": "dummy-role"},
+    ],
+)
+def test_missing_credentials_are_refused_before_any_request(monkeypatch, variables):
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    with pytest.raises(ConfigurationError, match="set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"):
+        open_store("s3://bucket", "job")
+
+
+def test_file_server_client_ignores_variables_for_other_services(monkeypatch):
+    with ScriptedServer([]) as other_server, ScriptedServer([(200, b"1")]) as server:
+        for name in ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "HTTP_PROXY", "http_proxy"]:
+            monkeypatch.setenv(name, other_server.url)
+        for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"]:
+            monkeypatch.setenv(name, "other-service")
+        for name in ["NO_PROXY", "no_proxy"]:
+            monkeypatch.delenv(name, raising=False)
+        assert open_store(server.url, "job", TOKEN).get("a") == b"1"
+    assert other_server.requests == []
+    assert server.requests[0].path == "/job/a"
+    assert "other-service" not in str(server.requests[0].headers)
+    assert TOKEN not in str(server.requests[0].headers)
