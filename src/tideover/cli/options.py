@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import inspect
 import math
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -31,6 +32,17 @@ def create_option(
             raise typer.BadParameter(str(error)) from None
 
     return typer.Option(*names, parser=parse_value, metavar=metavar, help=help_text, **arguments)
+
+
+def create_count_option(metavar: str, minimum: int, help_text: str, **arguments: Any) -> Any:
+    """Return an option for an integer of at least `minimum`."""
+
+    def parse_count(text: str) -> int:
+        if not re.fullmatch(r"[0-9]{1,9}", text.strip()) or int(text) < minimum:
+            raise ConfigurationError(f"expected an integer of at least {minimum}, not {text!r}")
+        return int(text)
+
+    return create_option(metavar, parse_count, help_text, **arguments)
 
 
 def parse_positive_duration(text: str) -> float:
@@ -85,13 +97,9 @@ class JobOptions:
     is_module: Annotated[
         bool, typer.Option("-m", help="SCRIPT is a module name, as for `python -m`.")
     ] = False
-    nodes: Annotated[
-        int, typer.Option(min=1, metavar="N", help="The number of nodes that run ranks.")
-    ] = 2
-    ranks_per_node: Annotated[
-        int, typer.Option(min=1, metavar="R", help="The job has N x R ranks.")
-    ] = 1
-    spares: Annotated[int, typer.Option(min=0, metavar="K", help="Idle nodes kept ready.")] = 1
+    nodes: Annotated[int, create_count_option("N", 1, "The number of nodes that run ranks.")] = 2
+    ranks_per_node: Annotated[int, create_count_option("R", 1, "The job has N x R ranks.")] = 1
+    spares: Annotated[int, create_count_option("K", 0, "Idle nodes kept ready.")] = 1
     store: StoreOption = DEFAULT_STORE
     job: Annotated[
         str | None,
@@ -129,9 +137,7 @@ class JobOptions:
             show_default="10m",
         ),
     ] = None
-    replicas: Annotated[
-        int, typer.Option(min=2, metavar="COUNT", help="The nodes that hold each piece.")
-    ] = 2
+    replicas: Annotated[int, create_count_option("COUNT", 2, "The nodes that hold each piece.")] = 2
     notice: Annotated[
         float,
         create_option(

@@ -8,7 +8,13 @@ import typer
 
 from tideover import units
 from tideover.cli.console import INTERRUPTED_EXIT_CODE, print_message
-from tideover.cli.options import JobOptions, add_job_options, create_option, parse_factor
+from tideover.cli.options import (
+    JobOptions,
+    add_job_options,
+    create_count_option,
+    create_option,
+    parse_factor,
+)
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -22,10 +28,10 @@ def run(
     options: JobOptions,
     failure_domains: Annotated[
         int | None,
-        typer.Option(
-            min=1,
-            metavar="COUNT",
-            help="Node i is in failure domain i modulo COUNT.",
+        create_count_option(
+            "COUNT",
+            1,
+            "Node i is in failure domain i modulo COUNT.",
             show_default="the trace's, or 4",
         ),
     ] = None,

@@ -1,0 +1,88 @@
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.cluster.fake_cluster import create_member
+from tideover.cli.demo import StencilResult, find_differences
+from tideover.cli.status import format_status
+from tideover.cluster.job_lock import lock_job
+from tideover.node.program import Program
+from tideover.node.registration import register_job
+from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import Outcome
+from tideover.protocol.status import JobStatus
+from tideover.store.commit_log import CommitLog
+from tideover.store.location import open_store
+
+
+def create_finished_job(name):
+    store = open_store("tideover-store", name, create=True)
+    register_job(store, Program("model.py", False, ()), [], Parameters(group_count=2, group_size=1))
+    log = CommitLog(store)
+    log.append(log.read_tail().with_outcome(Outcome("finished")))
+    return store
+
+
+def test_finished_job_is_not_run_again(run_command):
+    create_finished_job("model")
+    result = run_command("run", "--summary", "summary.json", "model.py")
+    assert (result.returncode, result.stdout) == (0, "")
+    assert "already finished" in result.stderr
+    assert json.loads(Path("summary.json").read_text())["state"] == "finished"
+
+
+def test_second_launcher_is_refused_before_fresh_deletes(run_command):
+    store = create_finished_job("model")
+    keys = store.list_keys("")
+    with lock_job("tideover-store", "model"):
+        result = run_command("run", "--fresh", "--store", "./tideover-store/", "model.py")
+    assert result.returncode == 1
+    assert "already running" in result.stderr
+    assert "Traceback" not in result.stderr
+    assert store.list_keys("") == keys
+
+
+def test_status_finds_the_only_job(run_command):
+    assert "holds no job" in run_command("status").stderr
+    create_finished_job("first")
+    assert json.loads(run_command("status", "--json").stdout)["state"] == "finished"
+    create_finished_job("second")
+    assert "one of: first, second" in run_command("status").stderr
+
+
+def test_agent_without_a_token_says_how_to_create_one(run_command):
+    result = run_command("agent", "--listen", "127.0.0.1:0", "model.py")
+    assert result.returncode == 1
+    assert "token_hex" in result.stderr
+
+
+def test_command_line_does_not_import_the_runtime():
+    code = "import sys, tideover.cli.main; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert not {"aiohttp", "numba", "obstore", "tideover.cluster.launcher"} & set(modules)
+
+
+def test_status_table_lists_ranks_and_roles():
+    nodes = (
+        create_member(0, (0, 1, 2, 6), replica_nodes=("node-1",), state_bytes=2000),
+        create_member(1, incoming_ranks=(6,), seconds_to_deadline=90),
+    )
+    lines = format_status("[job]", JobStatus(state="running", nodes=nodes)).splitlines()
+    assert [" ".join(line.split()) for line in (lines[0], *lines[-2:])] == [
+        "Job [job]",
+        "node-0 100 domain 0-2,6 2 kB node-1 coordinator",
+        "node-1 101 domain spare - - receiving ranks 6, reclaimed in 1m 30s",
+    ]
+
+
+def test_demo_reports_every_difference():
+    expected = StencilResult("1", {"same": b"x", "changed": b"x", "lost": b"x"})
+    actual = StencilResult("2", {"same": b"x", "changed": b"y", "new": b"x"})
+    assert find_differences(expected, expected) == []
+    assert find_differences(expected, actual) == [
+        "the digest is 2, expected 1",
+        "changed has different contents",
+        "lost is missing",
+        "new is unexpected",
+    ]

@@ -1,0 +1,129 @@
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from tideover.cli.main import main
+from tideover.cluster import launcher
+from tideover.node.program import Program
+
+
+class Launched(BaseException):
+    pass
+
+
+@pytest.fixture
+def invoke(monkeypatch):
+    """Run `tideover run` up to the launch."""
+
+    def capture_settings(settings):
+        raise Launched(settings)
+
+    def run(arguments):
+        monkeypatch.setattr(launcher, "run_job", capture_settings)
+        monkeypatch.setattr(sys, "argv", ["tideover", "run", *arguments.split()])
+        main()
+
+    return run
+
+
+@pytest.fixture
+def get_settings(invoke):
+    def get(arguments):
+        with pytest.raises(Launched) as caught:
+            invoke(arguments)
+        return caught.value.args[0]
+
+    return get
+
+
+@pytest.fixture
+def get_error(invoke, capfd):
+    def get(arguments):
+        with pytest.raises(SystemExit) as caught:
+            invoke(arguments)
+        assert caught.value.code in (1, 2)
+        return capfd.readouterr().err
+
+    return get
+
+
+def test_arguments_after_the_program_belong_to_it(get_settings):
+    node = get_settings("--nodes 3 model.py --nodes 9 -m -- --help").node
+    arguments = ("--nodes", "9", "-m", "--", "--help")
+    assert node.program == Program(str(Path("model.py").absolute()), False, arguments)
+    assert (node.parameters.group_count, node.job_name) == (3, "model")
+    node = get_settings("-m package.module --job other").node
+    assert node.program == Program("package.module", True, ("--job", "other"))
+    assert node.job_name == "module"
+
+
+def test_option_overrides_variable_which_overrides_file(get_settings, monkeypatch):
+    Path("tideover.toml").write_text(
+        'nodes = 5\nspares = 5\nranks_per_node = 5\nmax-loss = "2 min"\ninput = ["model.py"]\n'
+        'failure-domain = "for agents only"'
+    )
+    monkeypatch.setenv("TIDEOVER_NODES", "4")
+    monkeypatch.setenv("TIDEOVER_SPARES", "4")
+    monkeypatch.setenv("TIDEOVER_FRESH", "1")
+    settings = get_settings("--nodes 3 model.py")
+    parameters = settings.node.parameters
+    assert (parameters.group_count, settings.spare_count, parameters.group_size) == (3, 4, 5)
+    assert parameters.max_loss_seconds == 120
+    assert settings.node.input_files == (str(Path("model.py").absolute()),)
+    assert settings.node.memory_share == 1 / 7
+    assert not settings.is_fresh
+
+
+def test_time_scale_divides_defaults_and_the_trace_only(get_settings):
+    trace = {"events": [], "boot_delays_s": [120, 60], "failure_domain_count": 3}
+    Path("trace.json").write_text(json.dumps(trace))
+    settings = get_settings("--faults trace.json --time-scale 60 --store-bandwidth 1GB/s model.py")
+    parameters = settings.node.parameters
+    assert (settings.boot_delays_seconds, settings.failure_domain_count) == ((2, 1), 3)
+    assert parameters.max_loss_seconds == 10
+    assert parameters.failure_timeout_seconds == parameters.pack_delay_seconds == 2
+    assert parameters.flush_bytes_per_second == 0.9e9
+    settings = get_settings(
+        "--faults trace.json --time-scale 60 --max-loss 1m --boot-delay 0s --pack-delay never "
+        "--checkpoint-interval auto model.py"
+    )
+    parameters = settings.node.parameters
+    assert (settings.boot_delays_seconds, parameters.max_loss_seconds) == ((0,), 60)
+    assert parameters.pack_delay_seconds is parameters.checkpoint_interval_seconds is None
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ("--nodes 0", "--nodes"),
+        ("--replicas 1", "--replicas"),
+        ("--notice 120", "the unit is missing"),
+        ("--checkpoint-interval 0s", "greater than zero"),
+        ("--checkpoint-interval 5m --max-loss 1m", "exceeds --max-loss 1m"),
+        ("--time-scale nan", "--time-scale"),
+        ("--cache-memory lots", "'lots'"),
+        ("--cache-directory model.py", "--cache-directory"),
+        ("--summary missing/summary.json", "does not exist"),
+        ("--faults missing.json", "missing.json"),
+        ("--store s3://bucket/prefix --store-bandwidth 1GB/s", "need a directory"),
+    ],
+)
+def test_impossible_value_is_named(get_error, arguments, expected):
+    assert expected in get_error(f"{arguments} model.py")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("ndoes = 4", "unknown key 'ndoes'; did you mean 'nodes'?"),
+        ("nodes = true", "'nodes' must be a string or a number"),
+        ("nodes = 2.5", "'2.5'"),
+        ("fresh = true", "only on the command line"),
+        ("nodes =", "cannot read tideover.toml"),
+    ],
+)
+def test_invalid_configuration_file_is_named(get_error, text, expected):
+    Path("tideover.toml").write_text(text)
+    assert expected in get_error("model.py")

@@ -1,0 +1,81 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.cluster.fake_cluster import create_settings
+from tideover.cluster import preparation
+from tideover.cluster.preparation import discard_idle_job, find_next_node_index, prepare_job
+from tideover.errors import ConfigurationError
+from tideover.protocol.history import NodeStarted
+from tideover.protocol.records import Leader, Outcome
+from tideover.store.commit_log import CommitLog
+from tideover.store.event_log import EventLogWriter
+
+
+@pytest.fixture
+def settings(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(preparation, "is_job_running", lambda *_: False)
+    (tmp_path / "simulation.py").write_text("import tideover\n")
+    return create_settings()
+
+
+def test_changed_program_and_layout_are_listed(settings, tmp_path):
+    _, tail = prepare_job(settings)
+    assert prepare_job(settings)[1] == tail
+    (tmp_path / "simulation.py").write_text("import tideover  # changed\n")
+    with pytest.raises(
+        ConfigurationError, match=r"(?s)script.*--nodes was 2 and is now 3.*--fresh"
+    ):
+        prepare_job(create_settings(group_count=3))
+
+
+def test_fresh_starts_another_job(settings):
+    store, tail = prepare_job(settings)
+    store.put("output/result", b"old")
+    store, new_tail = prepare_job(create_settings(group_count=3, is_fresh=True))
+    assert new_tail.job.job_id != tail.job.job_id
+    assert store.list_keys("") == ["log/0000000000.json"]
+
+
+@pytest.mark.parametrize("is_fresh", [False, True])
+def test_directory_with_other_files_is_never_adopted(settings, tmp_path, is_fresh):
+    path = tmp_path / "store" / "job" / "thesis.tex"
+    path.parent.mkdir(parents=True)
+    path.write_text("chapter 1")
+    with pytest.raises(ConfigurationError, match="not a tideover job"):
+        prepare_job(replace(settings, is_fresh=is_fresh))
+    assert path.read_text() == "chapter 1"
+
+
+def test_fresh_deletes_nothing_if_the_job_cannot_start(settings, tmp_path, monkeypatch):
+    store, tail = prepare_job(settings)
+    monkeypatch.setattr(preparation, "is_job_running", lambda *_: True)
+    with pytest.raises(ConfigurationError, match="already running"):
+        prepare_job(replace(settings, is_fresh=True))
+    (tmp_path / "simulation.py").unlink()
+    with pytest.raises(ConfigurationError, match=r"simulation\.py"):
+        prepare_job(replace(settings, is_fresh=True))
+    assert CommitLog(store).read_tail() == tail
+
+
+def test_agent_keeps_a_job_that_another_agent_is_starting(settings):
+    store, tail = prepare_job(settings)
+    discard_idle_job(settings.node)
+    assert CommitLog(store).read_tail() == tail
+    CommitLog(store).append(tail.with_outcome(Outcome("finished")))
+    discard_idle_job(settings.node)
+    assert store.list_keys("") == []
+
+
+def test_abandoned_run_is_closed_and_its_node_ids_are_not_reused(settings):
+    store, tail = prepare_job(settings)
+    assert find_next_node_index(store, tail) == 0
+    CommitLog(store).append(tail.with_leader(Leader((1, 0), "node-9", "127.0.0.1:1")))
+    store, tail = prepare_job(settings)
+    assert (tail.index, tail.outcome.state) == (2, "stopped")
+    assert find_next_node_index(store, tail) == 10
+    writer = EventLogWriter(store, "writer")
+    for node_id in ("node-12", "host-99"):
+        writer.add(NodeStarted(node_id=node_id, pid=1, failure_domain="", max_loss_seconds=1))
+    writer.flush()
+    assert find_next_node_index(store, tail) == 13
