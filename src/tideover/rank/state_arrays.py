@@ -99,7 +99,7 @@ class ArrayRestorer:
         return existing
 
     def _match_bases(self, region: form.Region, members: list[int]) -> _Memory | None:
-        bases = {}
+        bases: dict[int, Array] = {}
         address = covered_byte_count = 0
         can_write = True
         for record in region.bases:  # in ascending order of offset

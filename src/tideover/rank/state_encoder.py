@@ -258,7 +258,7 @@ class StateEncoder:
             self._labels_containers = labels_containers
 
     def _encode_object(self, value: Any, label: int, path_hash: int) -> Value:
-        kind = type(value)
+        kind: Any = type(value)
         if self._assigns_labels:
             self._origins.permanent_objects.append(value)
         try:
@@ -322,7 +322,7 @@ class StateEncoder:
 
     def create_header(self) -> tuple[form.Header, list[int], int]:
         """Return the header, the address of each region, and the size of the data."""
-        regions = []
+        regions: list[form.Region] = []
         region_addresses = []
         data_offset = 0
         for members, start, end in self._group_overlapping_arrays():
