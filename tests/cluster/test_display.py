@@ -1,7 +1,7 @@
 import asyncio
 import os
 
-from tideover.cluster.descriptions import describe_progress
+from tideover.node.descriptions import describe_progress
 from tideover.cluster.display import Display
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.protocol import history

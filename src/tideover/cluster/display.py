@@ -10,8 +10,8 @@ from rich.progress import BarColumn, Progress, TextColumn
 from rich.segment import Segment, Segments
 
 from tideover.cluster.cluster import Observer
-from tideover.cluster.descriptions import describe_entry, describe_progress
 from tideover.cluster.line_writer import LineWriter, write_all
+from tideover.node.descriptions import describe_entry, describe_progress
 from tideover.node.lines import LineFilter
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.protocol import history

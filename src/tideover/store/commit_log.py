@@ -9,19 +9,25 @@ from tideover.store.base import Store
 _decoder = msgspec.json.Decoder(Record)
 
 
-class _VersionedJob(msgspec.Struct):
+class _JobVersion(msgspec.Struct):
     format_version: int
+    job_id: str
 
 
-class _VersionedRecord(msgspec.Struct):
-    job: _VersionedJob
+class _FirstRecord(msgspec.Struct):
+    job: _JobVersion
 
 
 class CommitLog:
-    """Reads and appends records. Slots are filled in order and never emptied."""
+    """Reads and appends records. Slots are filled in order and never emptied.
+
+    Record 0 is `job.json`. The others lie below the job id that it names, so a node that outlives
+    a discarded job cannot append to the next one.
+    """
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._job_id: str | None = None
         self._known_tail: Record | None = None
 
     def append(self, record: Record) -> Record:
@@ -29,13 +35,15 @@ class CommitLog:
 
         After a `StoreError` the append may still take effect. Call again with the same record.
         """
-        data = self._store.create(_get_key(record.index), msgspec.json.encode(record))
-        return _decode(record.index, data)
+        key = self._get_key(record.index)
+        return self._decode(record.index, self._store.create(key, msgspec.json.encode(record)))
 
     def read(self, index: int) -> Record | None:
         """Return the record in slot `index`, if any."""
-        data = self._store.get(_get_key(index))
-        return None if data is None else _decode(index, data)
+        data = self._store.get(self._get_key(index))
+        if data is None and index == 0 and self._job_id is not None:
+            raise ConfigurationError("the job was deleted from the store")
+        return None if data is None else self._decode(index, data)
 
     def read_job(self) -> JobDescription | None:
         """Return the description in record 0, if the job exists."""
@@ -44,9 +52,10 @@ class CommitLog:
 
     def read_tail(self) -> Record | None:
         """Return the last record, found by exponential search from the last one seen."""
-        tail = self._known_tail or self.read(0)
-        if tail is None:
+        first = self.read(0)
+        if first is None:
             return None
+        tail = self._known_tail or first
         filled_index, stride = tail.index, 1
         while self._is_filled(filled_index + stride):
             filled_index += stride
@@ -56,7 +65,7 @@ class CommitLog:
             if self._is_filled(filled_index + stride):
                 filled_index += stride
         if filled_index != tail.index:
-            tail = self.read(filled_index)
+            tail = self.read(filled_index) or tail
         self._known_tail = tail
         return tail
 
@@ -68,25 +77,33 @@ class CommitLog:
         return records
 
     def _is_filled(self, index: int) -> bool:
-        return self._store.get_size(_get_key(index)) is not None
+        return self._store.get_size(self._get_key(index)) is not None
 
-
-def _get_key(index: int) -> str:
-    return f"log/{index:010d}.json"
-
-
-def _decode(index: int, data: bytes) -> Record:
-    try:
+    def _get_key(self, index: int) -> str:
         if index == 0:
-            version = msgspec.json.decode(data, type=_VersionedRecord).job.format_version
-            if version != FORMAT_VERSION:
-                raise ConfigurationError(
-                    f"the job is stored in format version {version}, but this tideover reads "
-                    f"version {FORMAT_VERSION}; use the release that started the job"
-                )
-        record = _decoder.decode(data)
-    except msgspec.DecodeError as error:
-        raise CorruptDataError(f"{_get_key(index)} is not a valid record: {error}") from error
-    if record.index != index:
-        raise CorruptDataError(f"{_get_key(index)} holds the record with index {record.index}")
-    return record
+            return "job.json"
+        if self._job_id is None and self.read(0) is None:
+            raise ConfigurationError("the store holds no such job")
+        return f"log/{self._job_id}/{index:010d}.json"
+
+    def _decode(self, index: int, data: bytes) -> Record:
+        key = self._get_key(index)
+        try:
+            if index == 0:
+                self._check_job(msgspec.json.decode(data, type=_FirstRecord).job)
+            record = _decoder.decode(data)
+        except msgspec.DecodeError as error:
+            raise CorruptDataError(f"{key} is not a valid record: {error}") from error
+        if record.index != index:
+            raise CorruptDataError(f"{key} holds the record with index {record.index}")
+        return record
+
+    def _check_job(self, job: _JobVersion) -> None:
+        if job.format_version != FORMAT_VERSION:
+            raise ConfigurationError(
+                f"the job is stored in format version {job.format_version}, but this tideover "
+                f"reads version {FORMAT_VERSION}; use the release that started the job"
+            )
+        if self._job_id not in (None, job.job_id):
+            raise ConfigurationError("the job was discarded, and another was started in its place")
+        self._job_id = job.job_id

@@ -1,0 +1,299 @@
+"""The agent's driver: feeds events to the state machines and executes their instructions."""
+
+import asyncio
+import os
+import signal
+import socket
+import time
+import traceback
+from pathlib import Path
+from typing import cast
+
+from msgspec.structs import replace
+
+from tideover.errors import ConfigurationError, ProgramError, TideoverError
+from tideover.node import requests, supervisor_messages
+from tideover.node.buffers import BufferPool
+from tideover.node.bundles import BundleCache
+from tideover.node.capacity import get_free_memory, get_initial_budget
+from tideover.node.context import NodeContext
+from tideover.node.control import ControlConnections
+from tideover.node.fork_server import ForkServer
+from tideover.node.handshake import Credentials
+from tideover.node.network import Network, create_listener
+from tideover.node.output_files import Publications
+from tideover.node.peer_transfer import send_pieces
+from tideover.node.program import compute_identity, describe_differences
+from tideover.node.rank_supervisor import RankSupervisor
+from tideover.node.reporting import Reporter, StandaloneReporter, SupervisedReporter
+from tideover.node.settings import NodeSettings
+from tideover.node.store_access import StoreAccess
+from tideover.node.tasks import Tasks, run_in_thread
+from tideover.node.transfers import Transfers
+from tideover.protocol import events, history, instructions
+from tideover.protocol.messages import Measurements, NodeDescription
+from tideover.protocol.node import Node
+from tideover.protocol.records import JobDescription, Outcome
+from tideover.store.base import Store
+from tideover.store.throttle import TokenBucket
+
+STATUS_REPORT_SECONDS = 0.2
+STATUS_WRITE_SECONDS = 2.0
+MEMORY_SAMPLE_SECONDS = 2.0
+
+
+class Agent:
+    """One node. Everything here runs on the event loop."""
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        job: JobDescription,
+        store: Store,
+        fork_connection: socket.socket,
+        supervisor: socket.socket | None,
+    ) -> None:
+        self._settings, self._job = settings, job
+        self._loop = asyncio.get_running_loop()
+        self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
+        self._is_poll_scheduled = False
+        self._listener = create_listener(settings.listen_host, settings.listen_port)
+        address = f"{settings.advertised_host}:{self._listener.getsockname()[1]}"
+        description = NodeDescription(
+            settings.node_id, address, settings.failure_domain, os.getpid()
+        )
+        self._node = Node(description, settings.parameters, settings.start_index)
+        network = Network(
+            Credentials(job.job_id, settings.token), settings.parameters.failure_timeout_seconds
+        )
+        pool = BufferPool(
+            get_initial_budget(settings), settings.cache_directory or settings.work_directory
+        )
+        self._context = context = NodeContext(
+            settings=settings,
+            job_id=job.job_id,
+            store=network.partition.wrap_store(store),
+            network=network,
+            cache=BundleCache(pool, self._submit),
+            tasks=Tasks(self._handle_error),
+            submit=self._submit,
+            record=self._record,
+            outbound=TokenBucket(settings.link_bytes_per_second),
+            inbound=TokenBucket(settings.link_bytes_per_second),
+        )
+        self._reporter: Reporter = (
+            SupervisedReporter(supervisor, self._handle_supervisor_request)
+            if supervisor
+            else StandaloneReporter(context.store, settings.node_id)
+        )
+        fork_server = ForkServer(fork_connection, self._handle_fork_server_exit)
+        self._ranks = RankSupervisor(context, fork_server, self._reporter.print_lines)
+        self._control = ControlConnections(network, context.tasks, self._submit)
+        self._store_access = StoreAccess(context)
+        self._transfers = Transfers(context)
+        self._publications = Publications(
+            context, self._store_access.log, self._transfers.flush_bucket, self._ranks.mark_stored
+        )
+
+    async def run(self) -> Outcome | None:
+        """Serve until the job ends or the node is dismissed."""
+        context, settings = self._context, self._settings
+        self._loop.set_exception_handler(
+            lambda _, details: self._handle_error(
+                details.get("exception") or RuntimeError(details["message"])
+            )
+        )
+        self._record(
+            history.NodeStarted(
+                pid=os.getpid(),
+                failure_domain=settings.failure_domain,
+                max_loss_seconds=settings.parameters.max_loss_seconds,
+            )
+        )
+        notice = events.Noticed(settings.notice_seconds)
+        self._loop.add_signal_handler(signal.SIGTERM, self._submit, notice)
+        self._loop.add_signal_handler(signal.SIGINT, self._request_stop)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM, signal.SIGINT])
+        context.tasks.start(self._reporter.run())
+        context.tasks.start(self._sample_periodically())
+        context.tasks.start(self._publish_status_periodically())
+        context.tasks.start(
+            context.network.serve(self._listener, settings.node_id, context.tasks, self._serve)
+        )
+        try:
+            return await self._outcome
+        finally:
+            await self._finish_writes()
+
+    def _submit(self, event: events.Event) -> None:
+        """Events are applied at once, and instructions follow after all events that are ready."""
+        self._node.handle(event, time.monotonic())
+        if isinstance(event, events.CaptureDone):
+            self._context.tasks.start(self._free_idle_buffers())
+        if not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            self._loop.call_soon(self._poll)
+
+    def _poll(self) -> None:
+        self._is_poll_scheduled = False
+        if self._outcome.done():
+            return
+        for item in self._node.poll(time.monotonic()):
+            if isinstance(item, history.Entry):
+                self._record(item)
+            else:
+                self._execute(item)
+
+    def _execute(self, instruction: instructions.Instruction) -> None:
+        context, transfers = self._context, self._transfers
+        match instruction:
+            case instructions.Send():
+                self._control.send(instruction.connection_id, instruction.message)
+            case instructions.Connect():
+                self._control.connect(instruction.connection_id, instruction.leader)
+            case instructions.Disconnect():
+                self._control.disconnect(instruction.connection_id)
+            case instructions.Append():
+                context.tasks.start(self._store_access.append(instruction.record))
+            case instructions.Survey():
+                context.tasks.start(self._store_access.survey(instruction))
+            case instructions.WriteHeartbeat():
+                self._store_access.write_heartbeat(instruction.heartbeat)
+            case instructions.CollectGarbage():
+                self._store_access.collect_garbage(instruction)
+            case instructions.ApplyPlan():
+                self._ranks.apply_plan(instruction.plan)
+            case instructions.InstanceInstruction():
+                self._ranks.execute(instruction)
+                if isinstance(instruction, instructions.StartInstance):
+                    context.tasks.start(self._check_program())
+            case instructions.StartFetch():
+                is_bootstrap = instruction.key[0] == self._ranks.plan.header.launch_id
+                transfers.start_fetch(instruction, is_bootstrap=is_bootstrap)
+            case instructions.CancelFetch():
+                transfers.cancel_fetch(instruction.key)
+            case instructions.StartUpload():
+                transfers.start_upload(instruction.key)
+            case instructions.CancelUpload():
+                transfers.cancel_upload(instruction.key)
+            case instructions.SetUploadRate():
+                transfers.flush_bucket.bytes_per_second = instruction.bytes_per_second
+            case instructions.ReleaseBundle():
+                context.cache.release(instruction.key)
+            case instructions.PublishOutput():
+                bundle, ballot = context.cache.pin(instruction.key), self._node.election.ballot
+                context.tasks.start(
+                    self._publications.publish(bundle, instruction.is_final, ballot)
+                )
+            case instructions.Exit():
+                self._outcome.set_result(instruction.outcome)
+
+    async def _serve(self, connection: socket.socket, request: requests.AnyRequest) -> None:
+        match request:
+            case requests.ControlRequest():
+                await self._control.accept(connection)
+            case requests.RankRequest():
+                await self._ranks.accept_rank_connection(connection, request)
+            case requests.PiecesRequest():
+                await send_pieces(self._context, connection, request)
+            case requests.ManifestRequest() | requests.ChunkRequest():
+                await self._ranks.serve_output(connection, request)
+            case requests.StatusRequest():
+                status = self._node.get_status(time.monotonic())
+                await self._context.network.reply(connection, status)
+
+    async def _sample_periodically(self) -> None:
+        free_bytes, memory_sampled_at = 0, -MEMORY_SAMPLE_SECONDS
+        while True:
+            if time.monotonic() - memory_sampled_at >= MEMORY_SAMPLE_SECONDS:
+                free_bytes, memory_sampled_at = get_free_memory(self._settings), time.monotonic()
+            instances = self._ranks.instances.values()
+            measurements = Measurements(
+                step_seconds=max((item.step_seconds for item in instances), default=0.0),
+                setup_seconds=max((item.setup_seconds for item in instances), default=0.0),
+                capture_seconds=max((item.captures.pause_seconds for item in instances), default=0),
+                transfer_seconds=self._transfers.transfer_seconds,
+                free_memory_bytes=free_bytes,
+            )
+            self._submit(events.Sampled(self._ranks.sample(), measurements))
+            is_timing = self._node.coordinator is not None
+            await asyncio.sleep(
+                self._settings.parameters.heartbeat_seconds / (8 if is_timing else 4)
+            )
+
+    async def _publish_status_periodically(self) -> None:
+        written_at = -STATUS_WRITE_SECONDS
+        while True:
+            await asyncio.sleep(STATUS_REPORT_SECONDS)
+            now = time.monotonic()
+            if status := self._node.get_status(now):
+                self._reporter.report_status(status)
+                if now - written_at >= STATUS_WRITE_SECONDS:
+                    written_at = now
+                    self._store_access.write_status(status)
+
+    async def _free_idle_buffers(self) -> None:
+        await run_in_thread(self._context.cache.pool.free_idle_buffers)
+
+    async def _check_program(self) -> None:
+        """New ranks read the program's files again, so those must still be the job's."""
+        settings = self._settings
+        try:
+            paths = [Path(path) for path in settings.input_files]
+            identity = await run_in_thread(compute_identity, settings.program, paths)
+            differences = describe_differences(self._job.identity, identity)
+        except ConfigurationError as error:
+            differences = [str(error)]
+        if differences:
+            raise ProgramError(
+                f"the program changed on {settings.node_id} while the job ran; undo the change "
+                f"and run the same command to resume: {'; '.join(differences)}"
+            )
+
+    async def _finish_writes(self) -> None:
+        deadline = time.monotonic() + self._settings.parameters.failure_timeout_seconds
+        self._store_access.write_heartbeat(None)
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                await self._reporter.flush()
+                while not self._store_access.is_idle:
+                    await asyncio.sleep(0.002)
+        except TimeoutError:
+            pass  # Only the event log's end and clean-up are left undone.
+
+    def _record(self, entry: history.Entry) -> None:
+        is_notable = isinstance(entry, history.PhaseStarted | history.JobEnded)
+        if is_notable and (status := self._node.get_status(time.monotonic())):
+            self._reporter.report_status(status)
+        stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
+        self._reporter.record(cast(history.AnyEntry, stamped))
+
+    def _request_stop(self) -> None:
+        """A second Ctrl-C ends the agent at once."""
+        self._loop.remove_signal_handler(signal.SIGINT)
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        self._submit(events.StopRequested())
+
+    def _handle_supervisor_request(self, request: supervisor_messages.FromSupervisor) -> None:
+        match request:
+            case supervisor_messages.DeliverNotice():
+                self._loop.call_soon(self._submit, events.Noticed(request.notice_seconds))
+            case supervisor_messages.RequestStop():
+                self._loop.call_soon(self._submit, events.StopRequested())
+            case supervisor_messages.SetPartition():
+                partition = self._context.network.partition
+                partition.set(request.is_partitioned, request.is_store_reachable)
+                self._control.flush_all()
+
+    def _handle_fork_server_exit(self) -> None:
+        self._handle_error(ChildProcessError("the fork server of this node's ranks has exited"))
+
+    def _handle_error(self, error: BaseException) -> None:
+        """An error in the program or its data stops the job. Any other one ends only this node."""
+        if isinstance(error, TideoverError) and not isinstance(error, ConfigurationError):
+            self._submit(events.ErrorRaised(str(error)))
+        elif not self._outcome.done():
+            if not isinstance(error, TideoverError):
+                text = "".join(traceback.format_exception(error)).rstrip()
+                self._record(history.Problem(message=f"the agent failed:\n{text}"))
+            self._outcome.set_exception(error)

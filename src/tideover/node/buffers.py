@@ -1,0 +1,140 @@
+"""Pre-faulted buffers for pieces, in memory up to a budget and on disk beyond it."""
+
+import itertools
+import mmap
+import os
+import tempfile
+import threading
+from collections.abc import Hashable, Iterable
+
+from tideover.errors import ConfigurationError
+from tideover.units import format_size
+
+# A buffer that this many captures have not used is freed.
+MAX_IDLE_CAPTURES = 4
+# Room for a piece's header and output manifest to grow.
+SLACK_BYTES = 64 << 10
+SLACK_SHARE = 128
+
+_buffer_ids = itertools.count()
+
+
+class Buffer:
+    """A file, mapped in the agent, that ranks map too and that `sendfile` reads.
+
+    Attributes:
+        user: Who used it last. A rank prefers its own buffers, which it has mapped already.
+    """
+
+    def __init__(self, descriptor: int, capacity: int, *, is_in_memory: bool) -> None:
+        self.buffer_id = next(_buffer_ids)
+        self.descriptor = descriptor
+        self.capacity = capacity
+        self.is_in_memory = is_in_memory
+        self.user: Hashable = None
+        self.idle_count = 0
+        flags = mmap.MAP_SHARED | (mmap.MAP_POPULATE if is_in_memory else 0)
+        self.view = memoryview(mmap.mmap(descriptor, capacity, flags=flags))
+
+
+class BufferPool:
+    """Reuses buffers, since a fresh one costs several copies' time. Thread-safe."""
+
+    def __init__(self, memory_budget_bytes: int, spill_directory: str) -> None:
+        self.memory_budget_bytes = memory_budget_bytes
+        self.spill_directory = spill_directory
+        self.memory_bytes = 0
+        self._free: list[Buffer] = []
+        self._lock = threading.Lock()
+
+    def take_free(self, byte_count: int, user: Hashable) -> Buffer | None:
+        """Return a suitable free buffer, if there is one. Never blocks for long."""
+        with self._lock:
+            suitable = [buffer for buffer in self._free if _is_suitable(buffer, byte_count)]
+            if not suitable:
+                return None
+            buffer = min(
+                suitable,
+                key=lambda item: (
+                    not item.is_in_memory,
+                    item.user != user,
+                    item.user is not None,
+                    item.capacity,
+                ),
+            )
+            self._free.remove(buffer)
+        buffer.user, buffer.idle_count = user, 0
+        return buffer
+
+    def acquire(self, byte_count: int, user: Hashable = None) -> Buffer:
+        """Return a buffer of at least `byte_count` bytes. Blocks while it allocates one."""
+        buffer = self.take_free(byte_count, user) or self._allocate(byte_count)
+        buffer.user = user
+        return buffer
+
+    def release(self, buffer: Buffer) -> None:
+        """Make a buffer available again."""
+        with self._lock:
+            self._free.append(buffer)
+
+    def reserve(self, byte_counts: Iterable[int]) -> None:
+        """Allocate ahead of time, so that there is a free buffer for each size. Blocks."""
+        with self._lock:
+            unclaimed = sorted(self._free, key=lambda buffer: buffer.capacity)
+        for byte_count in sorted(byte_counts):
+            match = next((item for item in unclaimed if _is_suitable(item, byte_count)), None)
+            if match is None:
+                self.release(self._allocate(byte_count))
+            else:
+                unclaimed.remove(match)
+
+    def free_idle_buffers(self) -> None:
+        """Count one capture, and free the buffers that have been idle for too many. Blocks."""
+        with self._lock:
+            for buffer in self._free:
+                buffer.idle_count += 1
+            idle = [buffer for buffer in self._free if buffer.idle_count > MAX_IDLE_CAPTURES]
+            self._free = [buffer for buffer in self._free if buffer not in idle]
+        for buffer in idle:
+            self.destroy(buffer)
+
+    def destroy(self, buffer: Buffer) -> None:
+        """Free a buffer's pages, even if a rank still maps it."""
+        del buffer.view
+        os.ftruncate(buffer.descriptor, 0)
+        os.close(buffer.descriptor)
+        with self._lock:
+            self.memory_bytes -= buffer.capacity * buffer.is_in_memory
+
+    def create_file(self) -> int:
+        """Return the descriptor of an empty, unnamed file in the spill directory."""
+        with tempfile.TemporaryFile(dir=self.spill_directory) as file:
+            return os.dup(file.fileno())
+
+    def _allocate(self, byte_count: int) -> Buffer:
+        capacity = get_capacity(byte_count)
+        with self._lock:
+            is_in_memory = self.memory_bytes + capacity <= self.memory_budget_bytes
+            self.memory_bytes += capacity * is_in_memory
+        descriptor = os.memfd_create("tideover-piece") if is_in_memory else self.create_file()
+        try:
+            # Allocating now turns a full disk into an error here instead of a SIGBUS in a rank.
+            os.posix_fallocate(descriptor, 0, capacity)
+        except OSError as error:
+            os.close(descriptor)
+            location = "memory" if is_in_memory else self.spill_directory
+            raise ConfigurationError(
+                f"the piece cache could not allocate {format_size(capacity)} in {location}: "
+                f"{error.strerror}; see --cache-memory and --cache-directory"
+            ) from error
+        return Buffer(descriptor, capacity, is_in_memory=is_in_memory)
+
+
+def get_capacity(byte_count: int) -> int:
+    """Return the size of a new buffer for a piece of `byte_count` bytes."""
+    padded = byte_count + byte_count // SLACK_SHARE + SLACK_BYTES
+    return -(-padded // mmap.PAGESIZE) * mmap.PAGESIZE
+
+
+def _is_suitable(buffer: Buffer, byte_count: int) -> bool:
+    return byte_count <= buffer.capacity <= 3 * get_capacity(byte_count)

@@ -1,0 +1,84 @@
+"""The agent's non-blocking end of a channel to a rank or to the fork server."""
+
+import asyncio
+import os
+import socket
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from tideover.rank.channel import receive_message, send_message
+
+Incoming = TypeVar("Incoming")
+
+
+class AsyncChannel(Generic[Incoming]):
+    """Never blocks: a rank reads its channel only when it waits, so sends may have to queue."""
+
+    def __init__(
+        self,
+        connection: socket.socket,
+        decoder: "msgspec.msgpack.Decoder[Incoming]",
+        handle: Callable[[Incoming], None],
+        handle_end: Callable[[], None] = lambda: None,
+    ) -> None:
+        connection.setblocking(False)
+        self._connection = connection
+        self._decoder = decoder
+        self._handle = handle
+        self._handle_end = handle_end
+        self._queue: deque[tuple[Any, list[int]]] = deque()
+        self._is_closed = False
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(connection.fileno(), self.read_available)
+
+    def send(self, message: Any, descriptors: Sequence[int] = ()) -> None:
+        """Send in order. The caller keeps its descriptors. A closed peer gets nothing."""
+        if self._is_closed or (not self._queue and self._try_send(message, descriptors)):
+            return
+        self._queue.append((message, [os.dup(descriptor) for descriptor in descriptors]))
+        self._loop.add_writer(self._connection.fileno(), self._send_queued)
+
+    def read_available(self) -> None:
+        """Handle every message that has arrived."""
+        while not self._is_closed:
+            try:
+                message, _ = receive_message(self._connection, self._decoder)
+            except BlockingIOError:
+                return
+            except EOFError:
+                self.close()
+                self._handle_end()
+            else:
+                self._handle(message)
+
+    def close(self) -> None:
+        """Close, and drop what is queued."""
+        if not self._is_closed:
+            self._is_closed = True
+            self._loop.remove_reader(self._connection.fileno())
+            self._loop.remove_writer(self._connection.fileno())
+            self._connection.close()
+            while self._queue:
+                self._drop_first()
+
+    def _try_send(self, message: Any, descriptors: Sequence[int]) -> bool:
+        try:
+            send_message(self._connection, message, descriptors)
+        except BlockingIOError:
+            return False
+        except ConnectionError:
+            pass  # The peer has exited, which its reader learns.
+        return True
+
+    def _send_queued(self) -> None:
+        while self._queue and self._try_send(*self._queue[0]):
+            self._drop_first()
+        if not self._queue:
+            self._loop.remove_writer(self._connection.fileno())
+
+    def _drop_first(self) -> None:
+        for descriptor in self._queue.popleft()[1]:
+            os.close(descriptor)

@@ -1,0 +1,59 @@
+"""What all parts of the agent's driver share."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from tideover.errors import StoreError
+from tideover.node.bundles import BundleCache
+from tideover.node.network import Network
+from tideover.node.settings import NodeSettings
+from tideover.node.tasks import Tasks, run_in_thread
+from tideover.protocol import events, history
+from tideover.store.base import Store
+from tideover.store.throttle import TokenBucket
+
+Result = TypeVar("Result")
+
+STORE_PROBLEM_INTERVAL_SECONDS = 60.0
+
+
+@dataclass
+class NodeContext:
+    """The services of one agent.
+
+    Attributes:
+        submit: Passes an event to the state machines.
+        record: Adds an entry to the event log.
+        outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
+    """
+
+    settings: NodeSettings
+    job_id: str
+    store: Store
+    network: Network
+    cache: BundleCache
+    tasks: Tasks
+    submit: Callable[[events.Event], None]
+    record: Callable[[history.Entry], None]
+    outbound: TokenBucket
+    inbound: TokenBucket
+    _store_problem_at: float = field(default=-math.inf, init=False)
+
+    async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        """Call a blocking function until it raises no `StoreError`."""
+        while True:
+            try:
+                return await run_in_thread(function, *arguments)
+            except StoreError as error:
+                self.report_store_error(error)
+                await asyncio.sleep(self.settings.parameters.heartbeat_seconds)
+
+    def report_store_error(self, error: StoreError) -> None:
+        """Tell the user, but not about every retry."""
+        if time.monotonic() - self._store_problem_at >= STORE_PROBLEM_INTERVAL_SECONDS:
+            self._store_problem_at = time.monotonic()
+            self.record(history.Problem(message=f"store request failed, retrying: {error}"))

@@ -1,0 +1,95 @@
+"""The entry point of an agent process."""
+
+import contextlib
+import importlib
+import os
+import resource
+import signal
+import socket
+import sys
+import time
+
+import uvloop
+
+from tideover.errors import StoreError, TideoverError
+from tideover.node.agent import Agent
+from tideover.node.fork_server import start_fork_server
+from tideover.node.framing import encode_frame
+from tideover.node.program import Program, list_imported_packages
+from tideover.node.registration import register_job
+from tideover.node.settings import NodeSettings
+from tideover.node.supervisor_messages import AgentFailed
+from tideover.protocol.records import JobDescription, Outcome
+from tideover.store.base import Store
+from tideover.store.location import open_store
+
+# Slow to import, and known to start no thread and open no device when they are imported.
+FORK_SAFE_PACKAGES = ("numba", "scipy")
+THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+
+EXIT_FAILED = 1
+EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without this node.
+
+
+def get_rank_environment() -> dict[str, str]:
+    """Return the variables that must be set before an agent's interpreter starts.
+
+    The order of a set of strings, and the order of a threaded sum, must not differ between nodes.
+    """
+    environment = {name: os.environ.get(name, "1") for name in THREAD_COUNT_VARIABLES}
+    hash_seed = os.environ.get("PYTHONHASHSEED", "")
+    return {**environment, "PYTHONHASHSEED": hash_seed if hash_seed.isdigit() else "0"}
+
+
+def preload_modules(program: Program) -> None:
+    """Import the slow libraries that the program uses, so that its ranks need not."""
+    packages = list_imported_packages(program)
+    for package in FORK_SAFE_PACKAGES:
+        if package in packages:
+            with contextlib.suppress(ImportError):  # The ranks report it with a traceback.
+                importlib.import_module(package)
+
+
+def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
+    """Run one node in this process, which must have no other thread. Return the exit code."""
+    # A notice that comes before the agent can handle it stays pending.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    try:
+        if supervisor is None:
+            preload_modules(settings.program)
+        fork_connection = start_fork_server(settings.program)
+        store, job = _join_job(settings, is_supervised=supervisor is not None)
+
+        async def serve() -> Outcome | None:
+            return await Agent(settings, job, store, fork_connection, supervisor).run()
+
+        outcome = uvloop.run(serve())
+    except TideoverError as error:
+        if supervisor is None:
+            raise
+        supervisor.sendall(encode_frame(AgentFailed(str(error))))
+        return EXIT_FAILED
+    if outcome is None or outcome.state == "stopped":
+        return EXIT_NOT_FINISHED
+    if outcome.state == "failed" and supervisor is None:
+        print(f"tideover: the job failed: {outcome.message}", file=sys.stderr)
+    return 0 if outcome.state == "finished" else EXIT_FAILED
+
+
+def _join_job(settings: NodeSettings, *, is_supervised: bool) -> tuple[Store, JobDescription]:
+    """Wait for the store: a node that boots during an outage joins after it."""
+    has_reported = is_supervised
+    while True:
+        try:
+            store = open_store(
+                settings.store_location, settings.job_name, settings.token, create=not is_supervised
+            )
+            job = register_job(store, settings.program, settings.input_files, settings.parameters)
+            return store, job
+        except StoreError as error:
+            if not has_reported:
+                print(f"tideover: waiting for the store: {error}", file=sys.stderr, flush=True)
+            has_reported = True
+            time.sleep(settings.parameters.heartbeat_seconds)

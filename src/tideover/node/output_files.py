@@ -1,0 +1,125 @@
+"""The agent's part in output files: publishing them, and staging chunks for a restore."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import msgspec
+
+from tideover.errors import CorruptDataError
+from tideover.node.bundles import Bundle
+from tideover.node.context import NodeContext
+from tideover.node.requests import ChunkRequest, ManifestRequest
+from tideover.output.chunks import stage_chunks
+from tideover.output.manifest import ChunkReference, Manifest, OutputSection
+from tideover.output.publisher import Publisher
+from tideover.protocol import events
+from tideover.protocol.identifiers import Ballot
+from tideover.protocol.messages import Route
+from tideover.rank.piece import PieceLabel, PieceReader
+from tideover.store.commit_log import CommitLog
+from tideover.store.throttle import TokenBucket
+
+_chunk_decoder: msgspec.msgpack.Decoder[bytes | None] = msgspec.msgpack.Decoder(bytes | None)
+_references_decoder = msgspec.msgpack.Decoder(list[ChunkReference])
+
+
+def read_section(context: NodeContext, bundle: Bundle, index: int) -> OutputSection:
+    """Return the output section of one piece."""
+    rank = bundle.key[1] * context.settings.parameters.group_size + index
+    label = PieceLabel(context.job_id, bundle.key[0], rank)
+    return OutputSection(PieceReader(bundle.get_view(index), label).output)
+
+
+class Publications:
+    """Executes `PublishOutput`. `mark_stored` learns a rank's chunks that are now in the store."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        log: CommitLog,
+        flush_bucket: TokenBucket,
+        mark_stored: Callable[[int, Manifest], None],
+    ) -> None:
+        self._context = context
+        self._log = log
+        self._flush_bucket = flush_bucket
+        self._mark_stored = mark_stored
+        self._publisher = Publisher(context.store, self._pace)
+
+    async def publish(self, bundle: Bundle, is_final: bool, ballot: Ballot) -> None:
+        """Publish the files of a pinned bundle of a recorded commit."""
+        context = self._context
+
+        def is_current() -> bool:
+            tail = self._log.read_tail()
+            return tail is not None and tail.output is None and tail.ballot <= ballot
+
+        def publish_pieces() -> list[Manifest]:
+            if is_final:
+                context.store.fence_guarded_writes()
+            sections = [
+                read_section(context, bundle, index) for index in range(len(bundle.buffers))
+            ]
+            for rank, section in enumerate(sections, start=first_rank):
+                self._publisher.publish(rank, section, is_current, is_final)
+            return [section.manifest for section in sections]
+
+        first_rank = bundle.key[1] * context.settings.parameters.group_size
+        with context.cache.unpinning(bundle):
+            if is_final and not await context.cache.verify(bundle):
+                return
+            try:
+                manifests = await context.call_store(publish_pieces)
+            except CorruptDataError:
+                # If the bundle is intact, the store has lost a chunk, which stops the job.
+                if await context.cache.verify(bundle):
+                    raise
+                return
+        for rank, manifest in enumerate(manifests, start=first_rank):
+            self._mark_stored(rank, manifest)
+        context.submit(events.PublishDone(bundle.key))
+
+    def _pace(self, byte_count: int) -> None:
+        self._flush_bucket.consume(byte_count)
+        self._context.outbound.consume(byte_count)
+
+
+async def stage_for_rank(
+    context: NodeContext,
+    rank: int,
+    references: Iterable[ChunkReference],
+    staging_directory: Path,
+    source: Route | None,
+) -> None:
+    """Stage chunks from the node that runs the rank now, if there is one, else from the store."""
+    loop = asyncio.get_running_loop()
+
+    def fetch_from_peer(reference: ChunkReference) -> bytes | None:
+        nonlocal source
+        if route := source:
+            context.inbound.consume(reference.size)
+            request = ChunkRequest(rank, reference)
+            call = context.network.call(route.node_id, route.address, request, _chunk_decoder)
+            with contextlib.suppress(OSError):
+                return asyncio.run_coroutine_threadsafe(call, loop).result()
+            source = None
+        return None
+
+    await context.call_store(
+        stage_chunks, list(references), staging_directory, context.store, fetch_from_peer
+    )
+
+
+async def prefetch_for_rank(
+    context: NodeContext, rank: int, staging_directory: Path, source: Route
+) -> None:
+    """Stage a rank's earlier output while it still runs, so that its move need not wait for it."""
+    # Whatever is not staged here is fetched, and its absence reported, when the piece is loaded.
+    with contextlib.suppress(OSError, CorruptDataError):
+        references = await context.network.call(
+            source.node_id, source.address, ManifestRequest(rank), _references_decoder
+        )
+        if references:
+            await stage_for_rank(context, rank, references, staging_directory, source)

@@ -1,0 +1,154 @@
+"""Where an agent's log entries, status and ranks' lines go: to a launcher, or directly out."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from tideover.errors import StoreError
+from tideover.node import supervisor_messages as messages
+from tideover.node.descriptions import describe_entry
+from tideover.node.framing import encode_frame, receive_frame_blocking
+from tideover.node.lines import LineFilter
+from tideover.node.tasks import run_in_thread
+from tideover.protocol.history import AnyEntry, Phase, PhaseStarted
+from tideover.protocol.status import JobStatus
+from tideover.store.base import Store
+from tideover.store.event_log import EventLogWriter
+
+EVENT_FLUSH_SECONDS = 1.0
+MAX_LINE_BATCH_BYTES = 1 << 20
+
+_decoder: msgspec.msgpack.Decoder[messages.FromSupervisor] = msgspec.msgpack.Decoder(
+    messages.FromSupervisor
+)
+
+
+class Reporter(Protocol):
+    """The destination of everything that an agent tells the user."""
+
+    def record(self, entry: AnyEntry) -> None:
+        """Add an entry to the event log."""
+
+    def print_lines(self, lines: messages.LinesPrinted) -> None:
+        """Pass on a rank's lines. They survive this node once the call has returned."""
+
+    def report_status(self, status: JobStatus) -> None:
+        """Pass on the coordinator's status."""
+
+    async def run(self) -> None:
+        """Do the background work."""
+
+    async def flush(self) -> None:
+        """Finish the background work before the agent exits."""
+
+
+class SupervisedReporter:
+    """Reports to the launcher, and passes its requests to `handle_request`."""
+
+    def __init__(
+        self, connection: socket.socket, handle_request: Callable[[messages.FromSupervisor], None]
+    ) -> None:
+        connection.setblocking(True)
+        self._connection = connection
+        self._handle_request = handle_request
+        self._breakpoints: tuple[Phase, ...] = ()
+
+    def record(self, entry: AnyEntry) -> None:
+        self._send(messages.EntryRecorded(entry))
+        if isinstance(entry, PhaseStarted) and entry.phase in self._breakpoints:
+            self._send(messages.BreakpointReached(entry.phase))
+            while not isinstance(self._receive(), messages.Continue):
+                pass
+
+    def print_lines(self, lines: messages.LinesPrinted) -> None:
+        start = byte_count = 0
+        for end, line in enumerate(lines.lines, start=1):
+            byte_count += len(line) + 5
+            if byte_count >= MAX_LINE_BATCH_BYTES or end == len(lines.lines):
+                batch = lines.lines[start:end]
+                self._send(
+                    messages.LinesPrinted(lines.rank, lines.step, lines.first_index + start, batch)
+                )
+                start, byte_count = end, 0
+
+    def report_status(self, status: JobStatus) -> None:
+        self._send(messages.StatusChanged(status))
+
+    async def run(self) -> None:
+        asyncio.get_running_loop().add_reader(self._connection.fileno(), self._receive_available)
+
+    async def flush(self) -> None:
+        pass
+
+    def _receive_available(self) -> None:
+        # A breakpoint may have consumed the message that made the socket readable.
+        with contextlib.suppress(BlockingIOError):
+            with contextlib.suppress(ConnectionError):
+                self._connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            self._receive()
+
+    def _receive(self) -> messages.FromSupervisor:
+        try:
+            message = receive_frame_blocking(self._connection, _decoder)
+        except ConnectionError:
+            self._kill_node()
+            raise
+        if isinstance(message, messages.SetBreakpoints):
+            self._breakpoints = message.phases
+        else:
+            self._handle_request(message)
+        return message
+
+    def _send(self, message: messages.ToSupervisor) -> None:
+        try:
+            self._connection.sendall(encode_frame(message))
+        except ConnectionError:
+            self._kill_node()
+
+    def _kill_node(self) -> None:
+        """The launcher is gone. It made this process the leader of the node's process group."""
+        os.killpg(os.getpid(), signal.SIGKILL)
+
+
+class StandaloneReporter:
+    """Writes the event log to the store, and lines and messages to the standard streams."""
+
+    def __init__(self, store: Store, node_id: str) -> None:
+        self._writer = EventLogWriter(store, node_id)
+        self._filter = LineFilter()
+        self._has_entries = False
+
+    def record(self, entry: AnyEntry) -> None:
+        self._writer.add(entry)
+        self._has_entries = True
+        if description := describe_entry(entry):
+            with contextlib.suppress(OSError):
+                print(f"tideover: {description}", file=sys.stderr, flush=True)
+
+    def print_lines(self, lines: messages.LinesPrinted) -> None:
+        with contextlib.suppress(OSError):  # A closed pipe must not end the node.
+            sys.stdout.buffer.writelines(line + b"\n" for line in self._filter.filter(lines))
+            sys.stdout.buffer.flush()
+
+    def report_status(self, status: JobStatus) -> None:
+        pass
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(EVENT_FLUSH_SECONDS)
+            await self.flush()
+
+    async def flush(self) -> None:
+        if self._has_entries:
+            self._has_entries = False
+            try:
+                await run_in_thread(self._writer.flush)
+            except StoreError:  # The writer keeps the entries.
+                self._has_entries = True

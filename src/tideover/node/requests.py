@@ -1,0 +1,57 @@
+"""The first frame on an authenticated connection, which says what the connection is for."""
+
+import msgspec
+
+from tideover.output.manifest import ChunkReference
+from tideover.protocol.identifiers import BundleKey, Epoch
+
+
+class Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Base class."""
+
+
+class ControlRequest(Request, frozen=True):
+    """Control messages follow, in both directions."""
+
+
+class StatusRequest(Request, frozen=True):
+    """Answered by the job's status, or by None if the node does not coordinate."""
+
+
+class RankRequest(Request, frozen=True):
+    """The connection is handed to the target rank, once it is in `generation`."""
+
+    generation: Epoch
+    source_instance_id: str
+    source_rank: int
+    target_instance_id: str
+    target_rank: int
+
+
+class PiecesRequest(Request, frozen=True):
+    """Asks for one of the shares into which `split_indices` divides a bundle.
+
+    Answered by the sizes of all pieces (None if the bundle is missing), the bytes of the share and
+    the entries of all pieces. The receiver then says whether the bytes matched.
+    """
+
+    key: BundleKey
+    share_index: int
+
+
+class ManifestRequest(Request, frozen=True):
+    """Answered by the output chunks that a rank's last piece refers to and does not contain."""
+
+    rank: int
+
+
+class ChunkRequest(Request, frozen=True):
+    """Answered by the chunk's bytes from the rank's output directory, or by None."""
+
+    rank: int
+    reference: ChunkReference
+
+
+AnyRequest = (
+    ControlRequest | StatusRequest | RankRequest | PiecesRequest | ManifestRequest | ChunkRequest
+)

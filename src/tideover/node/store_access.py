@@ -1,0 +1,104 @@
+"""Executes the instructions that read and write the commit log and the other small objects."""
+
+import time
+from collections.abc import Callable
+
+from tideover.errors import ConfigurationError, StoreError
+from tideover.node.context import NodeContext
+from tideover.node.tasks import run_in_thread
+from tideover.protocol import events, instructions
+from tideover.protocol.messages import StoreHeartbeat
+from tideover.protocol.records import Record
+from tideover.protocol.status import JobStatus
+from tideover.store import heartbeats
+from tideover.store.checkpoints import CheckpointStore
+from tideover.store.commit_log import CommitLog
+
+# A heartbeat that has not changed for this many failure timeouts is a dead node's.
+STALE_HEARTBEAT_TIMEOUTS = 10
+
+
+class StoreAccess:
+    """Runs small store requests in threads. Of each kind of overwrite, only the latest runs."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.log = CommitLog(context.store)
+        self._context = context
+        self._checkpoints = CheckpointStore(context.store, context.job_id)
+        self._next_writes: dict[str, Callable[[], None] | None] = {}
+        self._seen_heartbeats: dict[str, tuple[int, float]] = {}
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether every overwrite has finished."""
+        return not self._next_writes
+
+    async def append(self, record: Record) -> None:
+        """Retry the same bytes until the slot is known to be filled."""
+        context = self._context
+        context.submit(events.SlotFilled(await context.call_store(self.log.append, record)))
+
+    async def survey(self, survey: instructions.Survey) -> None:
+        """Read until the store answers."""
+        self._context.submit(await self._context.call_store(self._read, survey))
+
+    def write_heartbeat(self, heartbeat: StoreHeartbeat | None) -> None:
+        """Write or delete this node's heartbeat."""
+        store, node_id = self._context.store, self._context.settings.node_id
+        if heartbeat is None:
+            self._overwrite("heartbeat", lambda: heartbeats.delete_heartbeat(store, node_id))
+        else:
+            self._overwrite("heartbeat", lambda: heartbeats.write_heartbeat(store, heartbeat))
+
+    def write_status(self, status: JobStatus) -> None:
+        """Leave the status for commands that cannot reach the coordinator."""
+        self._overwrite("status", lambda: heartbeats.write_status(self._context.store, status))
+
+    def collect_garbage(self, instruction: instructions.CollectGarbage) -> None:
+        """Delete retired checkpoints and dead nodes' heartbeats. The next call mends a failure."""
+
+        def delete() -> None:
+            self._checkpoints.delete_others(instruction.kept_ids, instruction.epoch)
+            self._delete_stale_heartbeats()
+
+        self._overwrite("garbage", delete)
+
+    def _read(self, survey: instructions.Survey) -> events.Surveyed:
+        store, node_ids = self._context.store, survey.node_ids
+        if node_ids is None:
+            node_ids = tuple(heartbeats.list_heartbeat_writers(store))
+        found = heartbeats.read_heartbeats(store, node_ids)
+        stored = [
+            key for item in survey.checkpoint_ids for key in self._checkpoints.list_bundles(item)
+        ]
+        tail = self.log.read_tail()
+        if tail is None:
+            raise ConfigurationError("the job was deleted from the store")
+        return events.Surveyed(survey.survey_id, tail, found, tuple(stored))
+
+    def _delete_stale_heartbeats(self) -> None:
+        store, now = self._context.store, time.monotonic()
+        timeout = self._context.settings.parameters.failure_timeout_seconds
+        previous, self._seen_heartbeats = self._seen_heartbeats, {}
+        for item in heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store)):
+            serial, since = previous.get(item.node_id, (item.serial, now))
+            if serial == item.serial and now - since > STALE_HEARTBEAT_TIMEOUTS * timeout:
+                heartbeats.delete_heartbeat(store, item.node_id)
+            else:
+                since = since if serial == item.serial else now
+                self._seen_heartbeats[item.node_id] = (item.serial, since)
+
+    def _overwrite(self, kind: str, write: Callable[[], None]) -> None:
+        is_running = kind in self._next_writes
+        self._next_writes[kind] = write
+        if not is_running:
+            self._context.tasks.start(self._run_writes(kind))
+
+    async def _run_writes(self, kind: str) -> None:
+        while write := self._next_writes[kind]:
+            self._next_writes[kind] = None
+            try:
+                await run_in_thread(write)
+            except StoreError as error:
+                self._context.report_store_error(error)
+        del self._next_writes[kind]

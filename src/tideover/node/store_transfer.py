@@ -1,0 +1,108 @@
+"""Copies bundles between the cache and the store, in threads."""
+
+import threading
+import time
+from collections.abc import Sequence
+
+from tideover.node.buffers import Buffer
+from tideover.node.bundles import Bundle, split_indices
+from tideover.node.context import NodeContext
+from tideover.node.tasks import gather_all, run_in_thread
+from tideover.protocol.identifiers import BundleKey
+from tideover.store.checkpoints import CheckpointStore, PieceEntry
+from tideover.store.throttle import TokenBucket
+
+STREAM_COUNT = 4
+# Without a known bandwidth, an upload sleeps for this share of the time that it spends writing.
+UNPACED_IDLE_SHARE = 0.1
+
+
+class TransferCancelledError(Exception):
+    """The transfer is no longer needed."""
+
+
+class StoreFetch:
+    """Downloads one bundle. A `StoreError` ends it, so that another source can be tried.
+
+    Attributes:
+        buffers: The buffers acquired so far, by piece index. The caller owns them.
+    """
+
+    def __init__(self, context: NodeContext, key: BundleKey) -> None:
+        self.buffers: dict[int, Buffer] = {}
+        self._context = context
+        self._checkpoints = CheckpointStore(context.store, context.job_id)
+        self._key = key
+        self._is_cancelled = False
+
+    def cancel(self) -> None:
+        """Make `run` raise `TransferCancelledError` soon."""
+        self._is_cancelled = True
+
+    async def run(self) -> list[PieceEntry]:
+        """Return the entries of the verified pieces."""
+        entries = await run_in_thread(self._checkpoints.read_index, self._key)
+        shares = split_indices([entry.byte_count for entry in entries], STREAM_COUNT)
+        await gather_all(run_in_thread(self._download, share, entries) for share in shares)
+        return entries
+
+    def _download(self, indices: Sequence[int], entries: list[PieceEntry]) -> None:
+        for index in indices:
+            entry = entries[index]
+            buffer = self.buffers[index] = self._context.cache.pool.acquire(entry.byte_count)
+            view = buffer.view[: entry.byte_count]
+            self._checkpoints.download_piece(self._key, index, view, entry.digest, self._pace)
+
+    def _pace(self, byte_count: int) -> None:
+        if self._is_cancelled:
+            raise TransferCancelledError
+        self._context.inbound.consume(byte_count)
+
+
+class Upload:
+    """Uploads one pinned bundle, retrying each piece until the store takes it."""
+
+    def __init__(self, context: NodeContext, bundle: Bundle, flush_bucket: TokenBucket) -> None:
+        self._context = context
+        self._checkpoints = CheckpointStore(context.store, context.job_id)
+        self._bundle = bundle
+        self._flush_bucket = flush_bucket
+        self._is_cancelled = False
+        self._thread_state = threading.local()
+
+    def cancel(self) -> None:
+        """Make `run` raise `TransferCancelledError` soon."""
+        self._is_cancelled = True
+
+    async def run(self) -> None:
+        """Return when the bundle is durable."""
+        bundle, call_store = self._bundle, self._context.call_store
+        entries = await bundle.entries
+
+        async def upload_share(indices: Sequence[int]) -> None:
+            for index in indices:
+                await call_store(self._upload_piece, index, entries[index].digest)
+
+        await gather_all(map(upload_share, split_indices(bundle.byte_counts, STREAM_COUNT)))
+        await call_store(self._write_index, entries)
+
+    def _upload_piece(self, index: int, digest: str) -> None:
+        self._thread_state.resumed_at = time.monotonic()
+        self._pace(0)
+        view = self._bundle.get_view(index)
+        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, self._pace)
+
+    def _write_index(self, entries: list[PieceEntry]) -> None:
+        self._pace(0)
+        self._checkpoints.write_index(self._bundle.key, entries)
+
+    def _pace(self, byte_count: int) -> None:
+        if self._is_cancelled:
+            raise TransferCancelledError
+        now = time.monotonic()
+        delay_seconds = self._flush_bucket.reserve(byte_count)
+        if self._flush_bucket.bytes_per_second is None:
+            busy_seconds = now - getattr(self._thread_state, "resumed_at", now)
+            delay_seconds = UNPACED_IDLE_SHARE * busy_seconds
+        time.sleep(max(delay_seconds, self._context.outbound.reserve(byte_count)))
+        self._thread_state.resumed_at = time.monotonic()

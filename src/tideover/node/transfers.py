@@ -1,0 +1,105 @@
+"""Executes the instructions that fetch and upload bundles."""
+
+import time
+
+from tideover.errors import CorruptDataError, StoreError
+from tideover.node.bundles import Bundle
+from tideover.node.context import NodeContext
+from tideover.node.peer_transfer import BundleMissingError, PeerFetch
+from tideover.node.store_transfer import StoreFetch, TransferCancelledError, Upload
+from tideover.protocol import events, instructions
+from tideover.protocol.identifiers import BundleKey
+from tideover.store.checkpoints import compute_bundle_digest
+from tideover.store.throttle import TokenBucket
+
+Fetch = PeerFetch | StoreFetch
+
+
+class Transfers:
+    """The running fetches and uploads.
+
+    Attributes:
+        flush_bucket: Paces everything that this node writes to the store in bulk.
+        transfer_seconds: How long the last copy of a checkpoint from a peer took.
+        fetched_byte_counts: The piece sizes of that copy.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self.flush_bucket = TokenBucket(None)
+        self.transfer_seconds = 0.0
+        self.fetched_byte_counts: list[int] = []
+        self._context = context
+        self._fetches: dict[BundleKey, Fetch] = {}
+        self._uploads: dict[BundleKey, Upload] = {}
+
+    def start_fetch(self, instruction: instructions.StartFetch, *, is_bootstrap: bool) -> None:
+        """Fetch in the background."""
+        context, key, source = self._context, instruction.key, instruction.source
+        fetch = PeerFetch(context, key, source) if source else StoreFetch(context, key)
+        self._fetches[key] = fetch
+        context.tasks.start(self._run_fetch(fetch, instruction, is_bootstrap))
+
+    def cancel_fetch(self, key: BundleKey) -> None:
+        """Stop a fetch, with no further event."""
+        if fetch := self._fetches.pop(key, None):
+            fetch.cancel()
+
+    def start_upload(self, key: BundleKey) -> None:
+        """Upload in the background."""
+        bundle = self._context.cache.pin(key)
+        upload = self._uploads[key] = Upload(self._context, bundle, self.flush_bucket)
+        self._context.tasks.start(self._run_upload(upload, bundle))
+
+    def cancel_upload(self, key: BundleKey) -> None:
+        """Stop an upload, with no further event."""
+        if upload := self._uploads.pop(key, None):
+            upload.cancel()
+
+    async def _run_fetch(
+        self, fetch: Fetch, instruction: instructions.StartFetch, is_bootstrap: bool
+    ) -> None:
+        context, key, start_time = self._context, instruction.key, time.monotonic()
+        failure = None
+        try:
+            entries = await fetch.run()
+            is_complete = len(entries) == context.settings.parameters.group_size
+            digest = compute_bundle_digest(key, entries)
+            if not is_complete or instruction.digest not in (None, digest):
+                raise CorruptDataError("its list of pieces does not match the commit record")
+        except BundleMissingError as error:
+            failure = events.FetchFailed(key, "missing", str(error))
+        except CorruptDataError as error:
+            failure = events.FetchFailed(key, "corrupt", str(error))
+        except (OSError, StoreError, TransferCancelledError) as error:
+            if isinstance(error, StoreError):
+                context.report_store_error(error)
+            failure = events.FetchFailed(key, "unreachable", str(error))
+        is_current = self._fetches.get(key) is fetch
+        if is_current:
+            del self._fetches[key]
+        if is_current and failure is None:
+            byte_counts = [entry.byte_count for entry in entries]
+            buffers = [fetch.buffers[index] for index in range(len(entries))]
+            context.cache.add_verified(Bundle(key, buffers, byte_counts), entries)
+            if instruction.source and not is_bootstrap:
+                self.transfer_seconds = time.monotonic() - start_time
+                self.fetched_byte_counts = byte_counts
+            return
+        for buffer in fetch.buffers.values():
+            context.cache.pool.release(buffer)
+        if is_current and failure is not None:
+            context.submit(failure)
+
+    async def _run_upload(self, upload: Upload, bundle: Bundle) -> None:
+        with self._context.cache.unpinning(bundle):
+            event: events.Event
+            try:
+                await upload.run()
+                event = events.UploadDone(bundle.key)
+            except TransferCancelledError:
+                return
+            except CorruptDataError:
+                event = events.BundleCorrupt(bundle.key)
+        if self._uploads.get(bundle.key) is upload:
+            del self._uploads[bundle.key]
+            self._context.submit(event)

@@ -1,0 +1,135 @@
+"""A rank's connection to its agent: collects the agent's requests, and hosts the endpoint."""
+
+import mmap
+import os
+import socket
+
+import msgspec
+
+from tideover.comm.endpoint import Endpoint
+from tideover.comm.shared_memory import GroupChannels
+from tideover.output.directory import OutputDirectory
+from tideover.rank import messages
+from tideover.rank.channel import receive_message, send_message
+from tideover.rank.shared_words import IN_FLIGHT_BALANCE
+
+# A rank alternates between two buffers, and uses a third while a flush pins one.
+MAX_MAPPED_BUFFERS = 4
+
+_decoder: msgspec.msgpack.Decoder[messages.ToRank] = msgspec.msgpack.Decoder(messages.ToRank)
+
+
+class Rollback(BaseException):
+    """Interrupts a step so that its state can be restored. Programs must let it pass."""
+
+
+class AgentLink:
+    """The requests that the step loop acts on at the next boundary.
+
+    Attributes:
+        is_held: The rank must not start a step.
+        is_in_step: A load request interrupts the running communication call.
+    """
+
+    def __init__(
+        self,
+        specification: messages.RankSpecification,
+        connection: socket.socket,
+        words: memoryview,
+        output: OutputDirectory,
+    ) -> None:
+        self.control_descriptor = connection.fileno()
+        self.capture_request: tuple[messages.CaptureRequest, memoryview] | None = None
+        self.load_request: tuple[messages.LoadRequest, memoryview] | None = None
+        self.held_capture_id: str | None = None
+        self.staging_result: messages.ChunksStaged | None = None
+        self.is_attached = False
+        self.is_held = False
+        self.is_in_step = False
+        self.may_return = False
+        self._connection = connection
+        self._words = words
+        self._output = output
+        self._mappings: dict[int, memoryview] = {}
+        self._route_change_count = 0
+        self.endpoint = Endpoint(
+            specification.rank, specification.rank_count, specification.group_size, self
+        )
+
+    def send(self, message: messages.FromRank) -> None:
+        """Send to the agent."""
+        send_message(self._connection, message)
+
+    def handle_control(self) -> None:
+        """Apply one message from the agent."""
+        try:
+            message, descriptors = receive_message(self._connection, _decoder)
+        except EOFError:
+            os._exit(1)
+        match message:
+            case messages.Attach():
+                self._route_change_count += 1
+                self.endpoint.detach()
+                self.endpoint.attach(GroupChannels(descriptors))
+                self.is_attached = True
+            case messages.AddConnection():
+                connection = socket.socket(fileno=descriptors[0])
+                self.endpoint.add_connection(message.peer_rank, connection)
+            case messages.DropConnections():
+                self._route_change_count += 1
+                self.endpoint.drop_connections(message.groups)
+            case messages.CaptureRequest():
+                self.capture_request = message, self._map_buffer(message, descriptors[0])
+            case messages.CancelCapture():
+                self._cancel_capture(message.checkpoint_id)
+            case messages.LoadRequest():
+                self.load_request = message, self._map_buffer(message, descriptors[0])
+                self._interrupt_step()
+            case messages.ChunksStaged():
+                self.staging_result = message
+            case messages.ChunksStored():
+                self._output.mark_stored(message.digests)
+            case messages.Proceed():
+                self.is_held, self.held_capture_id = False, None
+            case messages.Return():
+                self.may_return = True
+
+    def request_connection(self, peer_rank: int) -> None:
+        """Ask the agent for a connection."""
+        self.send(messages.ConnectionRequest(peer_rank))
+
+    def report_link_lost(self, peer_rank: int) -> None:
+        """Tell the agent that a connection broke."""
+        self.send(messages.LinkLost(peer_rank, self._route_change_count))
+
+    def report_blocked(self, description: str | None) -> None:
+        """Tell the agent which call is blocked."""
+        self._words[IN_FLIGHT_BALANCE] = self.endpoint.in_flight_balance
+        self.send(messages.Blocked(description))
+        if description is not None:
+            self._interrupt_step()  # Again, in case the program caught the first interruption.
+
+    def _interrupt_step(self) -> None:
+        if self.load_request is not None and self.is_in_step:
+            raise Rollback
+
+    def _cancel_capture(self, checkpoint_id: str) -> None:
+        if self.capture_request and self.capture_request[0].checkpoint_id == checkpoint_id:
+            self.capture_request = None
+            self.send(messages.CaptureCancelled(checkpoint_id))
+        if self.held_capture_id == checkpoint_id:
+            self.is_held, self.held_capture_id = False, None
+
+    def _map_buffer(
+        self, request: messages.CaptureRequest | messages.LoadRequest, descriptor: int
+    ) -> memoryview:
+        """Keep mappings, since a new one takes a page fault for every page."""
+        view = self._mappings.pop(request.buffer_id, None)
+        if view is None:
+            flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
+            view = memoryview(mmap.mmap(descriptor, request.capacity, flags=flags))
+        os.close(descriptor)
+        self._mappings[request.buffer_id] = view
+        if len(self._mappings) > MAX_MAPPED_BUFFERS:
+            del self._mappings[next(iter(self._mappings))]
+        return view

@@ -1,0 +1,57 @@
+"""The log of what a rank receives in set-up and step 0, which lets a replacement run them alone."""
+
+import mmap
+import os
+
+import xxhash
+
+from tideover.comm.endpoint import Endpoint
+from tideover.comm.replay import ReplayMismatchError
+from tideover.rank.messages import RankSpecification
+
+
+class BootstrapLog:
+    """Records the log into `descriptor`, or replays it from there. Closes `descriptor`."""
+
+    def __init__(
+        self, specification: RankSpecification, descriptor: int, endpoint: Endpoint
+    ) -> None:
+        self._endpoint = endpoint
+        self._file = None
+        label = f"{specification.job_id} {specification.launch_id} {specification.rank}\n".encode()
+        if specification.replay_bytes is None:
+            self._file = open(descriptor, "wb")  # noqa: SIM115
+            self._file.write(label)
+            endpoint.start_recording(self._write)
+            return
+        log = memoryview(mmap.mmap(descriptor, specification.replay_bytes, prot=mmap.PROT_READ))
+        os.close(descriptor)
+        digest = xxhash.xxh3_128_hexdigest(log)
+        if digest != specification.replay_digest or log[: len(label)] != label:
+            raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
+        self._unread = log[len(label) :]
+        endpoint.start_replay(self._read_into)
+
+    def close(self) -> None:
+        """End the recording or the replay."""
+        if self._file is not None:
+            self._endpoint.stop_recording()
+            self._file.close()
+            return
+        self._endpoint.stop_replay()
+        unread_bytes, self._unread = len(self._unread), memoryview(b"")
+        if unread_bytes:
+            raise ReplayMismatchError(
+                f"set-up made fewer communication calls than its log holds ({unread_bytes} bytes "
+                "are left)"
+            )
+
+    def _write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._file is not None:
+            self._file.write(data)
+
+    def _read_into(self, view: memoryview) -> None:
+        if len(view) > len(self._unread):
+            raise EOFError
+        view[:] = self._unread[: len(view)]
+        self._unread = self._unread[len(view) :]

@@ -1,0 +1,27 @@
+"""Describes the exception that ended a rank."""
+
+import os
+import runpy
+import traceback
+
+from tideover.errors import TideoverError
+
+_PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__))
+_RUNTIME_PREFIXES = (
+    "<frozen runpy>",
+    runpy.__file__,
+    *(os.path.join(_PACKAGE_DIRECTORY, name, "") for name in ("rank", "comm", "output")),
+)
+
+
+def describe_failure(error: BaseException) -> str:
+    """Return the message, and the traceback without the runtime's own outer frames."""
+    if isinstance(error, SystemExit):
+        return f"the program called sys.exit({error.code!r})"
+    frame = error.__traceback__
+    while frame is not None and frame.tb_frame.f_code.co_filename.startswith(_RUNTIME_PREFIXES):
+        frame = frame.tb_next
+    if frame is None and isinstance(error, TideoverError):
+        return str(error)
+    text = "".join(traceback.format_exception(type(error), error, frame)).rstrip()
+    return f"\n{text}".encode(errors="backslashreplace").decode()

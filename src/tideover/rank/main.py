@@ -1,0 +1,79 @@
+"""The entry point of a rank process: runs the user's program as `python` would."""
+
+import atexit
+import contextlib
+import ctypes
+import faulthandler
+import os
+import runpy
+import signal
+import socket
+import sys
+from pathlib import Path
+from typing import NoReturn
+
+import numpy as np
+
+from tideover.errors import ProgramError
+from tideover.output.directory import OutputDirectory
+from tideover.rank.agent_link import AgentLink
+from tideover.rank.job import set_current_job
+from tideover.rank.messages import RankSpecification
+from tideover.rank.protected_job import ProtectedJob
+from tideover.rank.shared_words import SharedWords
+from tideover.rank.standard_output import StepMarker
+
+# The agent sends this to a rank that makes no progress, which then prints its stack.
+STACK_DUMP_SIGNAL = signal.SIGUSR2
+
+
+def run_rank(
+    specification: RankSpecification,
+    descriptors: list[int],
+    target: str,
+    is_module: bool,
+    arguments: tuple[str, ...],
+) -> NoReturn:
+    """Run the script or module `target` in a process that was just forked."""
+    channel, words_descriptor, stdout_descriptor, log_descriptor = descriptors
+    faulthandler.enable()
+    faulthandler.register(STACK_DUMP_SIGNAL)
+    np.random.seed()  # A fork would give every rank the same unseeded numbers.
+    words = SharedWords(words_descriptor, specification.group_size)
+    os.close(words_descriptor)
+    output = OutputDirectory(Path(specification.output_directory))
+    rank_words = words.ranks[specification.rank % specification.group_size]
+    link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output)
+    job = ProtectedJob(specification, link, words, output, StepMarker(stdout_descriptor))
+    set_current_job(job)
+    atexit.register(_flush_sends, link)
+    try:
+        job.start_setup(log_descriptor)
+        _run_program(target, is_module, arguments)
+        if not job.has_returned:
+            raise ProgramError("the program ended without calling job.run")
+    except BaseException as error:
+        job.fail(error)
+    # Finalise the interpreter here, so that open files are flushed as at any exit. Returning
+    # would unwind into the frames of the fork server.
+    ctypes.pythonapi.Py_Exit(0)
+    os._exit(0)
+
+
+def _run_program(target: str, is_module: bool, arguments: tuple[str, ...]) -> None:
+    sys.argv = [target, *arguments]
+    sys.path.insert(0, os.getcwd() if is_module else str(Path(target).resolve().parent))
+    try:
+        if is_module:
+            runpy.run_module(target, run_name="__main__", alter_sys=True)
+        else:
+            runpy.run_path(target, run_name="__main__")
+    except SystemExit as error:
+        if error.code not in (None, 0):
+            raise
+
+
+def _flush_sends(link: AgentLink) -> None:
+    # As under MPI, a message that is left unreceived after job.run is no error.
+    with contextlib.suppress(ProgramError):
+        link.endpoint.end_step()

@@ -1,0 +1,200 @@
+"""Messages between a rank and its agent. A docstring names the descriptors that travel along."""
+
+from typing import Literal
+
+import msgspec
+
+from tideover.output.manifest import ChunkReference
+
+
+class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
+    """Starts a rank. Descriptors: channel, shared words, standard output, bootstrap log."""
+
+    job_id: str
+    launch_id: str
+    rank: int
+    rank_count: int
+    group_size: int
+    output_directory: str
+    staging_directory: str
+    replay_bytes: int | None
+    replay_digest: str | None
+
+
+class ChannelMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Base class."""
+
+
+class Attach(ChannelMessage, frozen=True):
+    """Start to communicate in a new generation. Descriptors: the group's channels."""
+
+
+class AddConnection(ChannelMessage, frozen=True):
+    """Descriptor: an authenticated TCP socket."""
+
+    peer_rank: int
+
+
+class DropConnections(ChannelMessage, frozen=True):
+    """These groups have moved."""
+
+    groups: tuple[int, ...]
+
+
+class CaptureRequest(ChannelMessage, frozen=True):
+    """Descriptor: the buffer. Answered by `Captured`, `CaptureCancelled` or `BufferTooSmall`."""
+
+    checkpoint_id: str
+    step: int
+    is_hold: bool
+    buffer_id: int
+    capacity: int
+
+
+class CancelCapture(ChannelMessage, frozen=True):
+    """Forget the request, and end the hold that followed it."""
+
+    checkpoint_id: str
+
+
+class LoadRequest(ChannelMessage, frozen=True):
+    """Descriptor: the piece. Answered by `Loaded` or `LoadRefused`."""
+
+    checkpoint_id: str
+    buffer_id: int
+    capacity: int
+    byte_count: int
+    digest: str
+
+
+class ChunksStaged(ChannelMessage, frozen=True):
+    """Answers `ChunksMissing`."""
+
+    error: str | None
+
+
+class ChunksStored(ChannelMessage, frozen=True):
+    """The store holds these output chunks."""
+
+    digests: list[str]
+
+
+class Proceed(ChannelMessage, frozen=True):
+    """End the hold."""
+
+
+class Return(ChannelMessage, frozen=True):
+    """Let `job.run` return."""
+
+
+class SetupComplete(ChannelMessage, frozen=True):
+    """The rank holds before `step`. A piece of its state would have `piece_bytes`."""
+
+    step: int
+    step_count: int | None
+    piece_bytes: int
+
+
+class Captured(ChannelMessage, frozen=True):
+    """The buffer holds the piece."""
+
+    checkpoint_id: str
+    step: int
+    is_final: bool
+    message_balance: int
+    byte_count: int
+    state_bytes: int
+    seconds: float
+
+
+class CaptureCancelled(ChannelMessage, frozen=True):
+    """The rank no longer uses the request's buffer."""
+
+    checkpoint_id: str
+
+
+class BufferTooSmall(ChannelMessage, frozen=True):
+    """The rank waits for another request."""
+
+    checkpoint_id: str
+    byte_count: int
+
+
+class ChunksMissing(ChannelMessage, frozen=True):
+    """The piece being loaded needs these output chunks in the staging directory."""
+
+    references: list[ChunkReference]
+
+
+class Loaded(ChannelMessage, frozen=True):
+    """The rank holds before `step`."""
+
+    step: int
+    interrupted_step: int
+
+
+class LoadRefused(ChannelMessage, frozen=True):
+    """The rank holds with no valid state."""
+
+    cause: Literal["bundle", "output"]
+    message: str
+
+
+class Ended(ChannelMessage, frozen=True):
+    """The rank waits at the end of `job.run`."""
+
+    step: int
+
+
+class ConnectionRequest(ChannelMessage, frozen=True):
+    """Answered by `AddConnection` once the peer is reachable."""
+
+    peer_rank: int
+
+
+class LinkLost(ChannelMessage, frozen=True):
+    """`route_change_count` counts the `Attach` and `DropConnections` messages handled so far."""
+
+    peer_rank: int
+    route_change_count: int
+
+
+class Blocked(ChannelMessage, frozen=True):
+    """Describes the communication call that the rank is blocked in; None when that ends."""
+
+    description: str | None
+
+
+class Failed(ChannelMessage, frozen=True):
+    """The rank exits."""
+
+    kind: Literal["error", "mismatch"]
+    message: str
+
+
+ToRank = (
+    Attach
+    | AddConnection
+    | DropConnections
+    | CaptureRequest
+    | CancelCapture
+    | LoadRequest
+    | ChunksStaged
+    | ChunksStored
+    | Proceed
+    | Return
+)
+FromRank = (
+    SetupComplete
+    | Captured
+    | CaptureCancelled
+    | BufferTooSmall
+    | ChunksMissing
+    | Loaded
+    | LoadRefused
+    | Ended
+    | ConnectionRequest
+    | LinkLost
+    | Blocked
+    | Failed
+)

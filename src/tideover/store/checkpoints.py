@@ -1,0 +1,107 @@
+"""Store-level checkpoints: one object per piece, and per bundle an index that is written last."""
+
+from collections.abc import Callable, Collection, Iterator, Sequence
+
+import msgspec
+import xxhash
+
+from tideover.errors import CorruptDataError
+from tideover.protocol.identifiers import BundleKey, Epoch, parse_epoch
+from tideover.store.base import Store
+
+PART_BYTES = 1 << 20
+
+Pace = Callable[[int], None]
+"""Called with a byte count before the bytes move. May sleep, or raise to cancel."""
+
+
+class PieceEntry(msgspec.Struct, frozen=True):
+    """The size and the xxh3-128 digest of one rank's piece."""
+
+    byte_count: int
+    digest: str
+
+
+def compute_bundle_digest(key: BundleKey, entries: Sequence[PieceEntry]) -> str:
+    """Return the digest that a commit record holds for a group's list of pieces."""
+    lines = [f"{key[0]} {key[1]}", *(f"{item.byte_count} {item.digest}" for item in entries)]
+    return xxhash.xxh3_128_hexdigest("\n".join(lines).encode())
+
+
+class CheckpointStore:
+    """The checkpoints of one job. Methods block, are thread-safe and raise `StoreError`."""
+
+    def __init__(self, store: Store, job_id: str) -> None:
+        self._store = store
+        self._prefix = f"checkpoints/{job_id}"
+
+    def upload_piece(
+        self, key: BundleKey, index: int, data: memoryview, digest: str, pace: Pace
+    ) -> None:
+        """Write a piece. Raise `CorruptDataError`, and write nothing, unless it has `digest`."""
+
+        def iterate_parts() -> Iterator[memoryview]:
+            hasher = xxhash.xxh3_128()
+            for offset in range(0, len(data), PART_BYTES):
+                part = data[offset : offset + PART_BYTES]
+                pace(len(part))
+                hasher.update(part)
+                yield part
+            if hasher.hexdigest() != digest:
+                raise CorruptDataError(f"piece {index} of {key} does not match its digest")
+
+        self._store.put_stream(self._get_piece_key(key, index), iterate_parts())
+
+    def write_index(self, key: BundleKey, entries: Sequence[PieceEntry]) -> None:
+        """Mark a bundle as complete, after all of its pieces were uploaded."""
+        self._store.put(self._get_index_key(key), msgspec.json.encode(entries))
+
+    def read_index(self, key: BundleKey) -> list[PieceEntry]:
+        """Return a bundle's pieces. Raise `CorruptDataError` if the index is missing or invalid."""
+        index_key = self._get_index_key(key)
+        data = self._store.get(index_key)
+        if data is None:
+            raise CorruptDataError(f"{index_key} is missing from the store")
+        try:
+            return msgspec.json.decode(data, type=list[PieceEntry])
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise CorruptDataError(f"{index_key} in the store is invalid: {error}") from error
+
+    def download_piece(
+        self, key: BundleKey, index: int, destination: memoryview, digest: str, pace: Pace
+    ) -> None:
+        """Fill `destination`. Raise `CorruptDataError` unless the piece has `digest`."""
+        piece_key, hasher, offset = self._get_piece_key(key, index), xxhash.xxh3_128(), 0
+        try:
+            for part in self._store.get_stream(piece_key):
+                pace(len(part))
+                hasher.update(part)
+                end = offset + len(part)
+                if end <= len(destination):
+                    destination[offset:end] = part
+                offset = end
+        except FileNotFoundError:
+            raise CorruptDataError(f"{piece_key} is missing from the store") from None
+        if offset != len(destination) or hasher.hexdigest() != digest:
+            raise CorruptDataError(
+                f"{piece_key} in the store does not match its digest ({offset} bytes, expected "
+                f"{len(destination)})"
+            )
+
+    def list_bundles(self, checkpoint_id: str) -> list[BundleKey]:
+        """Return the completely uploaded bundles of a checkpoint."""
+        keys = self._store.list_keys(f"{self._prefix}/{checkpoint_id}/index")
+        return [(checkpoint_id, int(key.rpartition("/")[2].partition(".")[0])) for key in keys]
+
+    def delete_others(self, kept_ids: Collection[str], epoch: Epoch) -> None:
+        """Delete the checkpoints created up to `epoch`, except `kept_ids`."""
+        for checkpoint_id in self._store.list_directories(self._prefix):
+            if checkpoint_id not in kept_ids and parse_epoch(checkpoint_id) <= epoch:
+                self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}/index")
+                self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}")
+
+    def _get_piece_key(self, key: BundleKey, index: int) -> str:
+        return f"{self._prefix}/{key[0]}/{key[1]}-{index}.piece"
+
+    def _get_index_key(self, key: BundleKey) -> str:
+        return f"{self._prefix}/{key[0]}/index/{key[1]}.json"

@@ -1,0 +1,44 @@
+"""The heartbeats and the job status that nodes leave in the store."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from tideover.protocol.messages import StoreHeartbeat
+from tideover.protocol.status import JobStatus
+from tideover.store.base import Store
+
+_PREFIX = "heartbeats"
+_STATUS_KEY = "status.json"
+
+
+def write_heartbeat(store: Store, heartbeat: StoreHeartbeat) -> None:
+    """Replace the writer's heartbeat."""
+    store.put(f"{_PREFIX}/{heartbeat.node_id}", msgspec.json.encode(heartbeat))
+
+
+def delete_heartbeat(store: Store, node_id: str) -> None:
+    """Delete a node's heartbeat. A live writer replaces it within a heartbeat period."""
+    store.delete(f"{_PREFIX}/{node_id}")
+
+
+def list_heartbeat_writers(store: Store) -> list[str]:
+    """Return the ids of the nodes that have a heartbeat, alive or not."""
+    return [key.removeprefix(f"{_PREFIX}/") for key in store.list_keys(_PREFIX)]
+
+
+def read_heartbeats(store: Store, node_ids: Iterable[str]) -> tuple[StoreHeartbeat, ...]:
+    """Return the heartbeats of those nodes that have one."""
+    objects = (store.get(f"{_PREFIX}/{node_id}") for node_id in node_ids)
+    return tuple(msgspec.json.decode(data, type=StoreHeartbeat) for data in objects if data)
+
+
+def write_status(store: Store, status: JobStatus) -> None:
+    """Replace the job's status."""
+    store.put(_STATUS_KEY, msgspec.json.encode(status))
+
+
+def read_status(store: Store) -> JobStatus | None:
+    """Return the status that a coordinator wrote last."""
+    data = store.get(_STATUS_KEY)
+    return msgspec.json.decode(data, type=JobStatus) if data else None
