@@ -161,6 +161,7 @@ def _check_releases(
             for index in range(record.index, len(records))
             if commit not in (records[index].newest_commit, records[index].output)
             or records[index].kind == "finish"
+            or (records[index].kind == "stop" and record.kind == "output")
         ),
         None,
     )

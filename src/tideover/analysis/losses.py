@@ -32,13 +32,13 @@ class Interruption(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         kind: A "takeover" keeps the generation of the ranks and a "recovery" replaces it.
-        stop_time: When the ranks stopped computing; estimated for a recovery.
+        start_time: When the job was last at `step`.
         seconds: Stall plus recomputation, without `capacity_seconds`.
     """
 
     kind: Literal["takeover", "recovery"]
     step: int
-    stop_time: float
+    start_time: float
     resume_time: float
     seconds: float
     recomputation_seconds: float
@@ -169,12 +169,11 @@ def _find_interruptions(
             seconds = counted.add(start, resume_time)
             recomputation_seconds = min(seconds, step_count * step_seconds)
             capacity_seconds = capacity.get_overlap(max(start, previous_time), resume_time)
-            stall_seconds = seconds - recomputation_seconds + capacity_seconds
             interruptions.append(
                 Interruption(
                     kind="takeover" if is_takeover else "recovery",
                     step=first.step,
-                    stop_time=resume_time - stall_seconds,
+                    start_time=start,
                     resume_time=resume_time,
                     seconds=seconds,
                     recomputation_seconds=recomputation_seconds,

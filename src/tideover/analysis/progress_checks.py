@@ -59,17 +59,13 @@ def find_reclaims(evidence: Evidence) -> list[Reclaim]:
         end_time = max(end_times, default=min(deadline, evidence.end_times.get(node_id, deadline)))
         faults.append((node_id, notice.time, end_time))
         if end_times and end_time < expiry_times.get(node_id, math.inf):
-            overlapping = [
-                item
-                for item in interruptions
-                if item.resume_time > notice.time and item.stop_time < end_time
-            ]
+            # The last interruption is the one that the move itself ended.
+            later_items = [item for item in interruptions if item.resume_time > notice.time]
+            count = sum(item.resume_time < end_time for item in later_items) + 1
+            overlapping = later_items[:count]
             reclaims.append(Reclaim(node_id, notice.time, end_time, overlapping))
     for reclaim in reclaims:
-        start_time = min(
-            [reclaim.start_time]
-            + [item.stop_time - item.recomputation_seconds for item in reclaim.interruptions]
-        )
+        start_time = min([reclaim.start_time] + [item.start_time for item in reclaim.interruptions])
         end_time = max([reclaim.end_time] + [item.resume_time for item in reclaim.interruptions])
         reclaim.is_single = not any(
             node_id != reclaim.node_id and start <= end_time and end >= start_time

@@ -38,8 +38,8 @@ def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
                 is_certain=evidence.are_all_logged_until(resumptions[-1].time),
             )
         elif start_positions:
-            position = None if start_positions[0] in launch_ids else start_positions[0]
-            _check_start_position(evidence, generation, position, verdict)
+            start_id = None if start_positions[0] in launch_ids else start_positions[0]
+            _check_start_position(evidence, generation, start_id, verdict)
     _check_loads(evidence, copies, verdict)
     revocation_count = check_revocations(evidence, copies, verdict)
     verdict.examined = (
@@ -68,7 +68,7 @@ def check_results(evidence: Evidence, copies: Copies) -> Verdict:
     for entry in publications:
         if entry.checkpoint_id not in commits:
             verdict.violations.append(
-                f"{entry.node_id} published the output of {entry.checkpoint_id}, which has no record"
+                f"{entry.node_id} published output of {entry.checkpoint_id}, which has no record"
             )
     is_finished = evidence.records[-1].kind == "finish"
     if is_finished:

@@ -6,7 +6,7 @@ append collides. The timers here only keep a cut-off node from deposing a health
 
 import math
 
-from tideover.protocol import events, instructions
+from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import NO_BALLOT, Ballot
 from tideover.protocol.instructions import Output
 from tideover.protocol.liveness import HeartbeatTracker
@@ -131,6 +131,8 @@ class Election:
         self._campaign = None
         has_won = record == campaign and record.ballot > self.ballot
         self._term_count += has_won
+        if record == campaign:
+            self._output.append(history.RecordAppended(record.index, "leader", None, None, None))
         self._watched_since = None
         self._observe(record, now)
         return has_won

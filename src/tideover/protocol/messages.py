@@ -253,12 +253,29 @@ class Redirect(Message, frozen=True):
     leader: Leader | None
 
 
+class Hold(Value, frozen=True):
+    """A cut at which the ranks stay, with what each group has captured so far."""
+
+    cut: Cut
+    summaries: dict[int, CaptureSummary]
+    digests: dict[int, str]
+    has_record: bool
+
+
 class Delegation(Message, frozen=True):
-    """Hands the coordinator role to the receiver, with the append that is still undecided."""
+    """Hands the coordinator role to the receiver.
+
+    Attributes:
+        pending: The append that is still undecided.
+        host_ids: The nodes with an instance. A receiver that has just joined has no plan yet.
+        hold: Stays in force, since ranks that left it could lose their node before the next cut.
+    """
 
     leader: Leader
     tail: Record
     pending: Record | None
+    host_ids: tuple[str, ...] = ()
+    hold: Hold | None = None
 
 
 ControlMessage = Hello | Report | LinkFailure | Plan | Directive | Ping | Redirect | Delegation

@@ -143,20 +143,22 @@ class Node:
         self,
         leader: Leader,
         tail: Record,
-        pending: Record | None,
+        delegation: Delegation | None,
         now: float,
         failed_leader: Leader | None = None,
     ) -> None:
         if self.coordinator:
             self.coordinator.resign(leader)
         owner_ids = {route.node_id for route in self.agent.plan.routes if route}
+        if delegation is not None:
+            owner_ids = set(delegation.host_ids)
         expected_ids = owner_ids - {failed_leader.node_id} if failed_leader else owner_ids
         base = self.election.campaign_base
         self.coordinator = Coordinator(
             self._parameters,
             leader,
             tail,
-            pending,
+            delegation,
             expected_ids=expected_ids if owner_ids else None,
             are_holders_gone=base is not None
             and base.outcome is not None
@@ -223,7 +225,7 @@ class Node:
                 self._next_plan = None
             case Delegation():
                 self.election.learn(message.leader, now)
-                self._start_coordinator(message.leader, message.tail, message.pending, now)
+                self._start_coordinator(message.leader, message.tail, message, now)
 
     def _deliver_locally(self, item: Send | Disconnect, now: float) -> None:
         prefix, _, number = item.connection_id.partition(":")

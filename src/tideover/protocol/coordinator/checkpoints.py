@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from tideover.protocol import history, intervals
 from tideover.protocol.coordinator.context import Context
-from tideover.protocol.messages import CaptureSummary, Cut, InstanceReport
+from tideover.protocol.messages import CaptureSummary, Cut, Hold, InstanceReport
 from tideover.protocol.records import Commit, Outcome
 
 
@@ -67,6 +67,27 @@ class Checkpoints:
         """Return the hold if every rank has reached it."""
         return self.hold if self.hold and self.hold.is_captured else None
 
+    def export_hold(self) -> Hold | None:
+        """Return the hold in the form that a successor adopts."""
+        hold = self.hold
+        if hold is None:
+            return None
+        cut = Cut(hold.checkpoint_id, hold.step, is_hold=True)
+        return Hold(cut, dict(hold.summaries), dict(hold.digests), hold is not self.attempt)
+
+    def adopt_hold(self, hold: Hold) -> None:
+        """Continue the hold of the coordinator that delegated its role."""
+        self.hold = Attempt(
+            hold.cut.checkpoint_id,
+            self._context.now,
+            is_hold=True,
+            step=hold.cut.step,
+            summaries=dict(hold.summaries),
+            digests=dict(hold.digests),
+            is_captured=len(hold.summaries) == len(self._context.groups),
+        )
+        self.attempt = None if hold.has_record else self.hold
+
     def start(self, *, is_hold: bool) -> None:
         """Start an attempt, in place of any other."""
         context = self._context
@@ -79,6 +100,11 @@ class Checkpoints:
         """Start to capture the output directories of the exited ranks."""
         context = self._context
         self.attempt = Attempt(context.create_id(), context.now, False, is_output=True, step=step)
+
+    def cancel_output(self) -> None:
+        """Drop a repeated capture of the output directories, because the recorded one is usable."""
+        if self.attempt and self.attempt.is_output:
+            self.attempt = None
 
     def release_ranks(self) -> None:
         """End the hold and any unfinished cut. A captured attempt can still commit."""

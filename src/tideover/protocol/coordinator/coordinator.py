@@ -50,7 +50,7 @@ class Coordinator:
         parameters: Parameters,
         leader: Leader,
         tail: Record,
-        pending: Record | None,
+        delegation: Delegation | None,
         *,
         expected_ids: set[str] | None,
         are_holders_gone: bool,
@@ -72,6 +72,7 @@ class Coordinator:
             context, self._map, self._checkpoints, self._recovery, self._takeovers
         )
         self._expected_ids = expected_ids
+        self._may_have_ranks = tail.index > 1 and not are_holders_gone and delegation is None
         self._started_at = self._log_idle_at = now
         self._has_adopted = False
         self._is_dirty = True
@@ -81,8 +82,10 @@ class Coordinator:
         self._is_waiting = False
         self._has_ended = False
         output.append(history.CoordinatorStarted(ballot=leader.ballot))
-        if pending is not None:
-            context.log.append(pending)
+        if delegation and delegation.pending:
+            context.log.append(delegation.pending)
+        if delegation and delegation.hold:
+            self._checkpoints.adopt_hold(delegation.hold)
 
     @property
     def member_count(self) -> int:
@@ -183,6 +186,10 @@ class Coordinator:
             instances = [item for member in members.values() for item in member.state.instances]
             groups = {instance.group for instance in instances if instance.is_routed}
             is_complete = len(groups if instances else members) >= context.parameters.group_count
+            # Idle nodes can be the first to find this leader while ranks run on other nodes.
+            if not instances and self._may_have_ranks:
+                waited_seconds = context.now - self._started_at
+                is_complete &= waited_seconds > 2 * context.parameters.heartbeat_seconds
         is_overdue = context.now - self._started_at > context.parameters.failure_timeout_seconds
         if self.leader.node_id not in members or not (is_complete or is_overdue):
             return False
@@ -216,7 +223,8 @@ class Coordinator:
         member = candidates[delegation_count % len(candidates)]
         self.has_resigned = True
         self.successor = Leader((term, delegation_count + 1), member.node_id, member.node.address)
-        delegation = Delegation(self.successor, log.tail, log.pending)
+        host_ids, hold = tuple(self._map.count_groups()), self._checkpoints.export_hold()
+        delegation = Delegation(self.successor, log.tail, log.pending, host_ids, hold)
         context.output.append(Send(member.connection_id, delegation))
         return True
 
@@ -228,9 +236,8 @@ class Coordinator:
         output_commit = self._get_publishable_output()
         checkpoints.collect(self._map.list_instances())
         if output_commit is not None and self._map.header.state != "waiting":
-            checkpoints.release_ranks()
-            self._recovery.is_returning = False
-            self._map.clear()
+            checkpoints.cancel_output()
+            self._recovery.remove_ranks()
         if context.outcome is None and output_commit is None:
             self._watchdog.poll()
         if context.outcome is None and output_commit is None:
@@ -399,8 +406,8 @@ class Coordinator:
     def _get_publishable_output(self) -> Commit | None:
         """Return the recorded output commit if every group of it is published or held."""
         context = self._context
-        commit = context.log.tail.output
-        if commit is None:
+        commit, pending = context.log.tail.output, context.log.pending
+        if commit is None or (pending is not None and pending.output != commit):
             return None
         checkpoint_id = commit.checkpoint_id
         published = self._published_ids.setdefault(checkpoint_id, set())

@@ -54,6 +54,7 @@ class Recovery:
         members = list(self._context.members.by_node.values())
         hosts = [member for member in members if member.state.instances]
         if not hosts:
+            self._checkpoints.release_ranks()
             self._map.clear()
             return
         header = max((member.state.plan for member in hosts), key=lambda item: item.epoch)
@@ -82,8 +83,9 @@ class Recovery:
             for instance in self._map.list_instances()
         )
         if not self._can_continue(header, len(current_groups)):
-            self._context.sudden_loss_count += 1
             self.start("the coordinator changed and not every group reports the same plan")
+            self._paused_at_id = self._find_common_hold()
+            self._context.sudden_loss_count += self._paused_at_id is None
 
     def start(self, reason: str, lost_groups: tuple[int, ...] = ()) -> None:
         """Roll back, and replace the instances of `lost_groups`."""
@@ -125,6 +127,10 @@ class Recovery:
     def relaunch(self, reason: str) -> None:
         """Restart all ranks, run their set-up live, and restore the newest commit."""
         self._context.output.append(history.RecoveryStarted(reason=f"{reason}; relaunching"))
+        self.remove_ranks()
+
+    def remove_ranks(self) -> None:
+        """Remove every instance. If ranks are needed again, that is a relaunch."""
         self._kind, self._paused_at_id, self._announced_targets = "relaunch", None, None
         self.is_returning = False
         self._checkpoints.release_ranks()
@@ -170,6 +176,15 @@ class Recovery:
                 for instance in self._map.list_instances()
             )
         )
+
+    def _find_common_hold(self) -> str | None:
+        """Return the cut at which all remaining ranks are held, so that none repeats a step."""
+        positions = {
+            instance.position if instance.capture else None
+            for instance in self._map.list_instances()
+            if instance is not None
+        }
+        return positions.pop() if len(positions) == 1 else None
 
     def _launch(self) -> None:
         hosts = self._choose_hosts(self._context.parameters.group_count, Counter())

@@ -1,0 +1,181 @@
+"""Applies the faults of a scenario."""
+
+from tests.simulation.network import STORE
+from tideover.protocol import events, history
+
+
+class FaultInjector:
+    """`quiet_time` is when the last fault that has fired so far ends."""
+
+    def __init__(self, world):
+        self._world = world
+        self._armed_faults = []
+        self._is_started = False
+        self._source_ids = self._target_ids = ()
+        self._coordinator_id = None
+        self.quiet_time = 0.0
+        for fault in world.scenario.faults:
+            if fault.time < 0:
+                world.call_later(1 + fault.time, self._arm, fault)
+
+    def observe(self, entry):
+        world = self._world
+        if isinstance(entry, history.CoordinatorStarted):
+            self._coordinator_id = entry.node_id
+        elif isinstance(entry, history.Resumed) and not self._is_started:
+            self._is_started = True
+            for fault in world.scenario.faults:
+                if fault.time >= 0:
+                    world.call_later(fault.time, self._arm, fault)
+        elif isinstance(entry, history.PhaseStarted):
+            if entry.source_ids or entry.target_ids:
+                self._source_ids, self._target_ids = entry.source_ids, entry.target_ids
+            for fault in [fault for fault in self._armed_faults if fault.trigger == entry.phase]:
+                self._armed_faults.remove(fault)
+                world.call_later(fault.delay, self._fire, fault)
+
+    def _arm(self, fault):
+        if fault.trigger:
+            self._armed_faults.append(fault)
+        else:
+            self._fire(fault)
+
+    def _fire(self, fault):
+        world = self._world
+        hosts = self._select_hosts(fault.selector)
+        if hosts:
+            self.quiet_time = max(self.quiet_time, world.now + fault.duration)
+            host_ids = tuple(host.id for host in hosts)
+            world.record_as_launcher(
+                history.FaultInjected(fault.kind, host_ids, fault.trigger, fault.duration)
+            )
+            getattr(self, f"_inject_{fault.kind}")(hosts, fault.duration)
+
+    def _select_hosts(self, selector):
+        world = self._world
+        hosts = world.get_live_hosts()
+        if not hosts or selector == "all":
+            return hosts
+        host = world.random.choice(hosts)
+        if selector == "newest":
+            return hosts[-1:]
+        if selector == "failure_domain":
+            return [other for other in hosts if other.failure_domain == host.failure_domain]
+        if selector == "node_and_replica":
+            commit = world.store.records[-1].newest_commit
+            holder_ids = world.random.choice(commit.holders) if commit else ()
+            return [other for other in hosts if other.id in holder_ids] or [host]
+        preferred_ids = {
+            "coordinator": (self._coordinator_id,),
+            "source": self._source_ids,
+            "target": self._target_ids,
+        }.get(selector, (selector,))
+        return [world.random.choice([h for h in hosts if h.id in preferred_ids] or [host])]
+
+    def _inject_reclaim(self, hosts, duration):
+        self._inject_false_notice(hosts, duration)
+        for host in hosts:
+            self._world.call_later(duration, self._world.kill, host, self._world.draw_bool())
+
+    def _inject_false_notice(self, hosts, duration):
+        for host in hosts:
+            host.is_warned = True
+            host.run(host.deliver, events.Noticed(duration))
+        self._world.provision()
+
+    def _inject_kill(self, hosts, duration):
+        for host in hosts:
+            self._world.kill(host, is_silent=False)
+
+    def _inject_silent_kill(self, hosts, duration):
+        for host in hosts:
+            self._world.kill(host, is_silent=True)
+
+    def _inject_pause(self, hosts, duration):
+        self._mark_disturbed(hosts, duration)
+        for host in hosts:
+            host.pause_count += 1
+            self._world.call_later(duration, host.unpause)
+
+    def _inject_partition(self, hosts, duration):
+        links = self._list_outgoing_links(hosts)
+        self._block(links + [(target, source) for source, target in links], duration)
+        if self._world.draw_bool():
+            self._inject_store_partition(hosts, duration)
+
+    def _inject_one_way_partition(self, hosts, duration):
+        links = self._list_outgoing_links(hosts)
+        self._block(links if self._world.draw_bool() else [link[::-1] for link in links], duration)
+
+    def _inject_link_failure(self, hosts, duration):
+        link = (hosts[0].id, self._world.random.choice(self._world.get_live_hosts()).id)
+        if link[0] != link[1]:
+            self._block([link, link[::-1]], duration)
+
+    def _inject_store_partition(self, hosts, duration):
+        self._mark_disturbed(hosts, duration)
+        self._block([(host.id, STORE) for host in hosts], duration)
+
+    def _inject_connection_reset(self, hosts, duration):
+        for endpoint in [endpoint for host in hosts for endpoint in host.endpoints.values()]:
+            endpoint.abort()
+            endpoint.remote.abort()
+
+    def _inject_store_outage(self, hosts, duration):
+        self._raise_counter(self._world.store, "outage_count", duration)
+
+    def _inject_flaky_store(self, hosts, duration):
+        self._mark_disturbed(self._world.get_live_hosts(), duration)
+        self._raise_counter(self._world.store, "flaky_count", duration)
+
+    def _inject_corrupt_cache(self, hosts, duration):
+        for host in hosts:
+            self._corrupt(host.cache, host.corrupt_keys)
+
+    def _inject_corrupt_store(self, hosts, duration):
+        self._corrupt(self._world.store.bundles, self._world.store.corrupt_keys)
+
+    def _inject_rank_crash(self, hosts, duration):
+        for instance in hosts[0].instances.values():
+            if instance.is_alive and instance.phase != "exited" and not hosts[0].pause_count:
+                self._world.crash_count += 1
+                instance.fail("crash")
+                return
+
+    def _inject_replay_mismatch(self, hosts, duration):
+        self._world.pending_mismatch_count += 1
+        self._inject_reclaim(hosts, duration)
+
+    def _inject_no_capacity(self, hosts, duration):
+        self._world.no_capacity_until = self._world.now + duration
+        self._inject_reclaim(hosts, duration / 2)
+
+    def _inject_stop(self, hosts, duration):
+        for host in hosts:
+            host.run(host.deliver, events.StopRequested())
+
+    def _corrupt(self, bundles, corrupt_keys):
+        keys = [key for key in bundles if self._world.draw_bool()]
+        corrupt_keys.update(keys)
+        self._world.invariants.damaged_keys.update(keys)
+
+    def _list_outgoing_links(self, hosts):
+        """Include the nodes that start during the partition, on the other side."""
+        inside_ids = [host.id for host in hosts]
+        all_ids = [f"node-{index}" for index in range(len(self._world.hosts) + 8)]
+        return [(a, b) for a in inside_ids for b in all_ids if b not in inside_ids]
+
+    def _block(self, links, duration):
+        self._world.network.block(links)
+        self._world.call_later(duration, self._world.network.unblock, links)
+
+    def _mark_disturbed(self, hosts, duration):
+        for host in hosts:
+            host.disturbed_until = max(host.disturbed_until, self._world.now + duration)
+
+    def _raise_counter(self, owner, name, duration):
+        def add(count):
+            setattr(owner, name, getattr(owner, name) + count)
+
+        add(1)
+        self._world.call_later(duration, add, -1)

@@ -1,0 +1,304 @@
+"""One machine: the production state machines and a model of their driver."""
+
+import msgspec
+
+from tests.simulation.invariants import require
+from tests.simulation.ranks import Instance
+from tideover.protocol import events, history, instructions
+from tideover.protocol.messages import Measurements, NodeDescription, Plan
+from tideover.protocol.node import Node
+
+
+class Host:
+    """A dead host keeps `cache` as evidence. A silent one died without closing its connections."""
+
+    def __init__(self, world, index, start_index):
+        self.world = world
+        self.id = f"node-{index}"
+        self.failure_domain = f"domain-{index % world.scenario.failure_domain_count}"
+        description = NodeDescription(self.id, self.id, self.failure_domain, index)
+        self.machine = Node(description, world.parameters, start_index)
+        self.is_alive = True
+        self.is_silent = False
+        self.is_warned = False
+        self.pause_count = 0
+        self.disturbed_until = 0.0
+        self.endpoints = {}
+        self.instances = {}
+        self.routes = ()
+        self.cache = {}
+        self.corrupt_keys = set()
+        self._operations = {}
+        self._deferred_calls = []
+        self._is_poll_scheduled = False
+        self._monotonic_offset = world.random.uniform(0, 1e5)
+        self._wall_offset = world.random.uniform(0, world.scenario.clock_offset_seconds)
+        self._measurements = Measurements(
+            step_seconds=world.scenario.step_seconds,
+            free_memory_bytes=world.scenario.free_memory_bytes,
+        )
+        self.record(
+            history.NodeStarted(index, self.failure_domain, world.parameters.max_loss_seconds)
+        )
+        self.call_later(0.0, self._tick)
+
+    def call_later(self, delay, callback, *arguments):
+        self.world.call_later(delay, self.run, callback, *arguments)
+
+    def run(self, callback, *arguments):
+        if not self.is_alive:
+            return
+        if self.pause_count:
+            self._deferred_calls.append((callback, arguments))
+        else:
+            callback(*arguments)
+
+    def unpause(self):
+        self.pause_count -= 1
+        calls, self._deferred_calls = self._deferred_calls, []
+        for callback, arguments in calls:
+            self.run(callback, *arguments)
+        # Timers can fire before the event loop has read the sockets.
+        self.run(self._poll)
+
+    def deliver(self, event):
+        self.world.trace(self.id, event)
+        self.machine.handle(event, self.world.now + self._monotonic_offset)
+        if not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            self.call_later(self.world.network.draw_delay() / 2, self._poll)
+
+    def record(self, entry):
+        time = self.world.now + self._wall_offset
+        self.world.record(msgspec.structs.replace(entry, time=time, node_id=self.id))
+
+    def terminate(self, is_silent=False):
+        self.is_alive, self.is_silent = False, is_silent
+        for instance in self.instances.values():
+            instance.stop(is_silent)
+        for endpoint in list(self.endpoints.values()):
+            endpoint.close()
+
+    def finish_capture(self, instance, summary, bundle):
+        self.deliver(events.CaptureDone(instance.id, summary))
+        self.add_bundle_later(bundle)
+
+    def add_bundle_later(self, bundle):
+        key = (bundle.checkpoint_id, bundle.group)
+        self.cache[key] = bundle
+        self.call_later(self.world.draw(0.02), self._report_digest, key)
+
+    def report_corruption(self, key):
+        if key in self.corrupt_keys and key in self.cache:
+            self.deliver(events.BundleCorrupt(key))
+
+    def _report_digest(self, key):
+        if key in self.cache:
+            self.deliver(events.BundleReady(key, self.cache[key].digest))
+
+    def _tick(self):
+        progress = tuple(item.get_progress() for item in self.instances.values() if item.is_alive)
+        now = self.world.now + self._monotonic_offset
+        self.machine.handle(events.Sampled(progress, self._measurements), now)
+        self._poll()
+        self.call_later(self.world.scenario.poll_seconds, self._tick)
+
+    def _poll(self):
+        self._is_poll_scheduled = False
+        for item in self.machine.poll(self.world.now + self._monotonic_offset):
+            if not self.is_alive:
+                break
+            if isinstance(item, history.Entry):
+                self.record(item)
+            else:
+                self.world.trace(self.id, item)
+                _HANDLERS[type(item)](self, item)
+
+    def _connect(self, order):
+        self.world.network.connect(
+            self, order.connection_id, self.world.hosts[order.leader.node_id]
+        )
+
+    def _send(self, order):
+        if isinstance(order.message, Plan):
+            self.world.invariants.observe_plan(order.message.header)
+        if endpoint := self.endpoints.get(order.connection_id):
+            endpoint.send(order.message)
+
+    def _disconnect(self, order):
+        if endpoint := self.endpoints.get(order.connection_id):
+            endpoint.close()
+
+    def _append(self, order):
+        store = self.world.store
+        self.world.invariants.check_proposal(order.record, self)
+        store.request(
+            self,
+            lambda: store.append(order.record, self),
+            lambda record: self.deliver(events.SlotFilled(record)),
+            may_land_late=True,
+        )
+
+    def _survey(self, order):
+        store = self.world.store
+
+        def read():
+            heartbeats = tuple(
+                heartbeat
+                for node_id, heartbeat in store.heartbeats.items()
+                if order.node_ids is None or node_id in order.node_ids
+            )
+            stored = tuple(key for key in store.bundles if key[0] in order.checkpoint_ids)
+            return events.Surveyed(order.survey_id, store.records[-1], heartbeats, stored)
+
+        store.request(self, read, self.deliver)
+
+    def _write_heartbeat(self, order):
+        store = self.world.store
+        store.request(
+            self, lambda: store.write_heartbeat(self.id, order.heartbeat), is_retried=False
+        )
+
+    def _collect_garbage(self, order):
+        store = self.world.store
+        store.request(
+            self,
+            lambda: store.collect_garbage(order.kept_ids, order.epoch),
+            is_retried=False,
+            may_land_late=True,
+        )
+
+    def _apply_plan(self, order):
+        self.world.invariants.observe_plan(order.plan.header)
+        self.routes = order.plan.routes
+
+    def _start_instance(self, order):
+        require(order.instance_id not in self.instances, f"{order.instance_id} started twice")
+        self.instances[order.instance_id] = Instance(self, order)
+
+    def _command_instance(self, order, method, *arguments):
+        instance = self.instances[order.instance_id]
+        if instance.is_alive:
+            method(instance, *arguments)
+
+    def _start_operation(self, kind, key, attempt, *arguments):
+        """Call `attempt` after a transfer time, and again while it returns False."""
+        token = self._operations[kind, key] = object()
+
+        def run():
+            if self._operations.get((kind, key)) is not token:
+                return
+            if attempt(key, *arguments) is False:
+                self.call_later(0.3, run)
+            else:
+                del self._operations[kind, key]
+
+        scenario = self.world.scenario
+        seconds = scenario.transfer_seconds if kind == "fetch" else scenario.upload_seconds
+        self.call_later(self.world.draw(seconds), run)
+
+    def _start_fetch(self, order):
+        deadline = self.world.now + self.world.parameters.failure_timeout_seconds
+        self._start_operation("fetch", order.key, self._fetch, order, deadline)
+
+    def _fetch(self, key, order, deadline):
+        if order.source is None:
+            source = self.world.store
+            is_reachable, bundle = source.is_reachable(self), source.bundles.get(key)
+        else:
+            source = self.world.hosts[order.source.node_id]
+            can_exchange = self.world.network.can_exchange(self.id, source.id)
+            is_reachable = can_exchange and source.is_alive and not source.pause_count
+            bundle = source.cache.get(key)
+            if can_exchange and not source.is_alive and not source.is_silent:
+                deadline = 0.0
+        if not is_reachable:
+            if self.world.now < deadline:
+                return False
+            cause = "unreachable"
+        elif bundle is None:
+            cause = "corrupt" if order.source is None else "missing"
+        elif key in source.corrupt_keys or order.digest not in (None, bundle.digest):
+            cause = "corrupt"
+            if order.source is not None:
+                source.report_corruption(key)
+        else:
+            self.cache[key] = bundle
+            self._measurements = msgspec.structs.replace(
+                self._measurements,
+                transfer_seconds=self.world.scenario.transfer_seconds,
+                capture_seconds=self.world.scenario.capture_seconds,
+                setup_seconds=self.world.scenario.setup_seconds,
+            )
+            self.deliver(events.BundleReady(key, bundle.digest))
+            return True
+        self.deliver(events.FetchFailed(key, cause, f"the copy is {cause}"))
+        return True
+
+    def _write_to_store(self, key, bundle, write, event):
+        if key in self.corrupt_keys:
+            self.report_corruption(key)
+        elif not self.world.store.is_reachable(self):
+            return False
+        else:
+            write(key, bundle)
+            self.call_later(self.world.network.draw_delay(), self.deliver, event)
+        return True
+
+    def _start_upload(self, order):
+        bundle = self.cache[order.key]
+        write, event = self.world.store.put_bundle, events.UploadDone(order.key)
+        self._start_operation("upload", order.key, self._write_to_store, bundle, write, event)
+
+    def _publish_output(self, order):
+        def write(key, bundle):
+            self.world.invariants.check_publication(bundle, order.is_final)
+
+        bundle, event = self.cache[order.key], events.PublishDone(order.key)
+        self._start_operation("publish", order.key, self._write_to_store, bundle, write, event)
+
+    def _release_bundle(self, order):
+        if self.cache.pop(order.key, None) and order.key not in self.corrupt_keys:
+            self.world.invariants.check_release(self, order.key)
+        self.corrupt_keys.discard(order.key)
+
+    def _exit(self, order):
+        self.terminate()
+        self.world.observe_exit(self, order.outcome)
+
+
+def _create_command(method, get_argument=None):
+    def command(host, order):
+        host._command_instance(order, method, *([get_argument(order)] if get_argument else []))
+
+    return command
+
+
+_HANDLERS = {
+    instructions.Connect: Host._connect,
+    instructions.Send: Host._send,
+    instructions.Disconnect: Host._disconnect,
+    instructions.Append: Host._append,
+    instructions.Survey: Host._survey,
+    instructions.WriteHeartbeat: Host._write_heartbeat,
+    instructions.CollectGarbage: Host._collect_garbage,
+    instructions.ApplyPlan: Host._apply_plan,
+    instructions.StartInstance: Host._start_instance,
+    instructions.StopInstance: _create_command(Instance.stop),
+    instructions.SetLimit: _create_command(Instance.set_limit, lambda order: order.checkpoint_id),
+    instructions.Capture: _create_command(Instance.capture, lambda order: order),
+    instructions.CancelCut: _create_command(Instance.cancel_cut),
+    instructions.Load: _create_command(Instance.load, lambda order: order.checkpoint_id),
+    instructions.Resume: _create_command(Instance.resume, lambda order: order.generation),
+    instructions.ReturnFromRun: _create_command(Instance.return_from_run),
+    instructions.StartFetch: Host._start_fetch,
+    instructions.CancelFetch: lambda host, order: host._operations.pop(("fetch", order.key), None),
+    instructions.StartUpload: Host._start_upload,
+    instructions.CancelUpload: lambda host, order: host._operations.pop(
+        ("upload", order.key), None
+    ),
+    instructions.ReleaseBundle: Host._release_bundle,
+    instructions.PublishOutput: Host._publish_output,
+    instructions.SetUploadRate: lambda host, order: None,
+    instructions.Exit: Host._exit,
+}

@@ -1,0 +1,160 @@
+"""Safety properties, checked against the simulator's ground truth at the instant of each action."""
+
+from tests.simulation.workload import compute_expected_states
+
+# A holder that has been up and in contact with the store for this many failure timeouts is known.
+SETTLING_TIMEOUTS = 3
+
+
+class InvariantError(AssertionError):
+    pass
+
+
+def require(condition, message):
+    if not condition:
+        raise InvariantError(message)
+
+
+class Invariants:
+    """`damaged_keys` are the bundles of which a fault has corrupted a copy."""
+
+    def __init__(self, world):
+        self._world = world
+        self._groups = range(world.parameters.group_count)
+        self.damaged_keys = set()
+        self._proposals = set()
+        self._start_positions = {}
+        self._steps = {}
+        self._published = set()
+
+    def check_proposal(self, record, writer):
+        """A revocation needs a group with no valid copy in the store or on an undisturbed node."""
+        world, subject = self._world, (record.index, record.kind, record.checkpoint_id)
+        is_new = subject not in self._proposals and record.index == len(world.store.records)
+        self._proposals.add(subject)
+        if record.kind != "revoke" or not is_new:
+            return
+        since = world.now - SETTLING_TIMEOUTS * world.parameters.failure_timeout_seconds
+        hosts = [host for host in world.get_live_hosts() if host.disturbed_until < since]
+        require(
+            not all(
+                self._is_valid_in(world.store.bundles, world.store.corrupt_keys, key)
+                or any(self._is_valid_in(host.cache, host.corrupt_keys, key) for host in hosts)
+                for key in ((record.checkpoint_id, group) for group in self._groups)
+            ),
+            f"P2: {record.checkpoint_id} is revoked although every group has a reachable copy",
+        )
+
+    def check_append(self, record, writer):
+        previous = self._world.store.records[-1]
+        require(previous.kind != "finish", f"record {record.index} follows the finish")
+        require(
+            record.ballot > previous.ballot
+            if record.kind == "leader"
+            else record.leader == previous.leader,
+            f"the {record.kind} record of ballot {record.ballot} follows {previous.ballot}",
+        )
+        for commit in (*record.commits, record.output):
+            if commit and commit not in (*previous.commits, previous.output):
+                self._check_saved(commit)
+        if record.kind == "finish":
+            keys = {(record.output.checkpoint_id, group) for group in self._groups}
+            require(keys <= self._published, "P3: the job finishes with unpublished output")
+
+    def check_release(self, host, key):
+        tail = self._world.store.records[-1]
+        # The output commit of a stopped job is captured again from its last step.
+        commits = (tail.newest_commit, None if tail.outcome else tail.output)
+        if tail.kind != "finish" and key[0] in [item.checkpoint_id for item in commits if item]:
+            require(
+                key in self._world.store.bundles or self._count_copies(key) >= 2,
+                f"P1: {host.id} releases {key}, which the newest commit needs",
+            )
+
+    def check_deletion(self, key):
+        tail = self._world.store.records[-1]
+        commits = [commit for commit in (*tail.commits, tail.output) if commit]
+        require(
+            key[0] not in [commit.checkpoint_id for commit in commits],
+            f"P1: {key} is deleted from the store while a record names it",
+        )
+
+    def observe_plan(self, header):
+        """A generation starts at the newest commit that its coordinator's ballot could know."""
+        if header.state != "running" or header.generation in self._start_positions:
+            return
+        self._start_positions[header.generation] = header.position
+        records = reversed(self._world.store.records)
+        commit = next(r for r in records if r.ballot <= header.generation[:2]).newest_commit
+        expected = commit.checkpoint_id if commit else header.launch_id
+        require(
+            header.position == expected,
+            f"P2: generation {header.generation} starts at {header.position}, not at {expected}",
+        )
+
+    def check_resume(self, instance, generation):
+        step = self._steps.setdefault((generation, instance.position), instance.step)
+        require(step == instance.step, f"P2: {instance.position} resumes at different steps")
+        is_first = (generation, instance.group) not in self._steps
+        self._steps[generation, instance.group] = instance.step
+        require(
+            not is_first or instance.position == self._start_positions[generation],
+            f"P2: group {instance.group} enters generation {generation} at {instance.position}",
+        )
+
+    def check_states(self, instance, states):
+        require(
+            states == compute_expected_states(len(states), instance.step),
+            f"P3: {instance.id} computes step {instance.step} from wrong states",
+        )
+
+    def check_return(self):
+        commits = (record.newest_commit for record in self._world.store.records)
+        require(
+            any(commit and commit.is_final for commit in commits),
+            "job.run returns before the last step is committed",
+        )
+
+    def check_publication(self, bundle, is_final):
+        require(
+            any(
+                record.checkpoint_id == bundle.checkpoint_id
+                and record.kind == ("output" if is_final else "commit")
+                for record in self._world.store.records
+            ),
+            f"P3: {bundle} is published without a record",
+        )
+        if is_final:
+            require(bundle.step == self._world.scenario.step_count, f"P3: {bundle} is not final")
+            self._published.add((bundle.checkpoint_id, bundle.group))
+
+    def check_failure(self, outcome):
+        require(
+            outcome.message.startswith("giving up") and self._world.crash_count >= 3,
+            f"P6: a correct program failed: {outcome.message}",
+        )
+
+    def _check_saved(self, commit):
+        world = self._world
+        states = compute_expected_states(len(self._groups), commit.step)
+        for group in self._groups:
+            key = (commit.checkpoint_id, group)
+            copies = [host.cache[key] for host in world.hosts.values() if key in host.cache]
+            stored = [world.store.bundles[key]] if key in world.store.bundles else []
+            require(
+                stored or key in self.damaged_keys or (commit.level == "memory" and copies[1:]),
+                f"P1: {key} is committed at the {commit.level} level with {len(copies)} copies",
+            )
+            expected = (commit.step, states[group], commit.digests[group])
+            for bundle in copies + stored:
+                require(
+                    (bundle.step, bundle.state, bundle.digest) == expected,
+                    f"P1: {bundle} is committed as step {commit.step}",
+                )
+
+    def _count_copies(self, key):
+        """A host that died, which no coordinator can rule out, still counts."""
+        return sum(key in host.cache for host in self._world.hosts.values())
+
+    def _is_valid_in(self, bundles, corrupt_keys, key):
+        return key in bundles and key not in corrupt_keys and key not in self.damaged_keys

@@ -1,0 +1,231 @@
+"""The ranks of one instance, as a hash chain over the states of all groups.
+
+In every step each group sends its state to every other group, so a piece of another step, group or
+generation changes every later state. One more exchange follows `job.run`.
+"""
+
+from tests.simulation.invariants import require
+from tests.simulation.workload import Bundle, compute_expected_states, compute_next_state
+from tideover.protocol import events
+from tideover.protocol.messages import CaptureSummary, Failure, LinkFailure, Progress
+
+GROUP_BYTES = 1_000_000
+
+
+class Instance:
+    """`phase` is one of setup, held, boundary, exchange, compute, load, end and exited."""
+
+    def __init__(self, host, order):
+        self._host = host
+        self._world = world = host.world
+        self._group_count = world.parameters.group_count
+        self.id = order.instance_id
+        self.group = order.group
+        self.launch_id = order.launch_id
+        self.generation = order.generation
+        self.position = None
+        self.phase = "setup"
+        self.step = 0
+        self.state = order.group
+        self.is_alive = True
+        self.has_returned = False
+        self.peers = {}
+        self._inbox = {}
+        self._balances = {}
+        self._limit = None
+        self._capture = None
+        self._is_held_by_cut = False
+        self._has_reported_end = False
+        self._interruption_count = 0
+        self._start_time = world.now
+        begin = self._replay if order.generation is None else self._begin_exchange
+        self._call_later(world.draw(world.scenario.setup_seconds), begin)
+
+    def set_limit(self, checkpoint_id):
+        self._limit = self.step + self._world.random.randint(1, 2)
+        self._report(events.LimitSet(self.id, checkpoint_id, self._limit))
+
+    def capture(self, order):
+        is_stepping = self.phase in ("exchange", "compute") and not self.has_returned
+        require(
+            self.phase == "exited" or self.step + is_stepping <= order.step,
+            f"{self.id} has passed step {order.step} of the cut {order.checkpoint_id}",
+        )
+        self._capture, self._limit = order, None
+        if self.phase in ("boundary", "end", "exited", "held"):
+            self._reach_boundary()
+
+    def cancel_cut(self):
+        self._capture = self._limit = None
+        if self._is_held_by_cut:
+            self._is_held_by_cut = False
+            self.phase = "boundary"
+        if self.phase == "boundary":
+            self._reach_boundary()
+
+    def load(self, checkpoint_id):
+        require(self.step > 0 or self.phase == "held", f"{self.id} must load during its set-up")
+        require(not self.has_returned, f"{self.id} must load after job.run returned")
+        key = (checkpoint_id, self.group)
+        require(key in self._host.cache, f"{self.id} must load {key}, which is not cached")
+        self._interruption_count += 1
+        self.phase, self.position = "load", None
+        self._capture = self._limit = None
+        self._is_held_by_cut = self._has_reported_end = False
+        self._call_later(
+            self._world.draw(self._world.scenario.capture_seconds),
+            self._finish_load,
+            self._host.cache[key],
+            key in self._host.corrupt_keys,
+        )
+
+    def resume(self, generation):
+        require(self.phase == "held", f"{self.id} must resume in the phase {self.phase}")
+        self._world.invariants.check_resume(self, generation)
+        self.generation, self.phase, self._is_held_by_cut = generation, "boundary", False
+        self._reach_boundary()
+
+    def return_from_run(self):
+        require(self.phase == "end", f"{self.id} must return in the phase {self.phase}")
+        self._world.invariants.check_return()
+        self.has_returned = True
+        self._begin_exchange()
+
+    def fail(self, kind):
+        self._host.deliver(events.InstanceFailed(self.id, Failure(kind, f"injected {kind}")))
+        self.stop()
+
+    def stop(self, is_silent=False):
+        if self.is_alive and not is_silent and self.phase != "exited":
+            for peer, generation in self.peers.items():
+                if self._world.network.can_send(self._host.id, peer._host.id):
+                    peer._report_link_failure(self._host.id, generation, self.id)
+        self.is_alive = False
+
+    def get_progress(self):
+        first_rank = self.group * self._world.parameters.group_size
+        return Progress(
+            self.id,
+            self.step,
+            busy_ranks=(first_rank,) if self.phase in ("setup", "compute", "load") else (),
+            blocked_calls=("allreduce",) if self.phase == "exchange" else (),
+            in_flight_balance=self._balances.get(self.generation, 0),
+        )
+
+    def _call_later(self, delay, callback, *arguments):
+        self._host.call_later(delay, self._call, self._interruption_count, callback, arguments)
+
+    def _call(self, interruption_count, callback, arguments):
+        if self.is_alive and interruption_count == self._interruption_count:
+            callback(*arguments)
+
+    def _report(self, event):
+        self._call_later(0.0, self._host.deliver, event)
+
+    def _report_link_failure(self, node_id, generation, instance_id):
+        event = events.LinkFailed(LinkFailure(node_id, generation, instance_id))
+        self._call_later(self._world.network.draw_delay(), self._host.deliver, event)
+
+    def _replay(self):
+        key = (self.launch_id, self.group)
+        if key not in self._host.cache or key in self._host.corrupt_keys:
+            self._host.report_corruption(key)
+            self.fail("mismatch")
+        elif self._world.pending_mismatch_count:
+            self._world.pending_mismatch_count -= 1
+            self.fail("mismatch")
+        else:
+            self.step, self.state = 1, compute_expected_states(self._group_count, 1)[self.group]
+            self._finish_setup()
+
+    def _finish_setup(self):
+        self.phase, self.position = "held", self.launch_id
+        step_count, seconds = self._world.scenario.step_count, self._world.now - self._start_time
+        self._host.deliver(events.SetupDone(self.id, 1, step_count, seconds))
+
+    def _finish_load(self, bundle, is_corrupt):
+        self.phase = "held"
+        if is_corrupt:
+            self._host.deliver(events.LoadFailed(self.id, "bundle", "injected corruption"))
+            return
+        interrupted_step = self.step
+        self.position, self.step, self.state = bundle.checkpoint_id, bundle.step, bundle.state
+        self._host.deliver(events.LoadDone(self.id, bundle.step, interrupted_step))
+
+    def _reach_boundary(self):
+        is_at_end = self.step == self._world.scenario.step_count
+        if self._capture and (self.step == self._capture.step or is_at_end):
+            self._take_capture(is_at_end)
+        elif self.phase in ("held", "exited"):
+            return
+        elif is_at_end:
+            self.phase = "end"
+            if not self._has_reported_end:
+                self._has_reported_end = True
+                self._report(events.EndReached(self.id, self.step))
+        elif self._limit is None or self.step < self._limit:
+            self._begin_exchange()
+
+    def _take_capture(self, is_at_end):
+        order, self._capture = self._capture, None
+        seconds = self._world.scenario.capture_seconds
+        bundle = Bundle(order.checkpoint_id, self.group, self.step, self.state)
+        summary = CaptureSummary(order.checkpoint_id, self.step, is_at_end, 0, GROUP_BYTES, seconds)
+        if order.is_hold and self.phase != "exited":
+            self._is_held_by_cut = self._is_held_by_cut or self.phase != "held"
+            self.phase, self.position = "held", order.checkpoint_id
+        self._call_later(seconds, self._host.finish_capture, self, summary, bundle)
+        self._reach_boundary()
+
+    def _begin_exchange(self):
+        self.phase = "exchange"
+        tag = (self.generation, self.step)
+        self._inbox.setdefault(tag, {})[self.group] = self.state
+        deadline = self._world.now + self._world.parameters.failure_timeout_seconds
+        for group in range(self._group_count):
+            if group != self.group:
+                self._count_message(self.generation, 1)
+                route = self._host.routes[group]
+                if route is not None:
+                    self._send(route, tag, self.state, deadline)
+        self._finish_exchange()
+
+    def _count_message(self, generation, count):
+        self._balances[generation] = self._balances.get(generation, 0) + count
+
+    def _send(self, route, tag, state, deadline):
+        world = self._world
+        host = world.hosts[route.node_id]
+        peer = host.instances.get(route.instance_id)
+        is_reachable = not host.is_silent and world.network.can_exchange(self._host.id, host.id)
+        if is_reachable and peer is not None and peer.is_alive:
+            self.peers[peer] = peer.peers[self] = tag[0]
+            peer._count_message(tag[0], -1)
+            peer._inbox.setdefault(tag, {})[self.group] = state
+            host.run(peer._finish_exchange)
+        elif world.now >= deadline or (is_reachable and (peer or not host.is_alive)):
+            self._report_link_failure(host.id, tag[0], route.instance_id)
+        else:
+            self._call_later(0.3, self._send, route, tag, state, deadline)
+
+    def _finish_exchange(self):
+        tag = (self.generation, self.step)
+        if self.phase == "exchange" and len(self._inbox.get(tag, ())) == self._group_count:
+            states = self._inbox.pop(tag)
+            self.phase = "compute"
+            seconds = self._world.draw(self._world.scenario.step_seconds)
+            self._call_later(seconds, self._finish_step, tuple(map(states.get, sorted(states))))
+
+    def _finish_step(self, states):
+        self._world.invariants.check_states(self, states)
+        if self.has_returned:
+            self.phase = "exited"
+            self._host.deliver(events.InstanceExited(self.id))
+            return
+        self.step, self.state = self.step + 1, compute_next_state(self.group, states)
+        if self.step == 1:
+            self._finish_setup()
+            self._host.add_bundle_later(Bundle(self.launch_id, self.group, 0, 0))
+        else:
+            self.phase, self.position = "boundary", None
+            self._reach_boundary()

@@ -1,0 +1,166 @@
+"""What a simulation runs: the job, its environment and its faults."""
+
+import random
+from dataclasses import dataclass, field
+
+from tideover.protocol.parameters import Parameters
+
+FAILURE_TIMEOUT_SECONDS = 3.0
+SELECTORS = ("random", "random", "coordinator", "coordinator", "source", "target", "newest")
+WIDE_SELECTORS = ("node_and_replica", "failure_domain", "all")
+TRIGGERS = ("snapshot", "commit", "store_flush", "takeover", "restore", "final_output")
+FAULT_KINDS = (
+    "reclaim",
+    "reclaim",
+    "false_notice",
+    "kill",
+    "silent_kill",
+    "pause",
+    "partition",
+    "one_way_partition",
+    "link_failure",
+    "store_partition",
+    "connection_reset",
+    "store_outage",
+    "flaky_store",
+    "corrupt_cache",
+    "corrupt_store",
+    "rank_crash",
+    "replay_mismatch",
+    "no_capacity",
+    "stop",
+)
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Fires at `time`, or `delay` after the next start of the phase `trigger`.
+
+    `duration` is the length of a notice or of a temporary fault.
+    """
+
+    time: float
+    kind: str
+    selector: str = "random"
+    duration: float = 0.0
+    trigger: str | None = None
+    delay: float = 0.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    """Fault times count from the first step. With `is_lossless`, no step may be repeated."""
+
+    seed: int = 0
+    group_count: int = 3
+    spare_count: int = 1
+    failure_domain_count: int = 3
+    step_count: int = 30
+    step_seconds: float = 0.4
+    setup_seconds: float = 0.3
+    capture_seconds: float = 0.02
+    transfer_seconds: float = 0.2
+    upload_seconds: float = 0.4
+    boot_seconds: float = 1.0
+    message_delay_seconds: float = 0.01
+    store_latency_seconds: float = 0.03
+    poll_seconds: float = 0.45
+    clock_offset_seconds: float = 0.0
+    free_memory_bytes: int = 0
+    settings: dict = field(default_factory=dict)
+    faults: tuple[Fault, ...] = ()
+    is_lossless: bool = False
+
+    def create_parameters(self):
+        defaults = {
+            "checkpoint_interval_seconds": 2.0,
+            "store_interval_seconds": 6.0,
+            "failure_timeout_seconds": FAILURE_TIMEOUT_SECONDS,
+            "max_loss_seconds": 30.0,
+            "step_timeout_seconds": 120.0,
+            "pack_delay_seconds": 4.0,
+        }
+        return Parameters(group_count=self.group_count, group_size=2, **defaults | self.settings)
+
+
+def generate_scenario(seed):
+    """Every fourth seed has only faults that must lose no work."""
+    generator = random.Random(seed)
+    choose = generator.choice
+    is_lossless = seed % 4 == 0
+    group_count = choose([1, 2, 2, 2, 3, 3, 3, 4, 4, 5]) if seed % 25 else choose([6, 8, 16])
+    step_count = choose([1, 2, 8, 15, 15, 25, 25, 25])
+    step_seconds = choose([0.2, 0.5, 0.5])
+    run_seconds = step_count * step_seconds + 1
+    spare_count = choose([0, 1, 1, 2])
+    if is_lossless:
+        step_count, step_seconds = 30, 0.5
+        spare_count, faults = _generate_full_notices(generator, group_count, spare_count)
+    else:
+        faults = _generate_mixed_faults(generator, run_seconds)
+    return Scenario(
+        seed=seed,
+        group_count=group_count,
+        spare_count=spare_count,
+        failure_domain_count=choose([1, 2, 3, 4]),
+        step_count=step_count,
+        step_seconds=step_seconds,
+        setup_seconds=choose([0.1, 0.3, 1.0]),
+        transfer_seconds=choose([0.02, 0.2, 0.6]),
+        upload_seconds=choose([0.05, 0.4, 1.0 if is_lossless else 3.0]),
+        boot_seconds=choose([0.1, 1.0, 4.0, 12.0]),
+        message_delay_seconds=choose([0.002, 0.03, 0.03 if is_lossless else 0.3]),
+        store_latency_seconds=choose([0.01, 0.1, 0.1 if is_lossless else 0.6]),
+        clock_offset_seconds=choose([0.0, 0.05]),
+        free_memory_bytes=choose([0, 0, 10**9]),
+        settings={
+            "replica_count": choose([2, 2, 3]),
+            "checkpoint_interval_seconds": choose([None, 1.0, 3.0]),
+            "store_interval_seconds": choose([None, 2.0, 6.0]),
+            "pack_delay_seconds": choose([None, 1.0, 6.0]),
+        },
+        faults=tuple(faults),
+        is_lossless=is_lossless,
+    )
+
+
+def _generate_mixed_faults(generator, run_seconds):
+    """Few kinds per seed reach deeper states than all kinds at once."""
+    choose = generator.choice
+    kinds = generator.sample(FAULT_KINDS, generator.randint(1, 5))
+    time = generator.uniform(-1, run_seconds)
+    for _ in range(generator.randint(1, 7)):
+        is_near_previous = generator.random() < 0.5
+        time = (
+            time + generator.expovariate(1.0)
+            if is_near_previous
+            else generator.uniform(-1, run_seconds + 3)
+        )
+        yield Fault(
+            time,
+            choose(kinds),
+            choose(WIDE_SELECTORS if generator.random() < 0.15 else SELECTORS),
+            duration=choose([0.5, 3.0, 6.0, 14.0]) * generator.uniform(0.5, 1.5),
+            trigger=choose(TRIGGERS) if generator.random() < 0.35 else None,
+            delay=choose([0.0, 0.05, 0.5]) * generator.random(),
+        )
+
+
+def _generate_full_notices(generator, group_count, spare_count):
+    """Return the spare count and the faults."""
+    choose, notice_seconds = generator.choice, 12.0
+    time = generator.uniform(1.5, 6)
+    mix = choose(["single", "squeeze", "store_outage"])
+    if mix == "store_outage":
+        outage = Fault(time + 2, "store_outage", duration=notice_seconds + 3)
+        reclaim = Fault(time + 2 + generator.random(), "reclaim", choose(SELECTORS), notice_seconds)
+        return max(1, spare_count), [outage, reclaim]
+    if mix == "single":
+        trigger = choose([None, "snapshot", "commit", "store_flush"])
+        kind = choose(["reclaim", "reclaim", "false_notice"])
+        return spare_count, [Fault(time, kind, choose(SELECTORS), notice_seconds, trigger)]
+    selectors = SELECTORS + WIDE_SELECTORS
+    return spare_count, [
+        Fault(time + generator.uniform(0, 5), "reclaim", choose(selectors), notice_seconds)
+        for _ in range(generator.randint(2, 3 + group_count // 4))
+    ]

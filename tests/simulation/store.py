@@ -1,0 +1,74 @@
+"""The store, whose requests can fail, take effect without a reply, or take effect late."""
+
+from tests.simulation.network import STORE
+from tideover.protocol.identifiers import parse_epoch
+from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
+
+RETRY_SECONDS = 0.4
+
+
+class Store:
+    def __init__(self, world):
+        self._world = world
+        job = JobDescription(
+            format_version=FORMAT_VERSION,
+            job_id="simulation",
+            group_count=world.parameters.group_count,
+            group_size=world.parameters.group_size,
+            identity={},
+        )
+        self.records = [Record(index=0, kind="job", job=job)]
+        self.heartbeats = {}
+        self.bundles = {}
+        self.corrupt_keys = set()
+        self.outage_count = 0
+        self.flaky_count = 0
+
+    def is_reachable(self, host):
+        return not self.outage_count and self._world.network.can_send(host.id, STORE)
+
+    def request(self, host, apply, reply=None, is_retried=True, may_land_late=False):
+        """Call `apply` in the store, then `reply` with its result on `host`."""
+        world, random = self._world, self._world.random
+
+        def arrive():
+            if self.is_reachable(host) and not (self.flaky_count and random.random() < 0.5):
+                result = apply()
+                if reply:
+                    host.call_later(self._draw_latency(), reply, result)
+                return
+            if may_land_late and random.random() < 0.15:
+                world.call_later(random.choice([0, 1, 10]) * random.random(), apply)
+            if is_retried:
+                host.call_later(RETRY_SECONDS, send)
+
+        def send():
+            world.call_later(self._draw_latency(), arrive)
+
+        send()
+
+    def append(self, record, writer):
+        if record.index >= len(self.records):
+            self._world.invariants.check_append(record, writer)
+            self.records.append(record)
+            self._world.trace(STORE, record)
+        return self.records[record.index]
+
+    def write_heartbeat(self, node_id, heartbeat):
+        if heartbeat is None:
+            self.heartbeats.pop(node_id, None)
+        else:
+            self.heartbeats[node_id] = heartbeat
+
+    def put_bundle(self, key, bundle):
+        self.bundles[key] = bundle
+        self.corrupt_keys.discard(key)
+
+    def collect_garbage(self, kept_ids, epoch):
+        for key in list(self.bundles):
+            if key[0] not in kept_ids and parse_epoch(key[0]) <= epoch:
+                self._world.invariants.check_deletion(key)
+                del self.bundles[key]
+
+    def _draw_latency(self):
+        return self._world.scenario.store_latency_seconds * self._world.random.random() ** 2
