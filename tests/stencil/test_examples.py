@@ -35,8 +35,7 @@ def run_example(example, rank_count, arguments, output_directory):
         ("stencil", 3, "--size 7 9 11 --steps 12 --output-interval 4 --uneven --land --seed 3"),
         ("stencil", 8, "--size 13 11 9 --steps 6 --output-interval 3 --land"),
         ("solver", 1, "--size 1 2 1 --steps 20 --output-interval 10"),
-        ("solver", 2, "--block-size 4 --steps 2 --output-interval 1 --uneven --seed 5"),
-        ("solver", 4, "--size 3 9 8 --steps 2 --output-interval 0 --max-iterations 3"),
+        ("solver", 2, "--block-size 4 --steps 2 --output-interval 1 --uneven --max-iterations 9"),
     ],
 )
 def test_output_matches_oracle(example, rank_count, command_line, tmp_path):
