@@ -106,6 +106,9 @@ def exercise_reductions(mpi, comm):
                 output = np.zeros_like(values)
                 comm.Allreduce(values, output, operation)
                 yield output
+    values = np.arange(40_001.0) * (rank + 1)
+    comm.Allreduce(mpi.IN_PLACE, values)
+    yield values
     values = np.arange(2.0 * size) * (rank + 1)
     for call in (comm.Allreduce, comm.Scan, comm.Exscan):
         output, in_place = np.zeros_like(values), values.copy()

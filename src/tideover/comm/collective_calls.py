@@ -36,6 +36,8 @@ from tideover.errors import ProgramError
 BlockParser = Callable[[Any, int, bool], tuple[list[memoryview], Datatype]]
 ObjectOperation = Op | Callable[[Any, Any], Any]
 
+# Partial results of this size stay in the cache and below malloc's mmap threshold.
+_SEGMENT_BYTES = 112 * 1024
 _DOUBLE = struct.Struct("=d")
 _BARRIER_SIGNATURE = create_signature("Barrier")
 _DOUBLE_SUM_SIGNATURE = create_signature("Allreduce", -1, 8, DOUBLE.element_type, SUM.code)
@@ -69,7 +71,16 @@ class CollectiveCalls(PointToPoint):
                 total = collectives.allreduce(_DOUBLE.unpack(view)[0], DOUBLE_SUM)
                 _DOUBLE.pack_into(output, 0, total)
         elif reduction := self._begin_reduction("Allreduce", -1, view, datatype, op):
-            _store(collectives.allreduce(np.frombuffer(view, datatype.dtype), reduction), output)
+            # A user's function may treat the buffer as a whole, so it is not segmented.
+            if len(view) <= _SEGMENT_BYTES or not op.is_predefined:
+                values = np.frombuffer(view, datatype.dtype)
+                _store(collectives.allreduce(values, reduction), output)
+            else:
+                for start in range(0, len(view), _SEGMENT_BYTES):
+                    values = np.frombuffer(view[start : start + _SEGMENT_BYTES], datatype.dtype)
+                    reduction = op.create_array_reduction(datatype, len(values))
+                    result = collectives.allreduce(values, reduction)
+                    _store(result, output[start : start + _SEGMENT_BYTES])
         collectives.finish_buffers((output,))
 
     def Reduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM, root: int = 0) -> None:

@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 from tideover.comm.endpoint import Endpoint
-from tideover.comm.messages import NO_SIGNATURE, Payload, Receive
+from tideover.comm.messages import NO_SIGNATURE, Payload
 from tideover.comm.topology import Merge, Topology
 
 # A larger block travels as a message of its own instead of being copied into a bundle.
@@ -220,14 +220,9 @@ class Collectives:
             self._endpoint.wait(send)
 
     def _receive(self, peer: int, buffer: memoryview | None = None) -> Payload:
-        receive = Receive(
-            self._members[peer], self._context, self.sequence_number, buffer, self._signature
+        return self._endpoint.receive_collective(
+            self._members[peer], self._context, self.sequence_number, self._signature, buffer
         )
-        self._endpoint.matcher.post(receive)
-        if not receive.is_complete:
-            self._endpoint.wait(receive)
-        payload: Payload = receive.buffer
-        return payload
 
     def _send_blocks(self, peer: int, blocks: Sequence[Payload]) -> None:
         for message in _pack_blocks(blocks):

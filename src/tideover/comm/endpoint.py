@@ -5,6 +5,8 @@ import select
 import socket
 import time
 from collections.abc import Callable, Collection
+from itertools import compress
+from operator import ne
 from typing import Protocol
 
 from tideover.comm.links import STAGING_BUFFER_BYTES, Link, RingLink, SocketLink
@@ -29,6 +31,7 @@ BLOCKED_REPORT_SECONDS = 1.0
 POLL_SECONDS = 0.01
 CONTENTION_SECONDS = 0.0002
 _POLLS_PER_CLOCK_READ = 16
+_DIRECT_POLLS = range(64)
 _PREDICATE_INTERVAL_SECONDS = 0.05
 _MAX_EVENT_COUNT = 32
 
@@ -82,6 +85,7 @@ class Endpoint:
         self._seen_write_positions: list[int] = []
         self._ring_links: list[RingLink] = []
         self._send_links: dict[int, Link] = {}
+        self._receive_links: dict[int, Link] = {}  # The link on which each peer sends, if known.
         self._socket_links: dict[int, SocketLink] = {}  # By file descriptor.
         self._backlog: set[Link] = set()
 
@@ -118,6 +122,7 @@ class Endpoint:
         self._write_positions = words[first_word : first_word + len(self._ring_links)]
         self._seen_write_positions = [0] * len(self._ring_links)
         self._send_links.update((link.peer_rank, link) for link in self._ring_links)
+        self._receive_links.update((link.peer_rank, link) for link in self._ring_links)
         self._doorbell = channels.get_doorbell(index)
         self._epoll.register(self._doorbell, select.EPOLLIN)
 
@@ -227,14 +232,47 @@ class Endpoint:
             if not self.poll():
                 self.wait_for_progress(operation.describe)
 
+    def wait_for_receive(self, receive: Receive) -> None:
+        """Like `wait`, but first poll only the source's link, which has the lowest latency."""
+        link = self._receive_links.get(receive.source)
+        if link is not None and not self._backlog:
+            for _ in _DIRECT_POLLS:
+                if not link.read():
+                    os.sched_yield()
+                elif receive.is_complete:
+                    return
+        self.wait(receive)
+
+    def receive_collective(
+        self, source: int, context: int, tag: int, signature: bytes, buffer: memoryview | None
+    ) -> Payload:
+        """Return the payload of a collective's message, which is `buffer` if one is given."""
+        matcher = self.matcher
+        link = self._receive_links.get(source)
+        # Collectives block, so no posted receive can compete: the matcher is not needed.
+        if link is not None and buffer is None and not self._backlog:
+            unexpected = matcher.unexpected[source]
+            for _ in _DIRECT_POLLS:
+                if unexpected:
+                    break
+                taken_payload = link.take(matcher.step, context, tag, signature)
+                if taken_payload is not None:
+                    matcher.matched_count += 1
+                    matcher.arrived_count += 1
+                    return taken_payload
+                os.sched_yield()
+        receive = Receive(source, context, tag, buffer, signature)
+        matcher.post(receive)
+        self.wait(receive)
+        payload: Payload = receive.buffer
+        return payload
+
     def poll(self) -> bool:
         """Move the bytes that can move without blocking, and return whether any did."""
         has_moved = self._flush_backlog() if self._backlog else False
         positions = self._write_positions.tolist()
-        if positions != self._seen_write_positions:
-            self._read_rings(positions)
-            if not has_moved:
-                return True
+        if positions != self._seen_write_positions and self._read_rings(positions):
+            return True
         events = self._epoll.poll(0, _MAX_EVENT_COUNT)
         return (self._handle_events(events) or has_moved) if events else has_moved
 
@@ -285,19 +323,15 @@ class Endpoint:
             sleep_flag[0] = 0
             for connection in full_sockets:
                 self._epoll.modify(connection, select.EPOLLIN)
-        positions = self._write_positions.tolist()
-        if positions != self._seen_write_positions:
-            self._read_rings(positions)
-            has_moved = True
+        has_moved |= self._read_rings(self._write_positions.tolist())
         return self._handle_events(events) or has_moved
 
-    def _read_rings(self, positions: list[int]) -> None:
+    def _read_rings(self, positions: list[int]) -> bool:
+        has_moved = False
+        for link in compress(self._ring_links, map(ne, positions, self._seen_write_positions)):
+            has_moved |= link.read()
         self._seen_write_positions = positions
-        index = 0
-        for link in self._ring_links:
-            if positions[index] != link.read_position:
-                link.read(positions[index])
-            index += 1  # noqa: SIM113 (enumerate is slower)
+        return has_moved
 
     def _flush_backlog(self) -> bool:
         has_moved = False
@@ -313,6 +347,7 @@ class Endpoint:
             link = self._socket_links.get(descriptor)
             if link is not None:
                 if link.read():
+                    self._receive_links[link.peer_rank] = link
                     has_moved = True
                 elif link.is_lost:
                     self._close_connection(link)

@@ -41,6 +41,17 @@ class Link(ABC):
         """Start a message. Return None if `payload` is no longer needed, else the queued send."""
 
     @abstractmethod
+    def read(self) -> bool:
+        """Pass what has arrived to the matcher. Return whether bytes moved."""
+
+    @abstractmethod
+    def take(self, step: int, context: int, tag: int, signature: bytes) -> bytes | None:
+        """Return the payload of the next message if it is small, whole and has this header.
+
+        Otherwise act like `read`. The caller accounts for a returned message.
+        """
+
+    @abstractmethod
     def _write(self, header: bytes, payload: Payload) -> int:
         """Write the next bytes of a message and return their count, which may be 0."""
 
@@ -122,9 +133,10 @@ class RingLink(Link):
         self._write_limit = self._capacity
 
         self._incoming_ring_offset = layout.get_ring_offset(own, peer)
+        self._peer_write_word = layout.get_write_position_offset(own, peer) // 8
         self._own_read_word = layout.get_read_position_offset(own, peer) // 8
         self._next_release_position = 0
-        self.read_position = 0
+        self._read_position = 0
 
     def send(self, header: bytes, payload: Payload) -> Send | None:
         if self.queue or len(payload) > self._chunk_size or not self._write(header, payload):
@@ -159,11 +171,13 @@ class RingLink(Link):
             self._wake_peer()
         return size
 
-    def read(self, write_position: int) -> None:
-        """Consume the records before the peer's `write_position`."""
+    def read(self) -> bool:
+        write_position = self._words[self._peer_write_word]
+        position = self._read_position
+        if position == write_position:
+            return False
         if IS_WEAKLY_ORDERED:
             fence_memory()
-        position = self.read_position
         while position < write_position:
             start = self._incoming_ring_offset + position % self._capacity
             message = self.incoming
@@ -187,9 +201,31 @@ class RingLink(Link):
                 size = min(message.size - offset, self._chunk_size)
                 message.buffer[offset : offset + size] = self._view[start : start + size]
                 self._advance_incoming(message, size)
-            self.read_position = position = (position + size + _ALIGNMENT_MASK) & ~_ALIGNMENT_MASK
+            self._read_position = position = (position + size + _ALIGNMENT_MASK) & ~_ALIGNMENT_MASK
             if position >= self._next_release_position:
                 self._release_space(position)
+        return True
+
+    def take(self, step: int, context: int, tag: int, signature: bytes) -> bytes | None:
+        position = self._read_position
+        if position == self._words[self._peer_write_word]:
+            return None
+        if IS_WEAKLY_ORDERED:
+            fence_memory()
+        start = self._incoming_ring_offset + position % self._capacity
+        if self.incoming is None:
+            header = _unpack_header(self._memory, start)
+            size = header[3]
+            if header == (step, context, tag, size, signature) and size <= self._chunk_size:
+                size += _HEADER_SIZE
+                payload = self._memory[start + _HEADER_SIZE : start + size]
+                position = (position + size + _ALIGNMENT_MASK) & ~_ALIGNMENT_MASK
+                self._read_position = position
+                if position >= self._next_release_position:
+                    self._release_space(position)
+                return payload
+        self.read()
+        return None
 
     def _release_space(self, position: int) -> None:
         # Space is released a chunk at a time, so that small messages need no fence here.
@@ -234,31 +270,47 @@ class SocketLink(Link):
             return 0
 
     def read(self) -> bool:
-        """Read what has arrived. Return whether bytes moved, and set `is_lost` at the end."""
-        assert self.connection is not None
         message = self.incoming
-        staged = self._staging_buffer
-        end = len(self._partial_header)
         if message is not None:
-            target = message.buffer[self.incoming_offset : message.size]
-        elif end:
-            staged[:end] = self._partial_header
-            target = staged[end:]
-        else:
-            target = staged
+            received_size = self._receive_into(message.buffer[self.incoming_offset : message.size])
+            self._advance_incoming(message, received_size)
+            return received_size > 0
+        target = self._staging_buffer
+        header_size = len(self._partial_header)
+        if header_size:
+            target[:header_size] = self._partial_header
+            target = target[header_size:]
+        received_size = self._receive_into(target)
+        if received_size:
+            self._parse_staged(header_size + received_size)
+        return received_size > 0
+
+    def take(self, step: int, context: int, tag: int, signature: bytes) -> bytes | None:
+        if self.incoming is not None or self._partial_header:
+            self.read()
+        elif end := self._receive_into(self._staging_buffer):
+            header = (step, context, tag, end - _HEADER_SIZE, signature)
+            if _unpack_header(self._staging_buffer) == header:
+                return self._staging_buffer[_HEADER_SIZE:end].tobytes()
+            self._parse_staged(end)
+        return None
+
+    def _receive_into(self, target: memoryview) -> int:
+        """Return the number of bytes received, and set `is_lost` at the end of the stream."""
+        if self.connection is None:
+            return 0
         try:
             received_size = self.connection.recv_into(target)
         except BlockingIOError:
-            return False
+            return 0
         except OSError:
             received_size = 0
         if not received_size:
             self.is_lost = True
-            return False
-        if message is not None:
-            self._advance_incoming(message, received_size)
-            return True
-        end += received_size
+        return received_size
+
+    def _parse_staged(self, end: int) -> None:
+        staged = self._staging_buffer
         start = 0
         while end - start >= _HEADER_SIZE:
             step, context, tag, size, signature = _unpack_header(staged, start)

@@ -35,12 +35,12 @@ class Matcher:
         self._posted: defaultdict[int, list[Receive]] = defaultdict(list)
         self._posted_for_any_source = self._posted[ANY_SOURCE]
         self._any_source_count = 0
-        self._unexpected: defaultdict[int, list[Receive]] = defaultdict(list)
+        self.unexpected: defaultdict[int, list[Receive]] = defaultdict(list)
 
     def post(self, receive: Receive) -> None:
         """Match `receive` with the oldest suitable message, or keep it for a later one."""
         source = receive.source
-        if self.unexpected_count and (self._unexpected[source] or source == ANY_SOURCE):
+        if self.unexpected_count and (self.unexpected[source] or source == ANY_SOURCE):
             message = self.find_message(source, receive.context, receive.tag)
             if message is not None:
                 self._consume(message, receive)
@@ -77,13 +77,13 @@ class Matcher:
         message.size = size
         if step < self.step:
             raise self._create_late_message_error(message)
-        self._unexpected[source].append(message)
+        self.unexpected[source].append(message)
         self.unexpected_count += 1
         return message
 
     def find_message(self, source: int, context: int, tag: int) -> Receive | None:
         """Return the oldest unexpected message of this step that a receive would match."""
-        for message in self._list_messages() if source == ANY_SOURCE else self._unexpected[source]:
+        for message in self._list_messages() if source == ANY_SOURCE else self.unexpected[source]:
             if (
                 message.context == context
                 and (message.tag == tag or tag == ANY_TAG)
@@ -119,7 +119,7 @@ class Matcher:
                     )
 
     def _list_messages(self) -> Iterator[Receive]:
-        return chain.from_iterable(self._unexpected.values())
+        return chain.from_iterable(self.unexpected.values())
 
     def _accept(self, receive: Receive, source: int, tag: int, size: int, signature: bytes) -> None:
         if signature != receive.signature:
@@ -136,7 +136,7 @@ class Matcher:
         self.matched_count += 1
 
     def _consume(self, message: Receive, receive: Receive) -> None:
-        self._unexpected[message.source].remove(message)
+        self.unexpected[message.source].remove(message)
         self.unexpected_count -= 1
         self._accept(receive, message.source, message.tag, message.size, message.signature)
         if message.is_complete:

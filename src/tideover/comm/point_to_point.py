@@ -203,7 +203,7 @@ class PointToPoint:
     def _finish_receive(self, receive: Receive, tag: int, status: Status | None) -> None:
         endpoint = self._endpoint
         if not (receive.is_complete or endpoint.is_replaying):
-            endpoint.wait(receive)
+            endpoint.wait_for_receive(receive)
         if endpoint.log is not None:
             endpoint.log.transfer_message(receive, tag)
         if status is not None:

@@ -25,8 +25,9 @@ def fence_memory() -> None:
     """
     _acquire()
     _release()
-    _acquire()
-    _release()
+    if IS_WEAKLY_ORDERED:
+        _acquire()
+        _release()
 
 
 class ChannelLayout:
