@@ -58,8 +58,8 @@ def find_only_job(location: str) -> str:
 
     if not is_directory_location(location):
         raise ConfigurationError("--job is required unless --store is a directory")
-    records = Path(location).expanduser().glob("*/log/0000000000.json")
-    names = sorted(record.parents[1].name for record in records)
+    records = Path(location).expanduser().glob("*/job.json")
+    names = sorted(record.parent.name for record in records)
     if not names:
         raise ConfigurationError(f"the store {location} holds no job; set --store")
     if len(names) > 1:

@@ -29,7 +29,7 @@ from tideover.rank.shared_words import (
     SharedWords,
 )
 from tideover.rank.standard_output import StepMarker
-from tideover.rank.state import encode_state, restore_state
+from tideover.rank.state import StateOrigins, encode_state, record_origins, restore_state
 
 
 class ProtectedJob(Job):
@@ -53,6 +53,7 @@ class ProtectedJob(Job):
         self._output = output
         self._marker = marker
         self._bootstrap_log: BootstrapLog | None = None
+        self._origins = StateOrigins()
         self._step = SETUP_STEP
         # The limit stays at a cut until all ranks have captured, but does not bind one that has.
         self._passed_limit = NO_LIMIT
@@ -89,8 +90,10 @@ class ProtectedJob(Job):
     ) -> None:
         try:
             self._end_step()
+            record_origins(state, self._origins)
             if not is_ended(0):
                 self._run_step(advance, state)
+                record_origins(state, self._origins)
             self._finish_setup(state, step_count)
             while not self._pass_boundary(state, is_ended):
                 self._run_step(advance, state)
@@ -173,7 +176,7 @@ class ProtectedJob(Job):
         self._words[IS_WAITING] = 0
 
     def _create_piece(self, state: Any, checkpoint_id: str) -> PieceWriter:
-        encoded_state = encode_state(state)
+        encoded_state = encode_state(state, self._origins)
         self._output.check_open_files()
         return PieceWriter(
             self._get_label(checkpoint_id),
@@ -231,7 +234,7 @@ class ProtectedJob(Job):
         except CorruptDataError as error:
             link.send(messages.LoadRefused("output", str(error)))
             return False
-        restore_state(state, piece.state)
+        restore_state(state, piece.state, self._origins)
         self._words[STEP] = self._step = piece.header.step
         self._marker.restore_partial_line(piece.header.partial_line)
         link.send(messages.Loaded(self._step, interrupted_step))
