@@ -106,3 +106,13 @@ def test_file_server_client_ignores_variables_for_other_services(monkeypatch):
     assert server.requests[0].path == "/job/a"
     assert "other-service" not in str(server.requests[0].headers)
     assert TOKEN not in str(server.requests[0].headers)
+
+
+@pytest.mark.parametrize(
+    "copy_responses", [[NO_SUCH_KEY], [create_error_response(400, "InvalidArgument"), NO_SUCH_KEY]]
+)
+def test_copy_of_a_deleted_staged_object_means_fenced(open_bucket, copy_responses):
+    delete_response = (200, b"<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>")
+    with ScriptedServer([(200, b""), *copy_responses, delete_response]) as server:
+        assert not open_bucket(server).put_guarded("a", [b"1"], lambda: True)
+    assert server.responses == []

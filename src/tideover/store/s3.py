@@ -117,18 +117,11 @@ class S3Store(Store):
         The fence deletes staged objects, so a later copy fails. On S3 it does not cancel a copy
         that the service has already started, and a copy is limited to 5 GiB.
         """
-        path = self._get_path(key)
+        validate_key(key)
         staged_path = f"{self._prefix}{STAGING_DIRECTORY_NAME}/{GUARDED_PREFIX}{uuid.uuid4().hex}"
         self._upload(key, staged_path, parts)
         try:
-            if guard():
-                with (
-                    suppress(FileNotFoundError),
-                    self._request("write", key, COPY_LIMITS, may_be_absent=True) as client,
-                ):
-                    client.copy(staged_path, path)
-                    return True
-            return False
+            return guard() and self._copy_staged_object(staged_path, key)
         finally:
             # After a failure here, the next fence deletes the staged object.
             with suppress(StoreError):
@@ -191,6 +184,22 @@ class S3Store(Store):
             if source_errors:
                 raise source_errors[0] from None
             raise
+
+    def _copy_staged_object(self, staged_path: str, key: str) -> bool:
+        """Return False if a fence has deleted the staged object."""
+        with (
+            suppress(FileNotFoundError),
+            self._request("write", key, COPY_LIMITS, may_be_absent=True) as client,
+        ):
+            try:
+                client.copy(staged_path, self._get_path(key))
+            except exceptions.GenericError as error:
+                # SeaweedFS answers 400 for a missing source. Reading it then raises NoSuchKey.
+                if "status code: 400" in str(error):
+                    client.get(staged_path)
+                raise
+            return True
+        return False
 
     def _list_paths(self, prefix_path: str) -> list[str]:
         with self._request("list", prefix_path) as client:

@@ -40,7 +40,7 @@ LIST_PAGE_SIZE = 1000
 _BODY_TIMEOUT_SECONDS = 120
 _SEND_TIMEOUT_SECONDS = 600
 _MAX_DOCUMENT_SIZE = 4 << 20
-_DISK_BLOCK_SIZE = 256 << 10
+_DISK_BLOCK_SIZE = 1 << 20
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -165,7 +165,7 @@ class RequestHandler:
             self._streamed_response = response
             await response.prepare(self._request)
             while offset < end:
-                block_size = min(end - offset, max(self._get_quantum_size(), _DISK_BLOCK_SIZE))
+                block_size = min(end - offset, _DISK_BLOCK_SIZE)
                 block = await self._run(partial(os.pread, file.fileno(), block_size, offset))
                 if not block:
                     raise StoreError(f"{key!r} was truncated while it was read")
@@ -261,20 +261,17 @@ class RequestHandler:
     async def _receive_blocks(self) -> AsyncIterator[list[bytes]]:
         """Yield the body at the throttled rate, in blocks that are worth a disk operation."""
         content = self._request.content
-        chunks: list[bytes] = []
-        block_size = 0
         while not content.at_eof():
-            quantum_size, received_size = self._get_quantum_size(), 0
+            chunks, block_size = [], 0
             async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
-                while received_size < quantum_size and not content.at_eof():
-                    chunks.append(await content.read(quantum_size - received_size))
-                    received_size += len(chunks[-1])
-            await self._consume(received_size)
-            block_size += received_size
-            if block_size >= _DISK_BLOCK_SIZE:
-                yield chunks
-                chunks, block_size = [], 0
-        if block_size:
+                while block_size < _DISK_BLOCK_SIZE and not content.at_eof():
+                    # Unlike `read`, `readchunk` does not copy on the event loop.
+                    chunks.append((await content.readchunk())[0])
+                    block_size += len(chunks[-1])
+            while block_size:
+                quantum_size = min(block_size, self._get_quantum_size())
+                await self._consume(quantum_size)
+                block_size -= quantum_size
             yield chunks
 
     def _get_upload(self, bucket: Bucket, key: str) -> MultipartUpload:
