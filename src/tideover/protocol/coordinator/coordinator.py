@@ -271,6 +271,9 @@ class Coordinator:
             if self._map.header.state in ("running", "restoring"):
                 recovery.relaunch(takeovers.relaunch_reason)
             takeovers.relaunch_reason = None
+        # Ranks that resumed on a node that is about to go would have to stop again at once.
+        for owner in takeovers.list_departing_owners() if self._is_restoring() else ():
+            recovery.remove_node(owner, "its notice is about to end")
         recovery.advance()
         newest = context.log.tail.newest_commit
         if self._map.header.state == "running":
@@ -368,7 +371,7 @@ class Coordinator:
                 is_bootstrap_saved &= transfers.protect(key, None)
 
         # A commit that is about to be superseded is copied only where it is in danger.
-        is_restoring = self._map.header.state == "restoring" and all(self._map.plan.routes)
+        is_restoring = self._is_restoring() and all(self._map.plan.routes)
         is_lazy = is_restoring or bool(self._map.standbys) or bool(attempt and not attempt.is_saved)
         for commit in context.log.list_cached_commits():
             for group, digest in enumerate(commit.digests):
@@ -530,6 +533,9 @@ class Coordinator:
             context.output.append(history.NodeLost(member_id=member.node_id, reason=reason))
         if self._is_supervising():
             self._recovery.remove_node(member, reason)
+
+    def _is_restoring(self) -> bool:
+        return self._map.header.state == "restoring"
 
     def _is_supervising(self) -> bool:
         return self._has_adopted and self._context.outcome is None and not self._has_ended

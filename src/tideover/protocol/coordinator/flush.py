@@ -35,11 +35,9 @@ class Flush:
         return intervals.compute_store_interval(parameters, seconds)
 
     def is_behind(self) -> bool:
-        """Return whether the newest commit is ahead of the store and can be uploaded."""
-        tail = self._context.log.tail
-        newest, stored = tail.newest_commit, tail.newest_store_commit
-        is_ahead = newest is not None and (stored is None or stored.step < newest.step)
-        return newest is not None and is_ahead and self._is_possible(newest)
+        """Return whether the newest commit is only in memory and can be uploaded."""
+        newest = self._context.log.tail.newest_commit
+        return newest is not None and newest.level == "memory" and self._is_possible(newest)
 
     def list_bundles(self) -> list[tuple[BundleKey, str | None]]:
         """Return the keys and digests of the pinned bundles."""
@@ -56,7 +54,9 @@ class Flush:
         if self.commit is not None:
             is_superseded = is_last and self.commit != newest
             stored = tail.newest_store_commit
-            is_obsolete = stored is not None and stored.step >= self.commit.step
+            is_obsolete = (
+                stored is not None and stored.step >= self.commit.step and self.commit != newest
+            )
             is_revoked = newest is None or self.commit.step > newest.step
             if is_superseded or is_obsolete or is_revoked or not self._is_possible(self.commit):
                 self.commit = None

@@ -49,7 +49,11 @@ class Takeovers:
 
     def must_pause(self) -> bool:
         """Return whether a node is about to go with ranks on it."""
-        return any(self.is_urgent(owner) for _, owner in self._list_warned_owners())
+        return bool(self.list_departing_owners())
+
+    def list_departing_owners(self) -> list[Member]:
+        """Return the owner of each group whose node has reached its last safe moment."""
+        return [owner for _, owner in self._list_warned_owners() if self.is_urgent(owner)]
 
     def needs_early_checkpoint(self) -> bool:
         """Return whether a takeover may finish late, and no cut has followed its notice."""
