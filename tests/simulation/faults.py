@@ -136,11 +136,28 @@ class FaultInjector:
         self._corrupt(self._world.store.bundles, self._world.store.corrupt_keys)
 
     def _inject_rank_crash(self, hosts, duration):
-        for instance in hosts[0].instances.values():
-            if instance.is_alive and instance.phase != "exited" and not hosts[0].pause_count:
-                self._world.crash_count += 1
-                instance.fail("crash")
-                return
+        if instance := self._select_instance(hosts[0]):
+            self._world.crash_count += 1
+            instance.fail("crash")
+
+    def _inject_rank_hang(self, hosts, duration):
+        instance = self._select_instance(hosts[0])
+        if instance and instance.phase == "compute" and instance.step and not instance.has_returned:
+            self._world.crash_count += 1
+            instance.is_hung = True
+
+    def _inject_program_error(self, hosts, duration):
+        if instance := self._select_instance(hosts[0]):
+            instance.fail("error")
+
+    def _inject_corrupt_output(self, hosts, duration):
+        if commit := self._world.store.records[-1].newest_commit:
+            self._world.invariants.unusable_ids.add(commit.checkpoint_id)
+            self._inject_kill(hosts[:1], duration)
+
+    def _inject_store_slowdown(self, hosts, duration):
+        self._mark_disturbed(self._world.get_live_hosts(), duration + 4)
+        self._raise_counter(self._world.store, "slowdown_count", duration)
 
     def _inject_replay_mismatch(self, hosts, duration):
         self._world.pending_mismatch_count += 1
@@ -153,6 +170,10 @@ class FaultInjector:
     def _inject_stop(self, hosts, duration):
         for host in hosts:
             host.run(host.deliver, events.StopRequested())
+
+    def _select_instance(self, host):
+        instances = host.instances.values() if not host.pause_count else ()
+        return next((item for item in instances if item.is_alive and item.phase != "exited"), None)
 
     def _corrupt(self, bundles, corrupt_keys):
         keys = [key for key in bundles if self._world.draw_bool()]

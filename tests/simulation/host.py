@@ -142,16 +142,23 @@ class Host:
     def _survey(self, order):
         store = self.world.store
 
-        def read():
+        def read_objects():
             heartbeats = tuple(
                 heartbeat
                 for node_id, heartbeat in store.heartbeats.items()
                 if order.node_ids is None or node_id in order.node_ids
             )
             stored = tuple(key for key in store.bundles if key[0] in order.checkpoint_ids)
-            return events.Surveyed(order.survey_id, store.records[-1], heartbeats, stored)
+            return heartbeats, stored
 
-        store.request(self, read, self.deliver)
+        def request_tail(objects):
+            store.request(
+                self,
+                lambda: events.Surveyed(order.survey_id, store.records[-1], *objects),
+                self.deliver,
+            )
+
+        store.request(self, read_objects, request_tail)
 
     def _write_heartbeat(self, order):
         store = self.world.store
@@ -171,10 +178,15 @@ class Host:
     def _apply_plan(self, order):
         self.world.invariants.observe_plan(order.plan.header)
         self.routes = order.plan.routes
+        for instance in self.instances.values():
+            instance.apply_plan(order.plan)
 
     def _start_instance(self, order):
         require(order.instance_id not in self.instances, f"{order.instance_id} started twice")
         self.instances[order.instance_id] = Instance(self, order)
+
+    def _stop_instance(self, order):
+        self.instances.pop(order.instance_id).stop()
 
     def _command_instance(self, order, method, *arguments):
         instance = self.instances[order.instance_id]
@@ -284,7 +296,7 @@ _HANDLERS = {
     instructions.CollectGarbage: Host._collect_garbage,
     instructions.ApplyPlan: Host._apply_plan,
     instructions.StartInstance: Host._start_instance,
-    instructions.StopInstance: _create_command(Instance.stop),
+    instructions.StopInstance: Host._stop_instance,
     instructions.SetLimit: _create_command(Instance.set_limit, lambda order: order.checkpoint_id),
     instructions.Capture: _create_command(Instance.capture, lambda order: order),
     instructions.CancelCut: _create_command(Instance.cancel_cut),

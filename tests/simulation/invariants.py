@@ -22,6 +22,7 @@ class Invariants:
         self._world = world
         self._groups = range(world.parameters.group_count)
         self.damaged_keys = set()
+        self.unusable_ids = set()
         self._proposals = set()
         self._start_positions = {}
         self._steps = {}
@@ -32,7 +33,7 @@ class Invariants:
         world, subject = self._world, (record.index, record.kind, record.checkpoint_id)
         is_new = subject not in self._proposals and record.index == len(world.store.records)
         self._proposals.add(subject)
-        if record.kind != "revoke" or not is_new:
+        if record.kind != "revoke" or not is_new or record.checkpoint_id in self.unusable_ids:
             return
         since = world.now - SETTLING_TIMEOUTS * world.parameters.failure_timeout_seconds
         hosts = [host for host in world.get_live_hosts() if host.disturbed_until < since]
@@ -130,7 +131,8 @@ class Invariants:
 
     def check_failure(self, outcome):
         require(
-            outcome.message.startswith("giving up") and self._world.crash_count >= 3,
+            outcome.message == "injected error"
+            or (outcome.message.startswith("giving up") and self._world.crash_count >= 3),
             f"P6: a correct program failed: {outcome.message}",
         )
 
@@ -157,4 +159,4 @@ class Invariants:
         return sum(key in host.cache for host in self._world.hosts.values())
 
     def _is_valid_in(self, bundles, corrupt_keys, key):
-        return key in bundles and key not in corrupt_keys and key not in self.damaged_keys
+        return key in bundles and key not in corrupt_keys

@@ -6,7 +6,7 @@ generation changes every later state. One more exchange follows `job.run`.
 
 from tests.simulation.invariants import require
 from tests.simulation.workload import Bundle, compute_expected_states, compute_next_state
-from tideover.protocol import events
+from tideover.protocol import events, history
 from tideover.protocol.messages import CaptureSummary, Failure, LinkFailure, Progress
 
 GROUP_BYTES = 1_000_000
@@ -29,7 +29,8 @@ class Instance:
         self.state = order.group
         self.is_alive = True
         self.has_returned = False
-        self.peers = {}
+        self.is_hung = False
+        self._peers = {}
         self._inbox = {}
         self._balances = {}
         self._limit = None
@@ -42,7 +43,8 @@ class Instance:
         self._call_later(world.draw(world.scenario.setup_seconds), begin)
 
     def set_limit(self, checkpoint_id):
-        self._limit = self.step + self._world.random.randint(1, 2)
+        margin = 0 if self.phase == "held" else self._world.random.randint(1, 2)
+        self._limit = self.step + margin
         self._report(events.LimitSet(self.id, checkpoint_id, self._limit))
 
     def capture(self, order):
@@ -69,6 +71,7 @@ class Instance:
         key = (checkpoint_id, self.group)
         require(key in self._host.cache, f"{self.id} must load {key}, which is not cached")
         self._interruption_count += 1
+        self._detach()
         self.phase, self.position = "load", None
         self._capture = self._limit = None
         self._is_held_by_cut = self._has_reported_end = False
@@ -92,22 +95,26 @@ class Instance:
         self._begin_exchange()
 
     def fail(self, kind):
+        """The agent keeps the ranks' connections open."""
         self._host.deliver(events.InstanceFailed(self.id, Failure(kind, f"injected {kind}")))
-        self.stop()
+        self.is_alive = False
 
     def stop(self, is_silent=False):
-        if self.is_alive and not is_silent and self.phase != "exited":
-            for peer, generation in self.peers.items():
-                if self._world.network.can_send(self._host.id, peer._host.id):
-                    peer._report_link_failure(self._host.id, generation, self.id)
+        if not is_silent:
+            self._detach()
         self.is_alive = False
+
+    def apply_plan(self, plan):
+        if self.generation != plan.header.generation:
+            self._detach()
 
     def get_progress(self):
         first_rank = self.group * self._world.parameters.group_size
+        is_busy = self.is_hung or self.phase in ("setup", "compute", "load")
         return Progress(
             self.id,
             self.step,
-            busy_ranks=(first_rank,) if self.phase in ("setup", "compute", "load") else (),
+            busy_ranks=(first_rank,) if is_busy else (),
             blocked_calls=("allreduce",) if self.phase == "exchange" else (),
             in_flight_balance=self._balances.get(self.generation, 0),
         )
@@ -116,8 +123,14 @@ class Instance:
         self._host.call_later(delay, self._call, self._interruption_count, callback, arguments)
 
     def _call(self, interruption_count, callback, arguments):
-        if self.is_alive and interruption_count == self._interruption_count:
+        if self.is_alive and not self.is_hung and interruption_count == self._interruption_count:
             callback(*arguments)
+
+    def _detach(self):
+        peers, self._peers, self.generation = self._peers, {}, None
+        for peer, generation in peers.items():
+            if self._world.network.can_send(self._host.id, peer._host.id):
+                peer._report_link_failure(self._host.id, generation, self.id)
 
     def _report(self, event):
         self._call_later(0.0, self._host.deliver, event)
@@ -145,6 +158,9 @@ class Instance:
 
     def _finish_load(self, bundle, is_corrupt):
         self.phase = "held"
+        if bundle.checkpoint_id in self._world.invariants.unusable_ids:
+            self._host.deliver(events.LoadFailed(self.id, "output", "injected corruption"))
+            return
         if is_corrupt:
             self._host.deliver(events.LoadFailed(self.id, "bundle", "injected corruption"))
             return
@@ -187,26 +203,38 @@ class Instance:
                 self._count_message(self.generation, 1)
                 route = self._host.routes[group]
                 if route is not None:
-                    self._send(route, tag, self.state, deadline)
+                    self._send(group, route, tag, self.state, deadline)
         self._finish_exchange()
 
     def _count_message(self, generation, count):
         self._balances[generation] = self._balances.get(generation, 0) + count
 
-    def _send(self, route, tag, state, deadline):
-        world = self._world
+    def _send(self, group, route, tag, state, deadline):
+        """A message on a broken connection is lost. A new connection is tried until it opens."""
+        world, generation = self._world, tag[0]
+        if self.generation != generation or self._host.routes[group] != route:
+            return
         host = world.hosts[route.node_id]
         peer = host.instances.get(route.instance_id)
         is_reachable = not host.is_silent and world.network.can_exchange(self._host.id, host.id)
-        if is_reachable and peer is not None and peer.is_alive:
-            self.peers[peer] = peer.peers[self] = tag[0]
-            peer._count_message(tag[0], -1)
+        if is_reachable and peer is not None and peer._accepts(self, generation):
+            self._peers[peer] = peer._peers[self] = generation
+            peer._count_message(generation, -1)
             peer._inbox.setdefault(tag, {})[self.group] = state
             host.run(peer._finish_exchange)
-        elif world.now >= deadline or (is_reachable and (peer or not host.is_alive)):
-            self._report_link_failure(host.id, tag[0], route.instance_id)
-        else:
-            self._call_later(0.3, self._send, route, tag, state, deadline)
+            return
+        if world.now >= deadline or (is_reachable and not host.is_alive):
+            self._report_link_failure(host.id, generation, route.instance_id)
+            if peer in self._peers:
+                return
+            deadline = world.now + world.parameters.failure_timeout_seconds
+        self._call_later(
+            world.draw(0.1 if is_reachable else 0.5), self._send, group, route, tag, state, deadline
+        )
+
+    def _accepts(self, sender, generation):
+        route = self._host.routes[sender.group]
+        return self.generation == generation and route and route.instance_id == sender.id
 
     def _finish_exchange(self):
         tag = (self.generation, self.step)
@@ -223,6 +251,9 @@ class Instance:
             self._host.deliver(events.InstanceExited(self.id))
             return
         self.step, self.state = self.step + 1, compute_next_state(self.group, states)
+        if self.group == 0:
+            seconds = self._world.scenario.step_seconds
+            self._host.record(history.StepReached(self.id, 0, self.step, seconds))
         if self.step == 1:
             self._finish_setup()
             self._host.add_bundle_later(Bundle(self.launch_id, self.group, 0, 0))

@@ -12,10 +12,9 @@ def run_scenario(scenario, trace=None):
     world.run()
     for verdict in check_world(world):
         require(not verdict.violations, f"check {verdict.promise}: {verdict.violations[:1]}")
-    if scenario.is_lossless:
-        summary = summarize(world.entries, "finished")
-        for name in ("rollback", "relaunch", "revocation", "recomputed_step"):
-            require(not getattr(summary, f"{name}_count"), f"full notices caused a {name}")
+    summary = summarize(world.entries, "finished")
+    for name in scenario.forbidden_counts:
+        require(not getattr(summary, name), f"{name} is {getattr(summary, name)}; expected 0")
     return world
 
 

@@ -9,6 +9,7 @@ FAILURE_TIMEOUT_SECONDS = 3.0
 SELECTORS = ("random", "random", "coordinator", "coordinator", "source", "target", "newest")
 WIDE_SELECTORS = ("node_and_replica", "failure_domain", "all")
 TRIGGERS = ("snapshot", "commit", "store_flush", "takeover", "restore", "final_output")
+LOSS_COUNTS = ("rollback_count", "relaunch_count", "revocation_count", "recomputed_step_count")
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -29,6 +30,10 @@ FAULT_KINDS = (
     "replay_mismatch",
     "no_capacity",
     "stop",
+    "rank_hang",
+    "program_error",
+    "corrupt_output",
+    "store_slowdown",
 )
 
 
@@ -49,7 +54,7 @@ class Fault:
 
 @dataclass(frozen=True, kw_only=True)
 class Scenario:
-    """Fault times count from the first step. With `is_lossless`, no step may be repeated."""
+    """Fault times count from the first step. The summary must have 0 for `forbidden_counts`."""
 
     seed: int = 0
     group_count: int = 3
@@ -69,7 +74,7 @@ class Scenario:
     free_memory_bytes: int = 0
     settings: dict = field(default_factory=dict)
     faults: tuple[Fault, ...] = ()
-    is_lossless: bool = False
+    forbidden_counts: tuple[str, ...] = ()
 
     def create_parameters(self):
         defaults = {
@@ -77,14 +82,14 @@ class Scenario:
             "store_interval_seconds": 6.0,
             "failure_timeout_seconds": FAILURE_TIMEOUT_SECONDS,
             "max_loss_seconds": 30.0,
-            "step_timeout_seconds": 120.0,
+            "step_timeout_seconds": 10.0,
             "pack_delay_seconds": 4.0,
         }
         return Parameters(group_count=self.group_count, group_size=2, **defaults | self.settings)
 
 
 def generate_scenario(seed):
-    """Every fourth seed has only faults that must lose no work."""
+    """Every fourth seed has only full notices, and every sixteenth one fault on one node."""
     generator = random.Random(seed)
     choose = generator.choice
     is_lossless = seed % 4 == 0
@@ -96,7 +101,12 @@ def generate_scenario(seed):
     if is_lossless:
         step_count, step_seconds = 30, 0.5
         spare_count, faults = _generate_full_notices(generator, group_count, spare_count)
+        forbidden_counts = LOSS_COUNTS
+    elif seed % 16 == 1:
+        faults = [_generate_single_fault(generator, run_seconds)]
+        forbidden_counts = ("revocation_count",)
     else:
+        forbidden_counts = ()
         faults = _generate_mixed_faults(generator, run_seconds)
     return Scenario(
         seed=seed,
@@ -120,7 +130,7 @@ def generate_scenario(seed):
             "pack_delay_seconds": choose([None, 1.0, 6.0]),
         },
         faults=tuple(faults),
-        is_lossless=is_lossless,
+        forbidden_counts=forbidden_counts,
     )
 
 
@@ -129,21 +139,34 @@ def _generate_mixed_faults(generator, run_seconds):
     choose = generator.choice
     kinds = generator.sample(FAULT_KINDS, generator.randint(1, 5))
     time = generator.uniform(-1, run_seconds)
-    for _ in range(generator.randint(1, 7)):
+    for _ in range(choose([2, 3, 4, 6, 8, 14])):
         is_near_previous = generator.random() < 0.5
         time = (
             time + generator.expovariate(1.0)
             if is_near_previous
-            else generator.uniform(-1, run_seconds + 3)
+            else generator.uniform(-1, choose([1, 1, 2]) * run_seconds + 3)
         )
         yield Fault(
             time,
             choose(kinds),
             choose(WIDE_SELECTORS if generator.random() < 0.15 else SELECTORS),
-            duration=choose([0.5, 3.0, 6.0, 14.0]) * generator.uniform(0.5, 1.5),
+            duration=choose([0.5, 0.5, 3.0, 3.0, 3.0, 6.0, 6.0, 14.0, 14.0, 35.0])
+            * generator.uniform(0.5, 1.5),
             trigger=choose(TRIGGERS) if generator.random() < 0.35 else None,
             delay=choose([0.0, 0.05, 0.5]) * generator.random(),
         )
+
+
+def _generate_single_fault(generator, run_seconds):
+    choose = generator.choice
+    return Fault(
+        generator.uniform(0, run_seconds),
+        choose(["kill", "silent_kill", "pause", "partition", "one_way_partition", "reclaim"]),
+        choose(SELECTORS),
+        duration=generator.uniform(0, 10),
+        trigger=choose([None, None, "snapshot", "commit", "store_flush", "final_output"]),
+        delay=choose([0.0, 0.05, 0.5]) * generator.random(),
+    )
 
 
 def _generate_full_notices(generator, group_count, spare_count):

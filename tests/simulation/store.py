@@ -23,6 +23,7 @@ class Store:
         self.corrupt_keys = set()
         self.outage_count = 0
         self.flaky_count = 0
+        self.slowdown_count = 0
 
     def is_reachable(self, host):
         return not self.outage_count and self._world.network.can_send(host.id, STORE)
@@ -71,4 +72,5 @@ class Store:
                 del self.bundles[key]
 
     def _draw_latency(self):
-        return self._world.scenario.store_latency_seconds * self._world.random.random() ** 2
+        seconds = 4.0 if self.slowdown_count else self._world.scenario.store_latency_seconds
+        return seconds * self._world.random.random() ** 2

@@ -122,15 +122,17 @@ def _check_start_position(
 
     This also judges a deposed coordinator by the records of its own ballot.
     """
-    allowed_ids: list[str | None] = [None]
+    allowed_ids: list[str | None] = []
+    seen_ids: set[str | None] = {None}
     for record in evidence.records:
         newest_id = record.newest_commit.checkpoint_id if record.newest_commit else None
         if newest_id is not None and parse_epoch(newest_id) > generation:
-            continue
-        if record.kind == "revoke":
-            allowed_ids.append(newest_id)
-        elif record.kind == "commit" and newest_id not in allowed_ids:
-            allowed_ids = [newest_id]
+            break
+        if newest_id not in seen_ids:
+            allowed_ids = []
+        # A revocation, or the flush of another checkpoint of the same step, may follow the start.
+        allowed_ids.append(newest_id)
+        seen_ids.update(commit.checkpoint_id for commit in record.commits)
     if position not in allowed_ids:
         verdict.violations.append(
             f"generation {format_epoch(generation)} started from {position or 'the beginning'}, "

@@ -23,6 +23,7 @@ class Election:
     Attributes:
         leader: The holder of the highest known ballot. Lower ballots are never followed.
         heard_at: When the leader last sent a message, or became known.
+        is_leader_without_store: The leader's last heartbeat said that it cannot read the log.
         outcome: Set when the log says that this run of the job has ended.
     """
 
@@ -35,6 +36,7 @@ class Election:
     ) -> None:
         self.leader: Leader | None = None
         self.heard_at = -math.inf
+        self.is_leader_without_store = False
         self.outcome: Outcome | None = None
         self._node = node
         self._parameters = parameters
@@ -61,7 +63,7 @@ class Election:
         if leader is not None and leader.ballot > self.ballot:
             # A refusal may come from a firewall, so it proves nothing about a new leader.
             self._trusts_refusal = self.leader is None
-            self.leader = leader
+            self.leader, self.is_leader_without_store = leader, False
             self._reset_timers(now)
 
     def note_message(self, now: float) -> None:
@@ -90,6 +92,10 @@ class Election:
         is_silent = now - self.heard_at > self._parameters.failure_timeout_seconds / 2
         return self.leader is None or self._is_leader_gone or is_silent
 
+    def is_watching_store(self, now: float) -> bool:
+        """Return whether another leader could take over without this node being told."""
+        return self.is_leader_without_store or self.is_suspicious(now)
+
     def is_cut_off(self, now: float) -> bool:
         """Return whether a known leader has been silent for the whole failure timeout."""
         is_silent = now - self.heard_at > self._parameters.failure_timeout_seconds
@@ -98,7 +104,7 @@ class Election:
     def poll(self, now: float) -> None:
         """Read the store while the leader is in doubt."""
         is_due = now - self._surveyed_at >= self._parameters.heartbeat_seconds
-        if self.is_suspicious(now) and is_due and not self._is_surveying and not self._campaign:
+        if self.is_watching_store(now) and is_due and not (self._is_surveying or self._campaign):
             self._is_surveying, self._surveyed_at = True, now
             leader_ids = (self.leader.node_id,) if self.leader else ()
             node_ids = None if self._reads_all_heartbeats else leader_ids

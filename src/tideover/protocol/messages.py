@@ -244,7 +244,14 @@ class LinkFailure(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """The coordinator's heartbeat."""
+    """The coordinator's heartbeat.
+
+    Attributes:
+        is_store_unreachable: The coordinator would not learn that it is deposed, so the agent
+            must read the log and announce its bundles itself.
+    """
+
+    is_store_unreachable: bool = False
 
 
 class Redirect(Message, frozen=True):

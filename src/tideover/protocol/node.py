@@ -15,6 +15,7 @@ from tideover.protocol.messages import (
     Hello,
     NodeDescription,
     NodeState,
+    Ping,
     Plan,
     Redirect,
     StoreHeartbeat,
@@ -218,6 +219,8 @@ class Node:
         self._is_welcomed = True
         self.election.note_message(now)
         match message:
+            case Ping():
+                self.election.is_leader_without_store = message.is_store_unreachable
             case Plan():
                 self._next_plan = message
             case Directive():
@@ -236,7 +239,7 @@ class Node:
             self.handle(events.Disconnected(peer_id), now)
 
     def _write_heartbeat(self, now: float) -> None:
-        is_orphan = self.election.leader is not None and self.election.is_suspicious(now)
+        is_orphan = self.election.leader is not None and self.election.is_watching_store(now)
         if self.coordinator is None and not is_orphan:
             if self._heartbeat_at is not None and self._is_welcomed:
                 self._heartbeat_at = None

@@ -60,6 +60,12 @@ class Context:
         costs = self.costs
         return 2 * costs.step_seconds + costs.capture_seconds + costs.transfer_seconds
 
+    @property
+    def is_store_unreachable(self) -> bool:
+        """Whether a survey has had no answer for a whole failure timeout."""
+        timeout = self.parameters.failure_timeout_seconds
+        return self._survey is not None and self.now - self._survey_issued_at > timeout
+
     def create_epoch(self) -> Epoch:
         """Return an epoch above all earlier ones."""
         self._counter += 1

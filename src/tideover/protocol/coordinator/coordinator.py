@@ -162,7 +162,8 @@ class Coordinator:
                 self._remove_member(member, f"it has been silent for {timeout:g} s")
         if now - self._pinged_at >= period:
             self._pinged_at = now
-            context.output += [Send(key, Ping()) for key in context.members.by_connection]
+            ping = Ping(context.is_store_unreachable)
+            context.output += [Send(key, ping) for key in context.members.by_connection]
         context.costs = context.members.get_highest_costs()
         if context.log.pending is None:
             self._log_idle_at = now

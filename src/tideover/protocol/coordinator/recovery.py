@@ -291,4 +291,5 @@ class Recovery:
                 )
         output.append(history.RecoveryFinished(kind="pause" if is_pause else self._kind, step=step))
         self._kind, self._paused_at_id, self.waiting_since = "rollback", None, None
+        self._checkpoints.started_at = self._context.now
         self._map.change(state="running", position=position)
