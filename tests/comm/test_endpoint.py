@@ -314,8 +314,7 @@ def test_wait_until_serves_control_when_not_attached():
 
 @pytest.mark.parametrize("group_size", [2, 6])
 def test_no_wake_up_is_lost_when_ranks_never_poll(group_size, monkeypatch):
-    monkeypatch.setattr(endpoint_module, "_POLLS_PER_CLOCK_READ", 0)
-    monkeypatch.setattr(endpoint_module, "POLL_SECONDS", 0)
+    monkeypatch.setattr(Endpoint, "_yield_core", lambda self: False)
     # A lost wake-up then blocks until the harness's timeout.
     monkeypatch.setattr(endpoint_module, "BLOCKED_REPORT_SECONDS", 0)
 

@@ -26,11 +26,13 @@ from tideover.comm.shared_memory import GroupChannels, fence_memory
 from tideover.errors import ProgramError
 
 BLOCKED_REPORT_SECONDS = 1.0
-# A waiting rank polls for this long before it sleeps, which avoids the wake-up latency. It sleeps
-# sooner once other threads have used its core for CONTENTION_SECONDS. See journal/transport.md.
+# A waiting rank polls for this long before it sleeps, which avoids the wake-up latency.
 POLL_SECONDS = 0.01
-CONTENTION_SECONDS = 0.0002
-_POLLS_PER_CLOCK_READ = 16
+# A yield that lasts longer gave the core to a busy thread. Polling would then lose a time slice
+# per message, so the rank sleeps instead for a multiple of that time. See journal/transport.md.
+_CONTENDED_YIELD_SECONDS = 0.0005
+_POLL_SUSPENSION_FACTOR = 16
+_MAX_POLL_SUSPENSION_SECONDS = 0.25
 _DIRECT_POLLS = range(64)
 _PREDICATE_INTERVAL_SECONDS = 0.05
 _MAX_EVENT_COUNT = 32
@@ -71,6 +73,7 @@ class Endpoint:
         self._epoll = select.epoll()
         self._epoll.register(self._control_descriptor, select.EPOLLIN)
         self._staging_buffer = allocate_buffer(STAGING_BUFFER_BYTES)
+        self._poll_resume_time = 0.0
         self._reset()
 
     def _reset(self) -> None:
@@ -237,10 +240,11 @@ class Endpoint:
         link = self._receive_links.get(receive.source)
         if link is not None and not self._backlog:
             for _ in _DIRECT_POLLS:
-                if not link.read():
-                    os.sched_yield()
-                elif receive.is_complete:
+                has_moved = link.read()
+                if receive.is_complete:
                     return
+                if not (has_moved or self._yield_core()):
+                    break
         self.wait(receive)
 
     def receive_collective(
@@ -260,7 +264,8 @@ class Endpoint:
                     matcher.matched_count += 1
                     matcher.arrived_count += 1
                     return taken_payload
-                os.sched_yield()
+                if not self._yield_core():
+                    break
         receive = Receive(source, context, tag, buffer, signature)
         matcher.post(receive)
         self.wait(receive)
@@ -278,19 +283,10 @@ class Endpoint:
 
     def wait_for_progress(self, describe: Callable[[], str]) -> None:
         """Block until bytes move. `describe` names the blocked call."""
-        start_time = start_cpu_time = 0.0
-        while True:
-            for _ in range(_POLLS_PER_CLOCK_READ):
-                os.sched_yield()
-                if self.poll():
-                    return
-            if not start_time:
-                start_time, start_cpu_time = time.monotonic(), time.thread_time()
-                continue
-            elapsed_seconds = time.monotonic() - start_time
-            preempted_seconds = elapsed_seconds - (time.thread_time() - start_cpu_time)
-            if elapsed_seconds > POLL_SECONDS or preempted_seconds > CONTENTION_SECONDS:
-                break
+        start_time = time.monotonic()
+        while time.monotonic() - start_time < POLL_SECONDS and self._yield_core():
+            if self.poll():
+                return
         while (timeout := start_time + BLOCKED_REPORT_SECONDS - time.monotonic()) > 0:
             if self._sleep(timeout):
                 return
@@ -301,6 +297,19 @@ class Endpoint:
                 pass
         finally:
             self._host.report_blocked(None)
+
+    def _yield_core(self) -> bool:
+        """Let other threads run between two polls. Return False if polling is suspended."""
+        start_time = time.monotonic()
+        if start_time < self._poll_resume_time:
+            return False
+        os.sched_yield()
+        end_time = time.monotonic()
+        if end_time - start_time > _CONTENDED_YIELD_SECONDS:
+            self._poll_resume_time = end_time + min(
+                _POLL_SUSPENSION_FACTOR * (end_time - start_time), _MAX_POLL_SUSPENSION_SECONDS
+            )
+        return True
 
     def _sleep(self, timeout: float | None) -> bool:
         """Wait for one event of any kind, and return whether bytes moved."""

@@ -328,4 +328,3 @@ class SocketLink(Link):
             self.matcher.arrived_count += 1
             start += size
         self._partial_header = staged[start:end].tobytes() if start < end else b""
-        return True
