@@ -67,6 +67,7 @@ class FaultInjector:
             return [other for other in hosts if other.id in holder_ids] or [host]
         preferred_ids = {
             "coordinator": (self._coordinator_id,),
+            "follower": [h.id for h in hosts if h.instances and h.id != self._coordinator_id],
             "source": self._source_ids,
             "target": self._target_ids,
         }.get(selector, (selector,))
@@ -97,9 +98,13 @@ class FaultInjector:
             host.pause_count += 1
             self._world.call_later(duration, host.unpause)
 
-    def _inject_partition(self, hosts, duration):
+    def _inject_isolation(self, hosts, duration):
+        """Cut the hosts off from all other nodes, but not from the store."""
         links = self._list_outgoing_links(hosts)
         self._block(links + [(target, source) for source, target in links], duration)
+
+    def _inject_partition(self, hosts, duration):
+        self._inject_isolation(hosts, duration)
         if self._world.draw_bool():
             self._inject_store_partition(hosts, duration)
 

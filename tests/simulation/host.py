@@ -188,10 +188,21 @@ class Host:
     def _stop_instance(self, order):
         self.instances.pop(order.instance_id).stop()
 
-    def _command_instance(self, order, method, *arguments):
+    def _command_instance(self, order):
         instance = self.instances[order.instance_id]
-        if instance.is_alive:
-            method(instance, *arguments)
+        match order if instance.is_alive else None:
+            case instructions.SetLimit():
+                instance.set_limit(order.checkpoint_id)
+            case instructions.Capture():
+                instance.capture(order)
+            case instructions.CancelCut():
+                instance.cancel_cut()
+            case instructions.Load():
+                instance.load(order.checkpoint_id)
+            case instructions.Resume():
+                instance.resume(order.generation)
+            case instructions.ReturnFromRun():
+                instance.return_from_run()
 
     def _start_operation(self, kind, key, attempt, *arguments):
         """Call `attempt` after a transfer time, and again while it returns False."""
@@ -208,6 +219,9 @@ class Host:
         scenario = self.world.scenario
         seconds = scenario.transfer_seconds if kind == "fetch" else scenario.upload_seconds
         self.call_later(self.world.draw(seconds), run)
+
+    def _cancel_operation(self, kind, key):
+        self._operations.pop((kind, key), None)
 
     def _start_fetch(self, order):
         deadline = self.world.now + self.world.parameters.failure_timeout_seconds
@@ -279,13 +293,6 @@ class Host:
         self.world.observe_exit(self, order.outcome)
 
 
-def _create_command(method, get_argument=None):
-    def command(host, order):
-        host._command_instance(order, method, *([get_argument(order)] if get_argument else []))
-
-    return command
-
-
 _HANDLERS = {
     instructions.Connect: Host._connect,
     instructions.Send: Host._send,
@@ -297,18 +304,16 @@ _HANDLERS = {
     instructions.ApplyPlan: Host._apply_plan,
     instructions.StartInstance: Host._start_instance,
     instructions.StopInstance: Host._stop_instance,
-    instructions.SetLimit: _create_command(Instance.set_limit, lambda order: order.checkpoint_id),
-    instructions.Capture: _create_command(Instance.capture, lambda order: order),
-    instructions.CancelCut: _create_command(Instance.cancel_cut),
-    instructions.Load: _create_command(Instance.load, lambda order: order.checkpoint_id),
-    instructions.Resume: _create_command(Instance.resume, lambda order: order.generation),
-    instructions.ReturnFromRun: _create_command(Instance.return_from_run),
+    instructions.SetLimit: Host._command_instance,
+    instructions.Capture: Host._command_instance,
+    instructions.CancelCut: Host._command_instance,
+    instructions.Load: Host._command_instance,
+    instructions.Resume: Host._command_instance,
+    instructions.ReturnFromRun: Host._command_instance,
     instructions.StartFetch: Host._start_fetch,
-    instructions.CancelFetch: lambda host, order: host._operations.pop(("fetch", order.key), None),
+    instructions.CancelFetch: lambda host, order: host._cancel_operation("fetch", order.key),
     instructions.StartUpload: Host._start_upload,
-    instructions.CancelUpload: lambda host, order: host._operations.pop(
-        ("upload", order.key), None
-    ),
+    instructions.CancelUpload: lambda host, order: host._cancel_operation("upload", order.key),
     instructions.ReleaseBundle: Host._release_bundle,
     instructions.PublishOutput: Host._publish_output,
     instructions.SetUploadRate: lambda host, order: None,

@@ -37,9 +37,10 @@ class Invariants:
             return
         since = world.now - SETTLING_TIMEOUTS * world.parameters.failure_timeout_seconds
         hosts = [host for host in world.get_live_hosts() if host.disturbed_until < since]
+        stored_keys = {key for key in world.store.bundles if world.store.upload_times[key] < since}
         require(
             not all(
-                self._is_valid_in(world.store.bundles, world.store.corrupt_keys, key)
+                self._is_valid_in(stored_keys, world.store.corrupt_keys, key)
                 or any(self._is_valid_in(host.cache, host.corrupt_keys, key) for host in hosts)
                 for key in ((record.checkpoint_id, group) for group in self._groups)
             ),

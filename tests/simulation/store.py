@@ -20,6 +20,7 @@ class Store:
         self.records = [Record(index=0, kind="job", job=job)]
         self.heartbeats = {}
         self.bundles = {}
+        self.upload_times = {}
         self.corrupt_keys = set()
         self.outage_count = 0
         self.flaky_count = 0
@@ -63,6 +64,7 @@ class Store:
 
     def put_bundle(self, key, bundle):
         self.bundles[key] = bundle
+        self.upload_times[key] = self._world.now
         self.corrupt_keys.discard(key)
 
     def collect_garbage(self, kept_ids, epoch):

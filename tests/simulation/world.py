@@ -18,7 +18,7 @@ RECOVERY_BOUND_SECONDS = 90.0
 class World(Scheduler):
     """Runs one scenario. The same scenario always gives the same history."""
 
-    def __init__(self, scenario, trace=None, invariants_type=Invariants):
+    def __init__(self, scenario, trace=None):
         super().__init__()
         self.scenario = scenario
         self.parameters = scenario.create_parameters()
@@ -33,7 +33,7 @@ class World(Scheduler):
         self._start_index = 0
         self.network = Network(self)
         self.store = Store(self)
-        self.invariants = invariants_type(self)
+        self.invariants = Invariants(self)
         self._injector = FaultInjector(self)
         self._start_cluster()
 

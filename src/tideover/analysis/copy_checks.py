@@ -98,17 +98,18 @@ def check_revocations(evidence: Evidence, copies: Copies, verdict: Verdict) -> i
             causes = {entry.cause for entry in copies.unusable.get(key, ())}
             if "output" in causes:
                 holder_sets.append(set[str]())
-            elif "store" in causes or not copies.is_stored(key, digest, time):
+            elif "store" in causes or commit.level == "memory":
                 corrupt_ids = {
                     entry.node_id for entry in copies.released.get(key, ()) if entry.is_corrupt
                 }
-                holder_sets.append(
-                    {
-                        node_id
-                        for node_id in copies.list_holders(key, digest, time, time) - corrupt_ids
-                        if evidence.lifetimes.get(node_id, (0, -math.inf))[1] > time
-                    }
-                )
+                holder_ids = {
+                    node_id
+                    for node_id in copies.list_holders(key, digest, time, time) - corrupt_ids
+                    if evidence.lifetimes.get(node_id, (0, -math.inf))[1] > time
+                }
+                if "store" not in causes and copies.is_stored(key, digest, time):
+                    holder_ids.add("store")
+                holder_sets.append(holder_ids)
         if all(holder_sets):
             verdict.add_finding(
                 f"record {record.index} revokes step {commit.step}, although every group had a "

@@ -42,12 +42,13 @@ class Election:
         self._parameters = parameters
         self._start_index = start_index
         self._output = output
-        self._heartbeats = HeartbeatTracker()
+        self._heartbeats = HeartbeatTracker(parameters.failure_timeout_seconds)
         self._campaign: Record | None = None
         self._is_surveying = False
         self._surveyed_at = -math.inf
         self._watched_since: float | None = None
         self._trusts_refusal = True
+        self._has_had_leader = False
         self._is_leader_gone = False
         self._reads_all_heartbeats = False
         self._term_count = 0
@@ -68,7 +69,7 @@ class Election:
 
     def note_message(self, now: float) -> None:
         """The leader sent a message."""
-        self._trusts_refusal = True
+        self._trusts_refusal = self._has_had_leader = True
         self._reset_timers(now)
 
     def note_refusal(self) -> None:
@@ -119,8 +120,8 @@ class Election:
         if self.outcome is not None or (not self.is_suspicious(now) and not self._is_vacant(tail)):
             return
         if self._watched_since is None:
-            self._watched_since = now
-        if self._is_vacant(tail) or self._is_leader_gone or self._should_depose():
+            self._watched_since = self._heartbeats.watched_seconds
+        if self._is_vacant(tail) or self._is_leader_known_gone() or self._should_depose():
             ballot = (self.ballot[0] + 1, 0)
             self.campaign_base = tail
             self._campaign = tail.with_leader(
@@ -151,24 +152,30 @@ class Election:
             self.outcome = outcome
         self.learn(record.leader, now)
 
+    def _get_watched_seconds(self) -> float:
+        return self._heartbeats.watched_seconds - (self._watched_since or 0.0)
+
     def _is_vacant(self, tail: Record) -> bool:
         return (tail.leader is None or tail.outcome is not None) and tail.ballot >= self.ballot
 
+    def _is_leader_known_gone(self) -> bool:
+        """A leader known only from the log may have a delegate that has yet to record itself."""
+        is_overdue = self._get_watched_seconds() >= self._parameters.failure_timeout_seconds / 2
+        return self._is_leader_gone and (self._has_had_leader or is_overdue)
+
     def _should_depose(self) -> bool:
-        # Judge by the time at which the survey was issued: a slow read is old when it arrives.
-        read_at, timeout = self._surveyed_at, self._parameters.failure_timeout_seconds
-        alive = self._heartbeats.list_alive(read_at - timeout)
+        timeout, alive = self._parameters.failure_timeout_seconds, self._heartbeats.list_alive()
         leader_id = self.leader.node_id if self.leader else None
         member_count = next(
             (heartbeat.member_count for heartbeat in alive if heartbeat.node_id == leader_id), None
         )
         self._reads_all_heartbeats = member_count is not None
-        if self._watched_since is None or read_at - self._watched_since < timeout:
+        if self._get_watched_seconds() < timeout:
             return False
         if member_count is None:
             return True
         # A node that has led before waits longer, in case it is the one that is isolated.
-        if read_at - self._watched_since < timeout * (1 + min(self._term_count, 4)):
+        if self._get_watched_seconds() < timeout * (1 + min(self._term_count, 4)):
             return False
         cut_off_ids = {heartbeat.node_id for heartbeat in alive if heartbeat.is_cut_off}
         return len(cut_off_ids | {self._node.node_id}) > member_count

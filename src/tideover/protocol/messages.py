@@ -255,7 +255,7 @@ class Ping(Message, frozen=True):
 
 
 class Redirect(Message, frozen=True):
-    """The sender is not the coordinator. `leader` is the newest one that it knows."""
+    """The sender does not lead, or no longer follows the receiver, and knows of `leader`."""
 
     leader: Leader | None
 

@@ -67,6 +67,9 @@ class Node:
                 self._handle_leader_message(event.message, now)
             case events.Received(message=Hello() as hello):
                 self._early_hellos[event.connection_id] = hello
+            case events.Received(message=Redirect(leader=leader)):
+                self.election.learn(leader, now)
+                self._advance_coordinator(now)
             case events.Received() if self.coordinator:
                 self.coordinator.handle(event, now)
             case events.Disconnected() if event.connection_id == self._connection_id:
@@ -175,6 +178,9 @@ class Node:
             self._connected_ballot != self.election.ballot
             or silent_seconds > parameters.failure_timeout_seconds
         ):
+            # A deposed coordinator that took this for a lost node would roll the others back.
+            if self._connected_ballot != self.election.ballot:
+                self._output.append(Send(self._connection_id, Redirect(leader)))
             self._output.append(Disconnect(self._connection_id))
             self._forget_connection()
         if self._connection_id is None:

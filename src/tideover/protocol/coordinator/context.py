@@ -35,7 +35,7 @@ class Context:
         self.groups = range(parameters.group_count)
         self.members = Members()
         self.log = LogWriter(tail, output)
-        self.heartbeats = HeartbeatTracker()
+        self.heartbeats = HeartbeatTracker(parameters.failure_timeout_seconds)
         self.costs = Measurements()
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count

@@ -11,7 +11,8 @@ class RestorePoint:
         self._context = context
         # After a stop record no node of the earlier run is left, so waiting for one is useless.
         self._abandoned_ids = set(context.log.list_referenced_ids() if are_holders_gone else ())
-        self._missing: tuple[str, float] | None = None
+        self._missing_id: str | None = None
+        self._missing_since = self._watched_since = 0.0
 
     def is_settled(self) -> bool:
         """Return whether the log's newest commit, or the absence of any, may be acted on."""
@@ -28,7 +29,7 @@ class RestorePoint:
         ]
         is_unusable = commit.checkpoint_id in context.unusable_ids
         if not missing_groups and not is_unusable:
-            self._missing = None
+            self._missing_id = None
             return True
         if pending is None and (is_unusable or self._is_lost(commit, missing_groups)):
             self._revoke(commit, missing_groups)
@@ -37,17 +38,18 @@ class RestorePoint:
     def _is_lost(self, commit: Commit, missing_groups: list[int]) -> bool:
         context = self._context
         timeout = context.parameters.failure_timeout_seconds
-        if self._missing is None or self._missing[0] != commit.checkpoint_id:
-            self._missing = (commit.checkpoint_id, context.now)
+        watched_seconds = context.heartbeats.watched_seconds
+        if self._missing_id != commit.checkpoint_id:
+            self._missing_id = commit.checkpoint_id
+            self._missing_since, self._watched_since = context.now, watched_seconds
         context.request_full_survey()
         wait_seconds = 0 if commit.checkpoint_id in self._abandoned_ids else 2 * timeout
-        if context.surveyed_since < self._missing[1] + wait_seconds:
+        is_surveyed = context.surveyed_since >= self._missing_since
+        if not is_surveyed or watched_seconds - self._watched_since < wait_seconds:
             return False
         # A holder that is cut off but still writes heartbeats will be back.
         promised_keys = {
-            key
-            for heartbeat in context.heartbeats.list_alive(context.surveyed_since - timeout)
-            for key in heartbeat.bundles
+            key for heartbeat in context.heartbeats.list_alive() for key in heartbeat.bundles
         }
         return any((commit.checkpoint_id, group) not in promised_keys for group in missing_groups)
 

@@ -1,0 +1,139 @@
+"""Deliberate protocol defects. Each function patches the production state machines."""
+
+from msgspec.structs import replace
+
+from tests.simulation.ranks import Instance
+from tideover.protocol.cache import CacheState
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.coordinator import Coordinator
+from tideover.protocol.coordinator.recovery import Recovery
+from tideover.protocol.coordinator.restore_point import RestorePoint
+from tideover.protocol.coordinator.transfers import Transfers
+from tideover.protocol.identifiers import parse_epoch
+from tideover.protocol.instance import InstanceState
+from tideover.protocol.records import Record
+
+
+def commit_on_one_copy(monkeypatch):
+    protect = Transfers.protect
+
+    def protect_weakly(self, key, digest, **options):
+        protect(self, key, digest, **options)
+        return bool(self._context.members.list_holders(key, digest))
+
+    monkeypatch.setattr(Transfers, "protect", protect_weakly)
+
+
+def release_early(monkeypatch):
+    """Release the newest commit as soon as the next checkpoint is captured."""
+    list_retained_ids = Coordinator._list_retained_ids
+
+    def list_fewer_ids(self):
+        attempt, newest = self._checkpoints.attempt, self._context.log.tail.newest_commit
+        is_released = attempt and attempt.is_captured and newest and not attempt.is_output
+        retained_ids = list_retained_ids(self)
+        return tuple(
+            item for item in retained_ids if not (is_released and item == newest.checkpoint_id)
+        )
+
+    monkeypatch.setattr(Coordinator, "_list_retained_ids", list_fewer_ids)
+
+
+def skip_epoch_check(monkeypatch):
+    """Let running ranks of an older generation pass for ranks that have rolled back."""
+    reconcile, resume = InstanceState.reconcile, Instance.resume
+
+    def reconcile_without_check(self, order, plan, directive, ballot):
+        is_stale = self.report.generation != plan.header.generation
+        if self.report.phase == "running" and is_stale and order.position:
+            self._hold(order.position, self._held_step)
+        reconcile(self, order, plan, directive, ballot)
+
+    def resume_in_any_phase(instance, generation):
+        if instance.phase != "held":
+            instance._interruption_count += 1
+            instance.phase = "held"
+        resume(instance, generation)
+
+    monkeypatch.setattr(InstanceState, "reconcile", reconcile_without_check)
+    monkeypatch.setattr(Instance, "resume", resume_in_any_phase)
+
+
+def accept_piece_of_another_step(monkeypatch):
+    """Load the group's oldest cached checkpoint in place of the ordered one."""
+    load = InstanceState._load
+
+    def load_oldest(self, order):
+        launch_id = self.report.launch_id
+        cached_ids = [
+            checkpoint_id
+            for (checkpoint_id, group), digest in self._cache.digests.items()
+            if digest and group == self._group and checkpoint_id != launch_id
+        ]
+        if cached_ids and order.position:
+            phase = self.report.phase
+            load(self, replace(order, position=min(cached_ids, key=parse_epoch), digest=None))
+            if self.report.phase != phase:
+                self._loading = (order.position, self._loading[1])
+
+    monkeypatch.setattr(InstanceState, "_load", load_oldest)
+
+
+def restore_older_commit(monkeypatch):
+    """Roll back to the store level although a newer commit is in memory."""
+    advance, newest_commit = Recovery.advance, Record.newest_commit.fget
+    older_commit = property(lambda self: self.newest_store_commit or newest_commit(self))
+
+    def advance_with_older_commit(self):
+        with monkeypatch.context() as context:
+            context.setattr(Record, "newest_commit", older_commit)
+            advance(self)
+
+    list_retained_ids = Coordinator._list_retained_ids
+    monkeypatch.setattr(Recovery, "advance", advance_with_older_commit)
+    monkeypatch.setattr(
+        Coordinator,
+        "_list_retained_ids",
+        lambda self: (*list_retained_ids(self), *self._context.log.list_referenced_ids()),
+    )
+
+
+def revoke_without_cause(monkeypatch):
+    """Revoke the newest commit at every rollback."""
+    start = Recovery.start
+
+    def start_and_revoke(self, *arguments):
+        start(self, *arguments)
+        log = self._context.log
+        if log.tail.newest_commit and not log.pending:
+            RestorePoint._revoke(self._restore_point, log.tail.newest_commit, [0])
+
+    monkeypatch.setattr(Recovery, "start", start_and_revoke)
+
+
+def publish_before_commit(monkeypatch):
+    """Publish the output files of every capture at once."""
+    add_bundle = CacheState._add_bundle
+
+    def add_and_publish(self, key, digest):
+        add_bundle(self, key, digest)
+        self._publish(key, is_final=False)
+
+    monkeypatch.setattr(CacheState, "_add_bundle", add_and_publish)
+
+
+def relaunch_on_notice(monkeypatch):
+    """Restart all ranks in place of a takeover."""
+    schedule = Coordinator._schedule_checkpoints
+
+    def schedule_relaunch(self):
+        if self._map.standbys:
+            self._takeovers.relaunch_reason = "injected"
+        schedule(self)
+
+    monkeypatch.setattr(Coordinator, "_schedule_checkpoints", schedule_relaunch)
+
+
+def never_checkpoint_again(monkeypatch):
+    """Ignore the bound on lost work."""
+    monkeypatch.setattr(Checkpoints, "get_interval", lambda self: 1e9)

@@ -1,0 +1,163 @@
+"""Named races, each with the outcome that the protocol must reach.
+
+A race depends on timing, so each scenario runs with several seeds. `node-0` to `node-2` run the
+ranks at first, and `node-3` is the spare.
+"""
+
+import dataclasses
+import pickle
+
+import pytest
+
+from tests.simulation.run import run_scenario
+from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
+from tideover.analysis.summary import summarize
+from tideover.protocol import history
+
+SEED_COUNT = 6
+
+
+def run_seeds(*faults, seed_count=SEED_COUNT, **settings):
+    scenario = Scenario(faults=faults, **settings)
+    return [run_scenario(dataclasses.replace(scenario, seed=seed)) for seed in range(seed_count)]
+
+
+def select_entries(world, entry_type):
+    return [entry for entry in world.entries if isinstance(entry, entry_type)]
+
+
+def list_counts(worlds, name):
+    return [getattr(summarize(world.entries, "finished"), name) for world in worlds]
+
+
+def test_delegate_without_a_plan_adopts_the_running_ranks():
+    worlds = run_seeds(
+        Fault(3, "reclaim", "all", 12), group_count=1, spare_count=0, forbidden_counts=LOSS_COUNTS
+    )
+    assert list_counts(worlds, "takeover_count") == [1] * SEED_COUNT
+
+
+def test_hold_survives_a_delegation_just_before_the_deadline():
+    worlds = run_seeds(
+        Fault(2, "reclaim", "all", 12),
+        boot_seconds=11,
+        step_count=50,
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=20,
+    )
+    assert max(list_counts(worlds, "takeover_count")) == 3
+
+
+def test_newcomer_does_not_depose_a_delegate_after_a_store_outage():
+    worlds = run_seeds(
+        Fault(2, "store_outage", duration=10),
+        Fault(2.5, "reclaim", "coordinator", 8),
+        step_count=50,
+        forbidden_counts=LOSS_COUNTS,
+    )
+    assert all(world.store.records[-1].ballot == (1, 1) for world in worlds)
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        # The coordinator's first read after the outage cannot show a heartbeat change.
+        (
+            Fault(3, "isolation", "coordinator", 25),
+            Fault(3.2, "store_outage", duration=14),
+        ),
+        # The other holders still follow a coordinator that cannot learn of its successor.
+        (
+            Fault(3, "store_partition", "coordinator", 25),
+            Fault(4, "isolation", "follower", 4),
+        ),
+    ],
+    ids=["after_a_store_outage", "behind_a_deposed_coordinator"],
+)
+def test_live_holders_block_the_revocation(faults):
+    worlds = run_seeds(*faults, spare_count=0, settings={"store_interval_seconds": 100})
+    assert list_counts(worlds, "revocation_count") == [0] * SEED_COUNT
+
+
+def test_cut_off_node_does_not_depose_a_healthy_coordinator():
+    worlds = run_seeds(
+        Fault(1, "isolation", "follower", 30), Fault(4, "store_outage", duration=8), step_count=80
+    )
+    assert all(world.store.records[-1].ballot == (1, 0) for world in worlds)
+
+
+def test_paused_coordinator_wakes_after_its_successor_started():
+    worlds = run_seeds(Fault(2, "pause", "coordinator", 12, trigger="commit"), step_count=50)
+    assert all(world.store.records[-1].ballot == (2, 0) for world in worlds)
+    assert list_counts(worlds, "revocation_count") == [0] * SEED_COUNT
+
+
+def test_loss_of_every_node_resumes_from_the_store():
+    for world in run_seeds(Fault(9, "silent_kill", "all")):
+        assert select_entries(world, history.RecoveryFinished)[-1].step > 0
+        assert any(entry.source == "store" for entry in select_entries(world, history.BundleHeld))
+
+
+def test_loss_of_both_copies_revokes_explicitly():
+    worlds = run_seeds(
+        Fault(5, "kill", "node_and_replica"), settings={"store_interval_seconds": 100}
+    )
+    assert list_counts(worlds, "revocation_count") == [1] * SEED_COUNT
+
+
+def test_squeeze_of_a_failure_domain_and_a_replica_pair_loses_nothing():
+    worlds = run_seeds(
+        Fault(2, "reclaim", "failure_domain", 12),
+        Fault(3, "reclaim", "node_and_replica", 12),
+        Fault(9, "reclaim", "newest", 12),
+        group_count=16,
+        failure_domain_count=4,
+        boot_seconds=6,
+        step_count=50,
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=2,
+    )
+    assert min(list_counts(worlds, "takeover_count")) >= 4
+
+
+def test_ranks_are_packed_without_capacity_and_move_back():
+    worlds = run_seeds(
+        Fault(2, "no_capacity", "follower", 24),
+        spare_count=0,
+        step_count=80,
+        free_memory_bytes=10**9,
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=2,
+    )
+    assert list_counts(worlds, "takeover_count") == [2, 2]
+
+
+def test_link_that_keeps_failing_gets_one_end_evicted():
+    worlds = run_seeds(Fault(2, "link_failure", "follower", 1000), group_count=5)
+    assert max(world.now for world in worlds) < 100
+    problems = [entry for world in worlds for entry in select_entries(world, history.Problem)]
+    assert any(problem.message.startswith("evicting") for problem in problems)
+
+
+def test_program_error_stops_the_job_and_the_resume_finishes_it():
+    for world in run_seeds(Fault(4, "program_error", "follower")):
+        outcomes = [entry.outcome.state for entry in select_entries(world, history.JobEnded)]
+        assert outcomes == ["failed", "finished"]
+
+
+def test_state_stays_bounded_over_many_checkpoints_and_replacements():
+    def measure_state_bytes(replacement_count):
+        kinds = ["reclaim", "reclaim", "kill"] * replacement_count
+        faults = [Fault(2 + 5 * i, kinds[i], "follower", 4) for i in range(replacement_count)]
+        (world,) = run_seeds(
+            *faults,
+            step_count=12 * replacement_count,
+            settings={"checkpoint_interval_seconds": 0.5},
+            seed_count=1,
+        )
+        machine = world.hosts[world.store.records[-1].leader.node_id].machine
+        return len(pickle.dumps(machine)), len(world.store.bundles)
+
+    (short_bytes, _), (long_bytes, bundle_count) = map(measure_state_bytes, (10, 60))
+    assert long_bytes < 1.25 * short_bytes
+    assert bundle_count <= 3 * 5
