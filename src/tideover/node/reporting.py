@@ -83,6 +83,7 @@ class SupervisedReporter:
 
     async def run(self) -> None:
         asyncio.get_running_loop().add_reader(self._connection.fileno(), self._receive_available)
+        self._connection.setblocking(True)  # uvloop makes a polled descriptor non-blocking.
 
     async def flush(self) -> None:
         pass
