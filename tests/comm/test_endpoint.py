@@ -248,6 +248,16 @@ def test_lost_link_is_reported_once_and_replaced_after_a_drop():
     assert departed.comm.recv() == "again"
 
 
+def test_balances_add_up_to_zero_after_a_group_has_moved():
+    survivor, departed = create_ranks(1)
+    for sender, receiver in [(survivor, departed), (departed, survivor), (departed, survivor)]:
+        sender.comm.send(None, receiver.comm.rank)
+        receiver.comm.recv()
+    assert survivor.endpoint.message_balance == survivor.endpoint.in_flight_balance == -1
+    survivor.endpoint.drop_connections([1])
+    assert survivor.endpoint.message_balance == survivor.endpoint.in_flight_balance == 0
+
+
 @both_transports
 def test_blocked_call_is_reported_until_bytes_move(group_size, monkeypatch):
     monkeypatch.setattr(endpoint_module, "BLOCKED_REPORT_SECONDS", 0.01)

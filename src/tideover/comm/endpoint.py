@@ -4,6 +4,7 @@ import os
 import select
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from itertools import compress
 from operator import ne
@@ -80,7 +81,7 @@ class Endpoint:
         self.matcher = Matcher(self.rank)
         # Nonblocking receives that the program has not yet completed with a wait or a test.
         self.open_receives: set[Receive] = set()
-        self._sent_count = 0
+        self._sent_counts: defaultdict[int, int] = defaultdict(int)
         self._channels: GroupChannels | None = None
         self._doorbell = -1
         self._sleep_flag = memoryview(bytearray(8)).cast("Q")
@@ -95,12 +96,12 @@ class Endpoint:
     @property
     def message_balance(self) -> int:
         """Messages sent minus messages matched since `attach`."""
-        return self._sent_count - self.matcher.matched_count
+        return sum(self._sent_counts.values()) - sum(self.matcher.matched_counts.values())
 
     @property
     def in_flight_balance(self) -> int:
         """Messages sent minus messages fully arrived since `attach`."""
-        return self._sent_count - self.matcher.arrived_count
+        return sum(self._sent_counts.values()) - sum(self.matcher.arrived_counts.values())
 
     def attach(self, channels: GroupChannels) -> None:
         """Start live communication on unused `channels`, which `detach` closes."""
@@ -153,7 +154,14 @@ class Endpoint:
         self._epoll.register(connection, select.EPOLLIN)
 
     def drop_connections(self, groups: Collection[int]) -> None:
-        """Close the connections to the ranks of `groups`. The next send requests a new one."""
+        """Close the connections to the ranks of `groups`. The next send requests a new one.
+
+        Messages exchanged with those ranks leave both balances. Their replacements count from 0,
+        so the job-wide sums stay right once every survivor has made this call.
+        """
+        for counts in (self._sent_counts, self.matcher.matched_counts, self.matcher.arrived_counts):
+            for peer_rank in [rank for rank in counts if rank // self.group_size in groups]:
+                del counts[peer_rank]
         for link in list(self._socket_links.values()):
             if link.peer_rank // self.group_size in groups:
                 self._close_connection(link)
@@ -223,7 +231,7 @@ class Endpoint:
     ) -> Send | None:
         """Send to a world rank. Return None if `payload` is reusable, else the send to wait for."""
         link = self._send_links.get(destination) or self._open_link(destination)
-        self._sent_count += 1
+        self._sent_counts[destination] += 1
         header = _pack_header(self.matcher.step, context, tag, len(payload), signature)
         send = link.send(header, payload)
         if send is not None:
@@ -261,8 +269,8 @@ class Endpoint:
                     break
                 taken_payload = link.take(matcher.step, context, tag, signature)
                 if taken_payload is not None:
-                    matcher.matched_count += 1
-                    matcher.arrived_count += 1
+                    matcher.matched_counts[source] += 1
+                    matcher.arrived_counts[source] += 1
                     return taken_payload
                 if not self._yield_core():
                     break

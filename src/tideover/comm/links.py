@@ -93,7 +93,7 @@ class Link(ABC):
         self.incoming_offset += received_size
         if self.incoming_offset == message.size:
             message.is_complete = True
-            self.matcher.arrived_count += 1
+            self.matcher.arrived_counts[self.peer_rank] += 1
             self.incoming = message.link = None
 
 
@@ -194,7 +194,7 @@ class RingLink(Link):
                     else:
                         message.buffer[:size] = self._view[start : start + size]
                     message.is_complete = True
-                    self.matcher.arrived_count += 1
+                    self.matcher.arrived_counts[self.peer_rank] += 1
                 size += _HEADER_SIZE
             else:
                 offset = self.incoming_offset
@@ -325,6 +325,6 @@ class SocketLink(Link):
             else:
                 message.buffer[:size] = staged[start : start + size]
             message.is_complete = True
-            self.matcher.arrived_count += 1
+            self.matcher.arrived_counts[self.peer_rank] += 1
             start += size
         self._partial_header = staged[start:end].tobytes() if start < end else b""

@@ -25,8 +25,8 @@ class Matcher:
     def __init__(self, rank: int) -> None:
         self.rank = rank
         self.step = BETWEEN_STEPS
-        self.matched_count = 0
-        self.arrived_count = 0
+        self.matched_counts: defaultdict[int, int] = defaultdict(int)
+        self.arrived_counts: defaultdict[int, int] = defaultdict(int)
         self.unexpected_count = 0
         # This step's collective calls: their number by context, and the context, sequence number
         # and signature of the newest ones, for error messages.
@@ -133,7 +133,7 @@ class Matcher:
         receive.source = source
         receive.tag = tag
         receive.size = size
-        self.matched_count += 1
+        self.matched_counts[source] += 1
 
     def _consume(self, message: Receive, receive: Receive) -> None:
         self.unexpected[message.source].remove(message)
