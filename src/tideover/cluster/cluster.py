@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 import signal
 import socket
@@ -279,7 +280,8 @@ class Cluster:
         phase = None
         while True:
             try:
-                message = await receive_frame(node.connection, _decoder)
+                # The socket is private, and one printed line can have any length.
+                message = await receive_frame(node.connection, _decoder, max_bytes=math.inf)
             except ProtocolError as error:
                 self.request_stop(f"{node.id} sent an invalid message: {error}")
                 node.kill()

@@ -29,8 +29,6 @@ def describe_entry(entry: history.AnyEntry) -> str | None:
             return f"{entry.member_id} is gone: {entry.reason}"
         case history.RecoveryFinished() if entry.kind != "start" or entry.step > 1:
             return f"{_RECOVERY_VERBS[entry.kind]} step {entry.step}"
-        case history.RecordAppended(kind="revoke"):
-            return f"revoked the checkpoint of step {entry.step}: a piece has no valid copy left"
         case history.CapacityChanged():
             return "waiting for capacity" if entry.is_waiting else "capacity is available again"
         case history.Problem():

@@ -35,11 +35,13 @@ async def read_frame(
 
 
 async def receive_frame(
-    connection: socket.socket, decoder: "msgspec.msgpack.Decoder[Decoded]"
+    connection: socket.socket,
+    decoder: "msgspec.msgpack.Decoder[Decoded]",
+    max_bytes: float = MAX_FRAME_BYTES,
 ) -> Decoded:
     """Read one frame from a non-blocking socket, and no byte beyond it."""
     header = await receive_exactly(connection, _LENGTH.size)
-    return _decode(await receive_exactly(connection, _parse_length(header)), decoder)
+    return _decode(await receive_exactly(connection, _parse_length(header, max_bytes)), decoder)
 
 
 async def receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
@@ -74,10 +76,10 @@ def receive_into_blocking(connection: socket.socket, view: memoryview) -> None:
         view = view[byte_count:]
 
 
-def _parse_length(header: bytes | bytearray) -> int:
+def _parse_length(header: bytes | bytearray, max_bytes: float = MAX_FRAME_BYTES) -> int:
     length: int = _LENGTH.unpack(header)[0]
-    if length > MAX_FRAME_BYTES:
-        raise ProtocolError(f"a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")
+    if length > max_bytes:
+        raise ProtocolError(f"a frame of {length} bytes exceeds the limit of {max_bytes}")
     return length
 
 
