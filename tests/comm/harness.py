@@ -17,15 +17,18 @@ RANK = struct.Struct("<i")
 class LoopbackHost:
     """Connects ranks directly. The control descriptor is the rank's listening socket."""
 
-    def __init__(self, rank, size, group_size, listeners, channels):
+    def __init__(self, rank, size, group_size, listeners, channels, barrier):
         self.rank = rank
         self.listeners = listeners
         self.channels = channels  # By generation, then by group.
+        self.barrier = barrier
         self.control_descriptor = listeners[rank].fileno()
         self.connection_count = 0
         self.endpoint = Endpoint(rank, size, group_size, self)
 
     def attach(self, generation):
+        # A rank that is still in the previous generation would accept a connection and drop it.
+        self.barrier.wait()
         self.endpoint.attach(self.channels[generation][self.rank // self.endpoint.group_size])
 
     def handle_control(self):
@@ -62,12 +65,13 @@ def run_ranks(function, size, group_size, generation_count=1, timeout_seconds=12
         [GroupChannels.create(group_size) for _ in range(0, size, group_size)]
         for _ in range(generation_count)
     ]
+    barrier = context.Barrier(size)
     pipes = [context.Pipe() for _ in range(size)]
 
     def run_rank(rank):
         pipe = pipes[rank][1]
         try:
-            host = LoopbackHost(rank, size, group_size, listeners, channels)
+            host = LoopbackHost(rank, size, group_size, listeners, channels, barrier)
             comm = install_mpi4py(host.endpoint)
             host.attach(0)
             host.endpoint.begin_step(-1)
