@@ -1,0 +1,288 @@
+"""Long fault runs on real processes, each verified against an uninterrupted run.
+
+python -m benchmarks.soak faults --count 1000     every kind, selector and trigger, overlapping
+python -m benchmarks.soak squeeze                 8 of 64 nodes of the scaled lab are reclaimed
+python -m benchmarks.soak endurance               1,500 checkpoints and 200 replacements
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import math
+import os
+import random
+import shutil
+import signal
+import statistics
+import tempfile
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import psutil
+
+from benchmarks.scaled_lab import NOTICE_SECONDS, PIECE_BYTES, ScaledLab
+from tests.faults.driver import FaultDriver, Workload
+from tideover.protocol import history
+
+SQUEEZE_TRACE_PATH = Path(__file__).parents[1] / "examples/traces/squeeze.json"
+KIND_WEIGHTS = {
+    "reclaim": 8,
+    "kill": 5,
+    "pause": 3,
+    "partition": 3,
+    "store_outage": 1,
+    "store_slowdown": 1,
+    "no_capacity": 1,
+}
+SELECTOR_WEIGHTS = {
+    "random": 12,
+    "coordinator": 6,
+    "rank_zero": 3,
+    "largest_state": 3,
+    "newest": 3,
+    "spare": 3,
+    "node_and_replica": 2,
+    "failure_domain": 2,
+    "all": 1,
+}
+# The selectors that have a node only in one phase.
+PHASE_SELECTORS = {
+    "snapshot": [],
+    "commit": [],
+    "store_flush": [],
+    "takeover": ["takeover_source", "takeover_target"],
+    "restore": ["restore_source"],
+}
+FAULTS_PER_BURST = 6
+BURST_SECONDS = 1.5
+STEP_SECONDS = 0.05
+
+
+def choose_weighted(generator, weights):
+    return generator.choices(list(weights), list(weights.values()))[0]
+
+
+def create_fault(generator, time_s):
+    """Return a random event. Its durations lie on both sides of a failure timeout of 1 s."""
+    kind = choose_weighted(generator, KIND_WEIGHTS)
+    fault = {"time_s": time_s, "kind": kind}
+    fault["selector"] = choose_weighted(generator, SELECTOR_WEIGHTS)
+    if generator.random() < 0.35:
+        fault["trigger"] = generator.choice(list(PHASE_SELECTORS))
+        fault["trigger_delay_s"] = generator.choice([0, 0, generator.uniform(0, 0.05)])
+        if PHASE_SELECTORS[fault["trigger"]] and generator.random() < 0.7:
+            fault["selector"] = generator.choice(PHASE_SELECTORS[fault["trigger"]])
+    if fault["selector"] in ("random", "failure_domain") and generator.random() < 0.2:
+        fault.update(count=2, spread_s=generator.uniform(0, 0.5))
+    if kind == "reclaim":
+        fault["notice_s"] = generator.choice([0.05, 0.5, 2, 2])
+        if generator.random() < 0.3:
+            fault["kill_after_s"] = generator.choice([None, generator.uniform(0, 3)])
+    elif kind == "kill":
+        fault["is_silent"] = generator.random() < 0.5
+    else:
+        fault["duration_s"] = generator.uniform(0.1, 2.0)
+    if kind == "partition":
+        fault["store_reachable"] = generator.random() < 0.5
+    if kind == "store_slowdown":
+        fault["bandwidth_factor"] = generator.choice([0.01, 0.1])
+    return fault
+
+
+def create_events(seed, fault_count, period_seconds):
+    """Return bursts of faults, one burst in each period, and two faults in the final output."""
+    generator = random.Random(seed)
+    events = [
+        create_fault(
+            generator,
+            1 + index // FAULTS_PER_BURST * period_seconds + generator.uniform(0, BURST_SECONDS),
+        )
+        for index in range(fault_count)
+    ]
+    return [
+        *events,
+        {"kind": "kill", "selector": "coordinator", "trigger": "final_output"},
+        {"kind": "reclaim", "notice_s": 0.5, "trigger": "final_output"},
+    ]
+
+
+def compute_overlap_share(entries):
+    """Return the share of faults injected during an earlier fault, notice or recovery."""
+    overlapping_count = fault_count = 0
+    end_time, notice_deadlines, is_recovering = 0.0, {}, False
+    for entry in sorted(entries, key=lambda entry: entry.time):
+        match entry:
+            case history.FaultInjected():
+                fault_count += 1
+                last_end_time = max([end_time, *notice_deadlines.values()])
+                overlapping_count += is_recovering or entry.time < last_end_time
+                end_time = max(end_time, entry.time + (entry.duration_seconds or 0))
+            case history.NoticeReceived():
+                notice_deadlines[entry.node_id] = entry.time + entry.notice_seconds
+            case history.NodeKilled():
+                notice_deadlines.pop(entry.member_id, None)
+            case history.RecoveryStarted() | history.RecoveryFinished():
+                is_recovering = isinstance(entry, history.RecoveryStarted)
+    return overlapping_count / fault_count
+
+
+def run_until(job, seconds):
+    """Return `seconds` after the job's first step. The launcher must not exit before that."""
+    start_time = job.wait_for_events(history.RecoveryFinished)[0].time
+    while time.time() < start_time + seconds:
+        assert job.launcher.process.poll() is None, job.launcher.stderr[-4000:]
+        time.sleep(0.2)
+
+
+def print_summary(summary):
+    print("result, files and lines match the uninterrupted run; tideover check passed")
+    print(json.dumps({key: value for key, value in summary.items() if key != "interruptions"}))
+
+
+def run_faults(job, arguments):
+    events = create_events(arguments.seed, arguments.count, arguments.period)
+    seconds = max(event.get("time_s", 0) for event in events) + arguments.period
+    step_count = math.ceil(seconds / STEP_SECONDS) + 100
+    job.workload = Workload(step_count, 0, STEP_SECONDS, output_interval=10)
+    job.start_workload(
+        *("--spares=2", "--failure-timeout=1s", "--pack-delay=1s", "--notice=2s"),
+        *("--checkpoint-interval=300ms", "--store-interval=1s"),
+        *("--store-bandwidth=50MB/s", "--link-bandwidth=50MB/s"),
+        events=events,
+        nodes=arguments.nodes,
+        ranks_per_node=arguments.ranks_per_node,
+        seed=arguments.seed,
+        boot_delays_s=[0, 0.3, 0, 0.1, 1.2],
+    )
+    run_until(job, seconds)
+    print_summary(job.verify())
+    entries = job.read_events()
+    injected = [entry for entry in entries if isinstance(entry, history.FaultInjected)]
+    print(f"injected {len(injected)} faults, {compute_overlap_share(entries):.0%} overlapping")
+    for field in ("kind", "trigger"):
+        injected_counts = Counter(getattr(entry, field) for entry in injected)
+        for name, count in Counter(event.get(field) for event in events).most_common():
+            injected_count = injected_counts[name]
+            print(f"{field} {name}: {injected_count} injected, {count - injected_count} skipped")
+
+
+def run_squeeze(job, arguments):
+    lab = ScaledLab(arguments.nodes, arguments.ranks_per_node, arguments.time_scale)
+    trace = json.loads(SQUEEZE_TRACE_PATH.read_text())
+    last_event_s = max(event["time_s"] for event in trace["events"])
+    seconds = (last_event_s + NOTICE_SECONDS + max(trace["boot_delays_s"])) / lab.time_scale
+    step_seconds = 1 / lab.time_scale
+    job.workload = Workload(
+        steps=math.ceil(seconds / step_seconds),
+        slow_steps=0,
+        step_seconds=step_seconds,
+        state_bytes=round(PIECE_BYTES / lab.time_scale),
+        large_rank_factor=1,
+        output_interval=100,
+    )
+    job.start_workload(
+        *lab.list_options(), nodes=lab.node_count, ranks_per_node=lab.ranks_per_node, **trace
+    )
+    run_until(job, seconds)
+    summary = job.verify()
+    print_summary(summary)
+    kinds = ("revocation_count", "skipped_fault_count", "recomputed_step_count")
+    print({kind: summary[kind] for kind in kinds}, summary["interruptions"])
+    assert not summary["revocation_count"], "a commit was revoked"
+    assert not summary["skipped_fault_count"], "a fault was skipped"
+
+
+def measure_resources(job, agent_pid):
+    """Return the memory and descriptors of the launcher and one node, and the store's size."""
+    agent = psutil.Process(agent_pid)
+    ranks = [process for process in agent.children(recursive=True) if not process.children()]
+    groups = {"launcher": [psutil.Process(job.launcher.process.pid)], "agent": [agent]}
+    sample = {}
+    for name, processes in {**groups, "ranks": ranks}.items():
+        sample[f"{name} resident kB"] = sum(item.memory_info().rss for item in processes) // 1000
+        sample[f"{name} descriptors"] = sum(item.num_fds() for item in processes)
+    job_path = job.output_path.parent
+    for directory, _, names in os.walk(job_path):
+        area = next(iter(Path(directory).relative_to(job_path).parts), ".")
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                size = Path(directory, name).stat().st_size
+                sample[f"store {area} kB"] = sample.get(f"store {area} kB", 0) + size / 1000
+    return sample
+
+
+def run_endurance(job, arguments):
+    """The first coordinator is never replaced, so that its leaks accumulate."""
+    interval_seconds = 0.1
+    job.workload = Workload(arguments.steps, 0, STEP_SECONDS, output_interval=20)
+    job.start_workload(
+        *(f"--checkpoint-interval={interval_seconds}s", "--store-interval=1s", "--notice=1s"),
+        nodes=arguments.nodes,
+        ranks_per_node=arguments.ranks_per_node,
+    )
+    status = job.wait_for_status(lambda status: status.committed_step > 1)
+    survivor = next(node for node in status.nodes if node.is_coordinator)
+    generator, samples, removed_ids = random.Random(arguments.seed), [], set()
+    for signal_number in itertools.cycle([signal.SIGTERM, signal.SIGTERM, signal.SIGKILL]):
+        for _ in range(math.ceil(arguments.checkpoints / arguments.replacements)):
+            status = job.wait_for_status(
+                lambda current, previous=status: (
+                    current.state == "running"
+                    and current.committed_step > previous.committed_step
+                    and not any(node.ranks and node.id in removed_ids for node in current.nodes)
+                )
+            )
+        samples.append(measure_resources(job, survivor.pid))
+        if len(removed_ids) == arguments.replacements:
+            break
+        node = generator.choice([n for n in status.nodes if n.ranks and n.id != survivor.id])
+        removed_ids.add(node.id)
+        (os.kill if signal_number == signal.SIGTERM else os.killpg)(node.pid, signal_number)
+    print_summary(job.verify())
+    print(f"{len(removed_ids)} replacements; medians of each fifth of the run:")
+    medians = defaultdict(list)
+    for part in range(5):
+        selected = samples[part * len(samples) // 5 : (part + 1) * len(samples) // 5]
+        for name in sorted({name for sample in samples for name in sample}):
+            medians[name].append(round(statistics.median(s.get(name, 0) for s in selected)))
+    for name, values in medians.items():
+        print(f"{name}: {values}")
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name, function, **defaults):
+        command = commands.add_parser(name)
+        command.set_defaults(function=function)
+        for option, default in defaults.items():
+            flag = f"--{option.replace('_', '-')}"
+            command.add_argument(flag, type=type(default), default=default, help="%(default)s")
+
+    add_command("faults", run_faults, nodes=8, ranks_per_node=2, seed=1, count=1100, period=4.5)
+    add_command("squeeze", run_squeeze, nodes=64, ranks_per_node=4, time_scale=60.0)
+    add_command(
+        "endurance",
+        run_endurance,
+        **{"nodes": 4, "ranks_per_node": 2, "seed": 1},
+        **{"checkpoints": 1500, "replacements": 200, "steps": 16_000},
+    )
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    job = FaultDriver(Path(tempfile.mkdtemp(prefix="tideover-soak-")))
+    print(f"the job's directory is {job.directory}; it is kept after a failure", flush=True)
+    with contextlib.closing(job):
+        arguments.function(job, arguments)
+    shutil.rmtree(job.directory)
+
+
+if __name__ == "__main__":
+    main()

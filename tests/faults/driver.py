@@ -1,0 +1,106 @@
+"""Runs `workload.py` under a fault trace and compares it with an uninterrupted run."""
+
+import functools
+import json
+import tempfile
+from collections import Counter
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from tests.end_to_end.harness import TIMEOUT_SECONDS, JobDriver, read_files, wait_until
+from tideover.protocol import history
+
+WORKLOAD_PATH = Path(__file__).with_name("workload.py")
+
+
+@dataclass(frozen=True)
+class Workload:
+    """The arguments of `workload.py`. By default it outlasts every timeout until it is released."""
+
+    steps: int = 400 + TIMEOUT_SECONDS
+    slow_steps: int = TIMEOUT_SECONDS
+    step_seconds: float = 0.1
+    state_bytes: int = 200_000
+    large_rank_factor: int = 3
+    output_interval: int = 5
+
+    def list_arguments(self):
+        options = (f"--{name.replace('_', '-')}={value}" for name, value in asdict(self).items())
+        return [WORKLOAD_PATH, *options]
+
+
+class FaultDriver(JobDriver):
+    """One job of the workload."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.release_path = directory / "release"
+        self.workload = Workload()
+        self.rank_count = 0
+
+    def start_workload(self, *options, events=(), nodes=4, ranks_per_node=1, **trace_fields):
+        """Start `tideover run`. A fault in `events` is due at once unless it has a `time_s`."""
+        self.rank_count = nodes * ranks_per_node
+        trace_path = self.directory / "trace.json"
+        events = [{"time_s": 0, **event} for event in events]
+        trace_path.write_text(json.dumps({"events": events, **trace_fields}))
+        return self.start(
+            *("--nodes", nodes, "--ranks-per-node", ranks_per_node, "--faults", trace_path),
+            *options,
+            *self.workload.list_arguments(),
+            f"--release-file={self.release_path}",
+        )
+
+    def wait_for_events(self, entry_type, count=1, predicate=lambda entry: True):
+        """Return the matching entries of the event log once there are `count` of them."""
+
+        def get_entries():
+            assert self.launcher.process.poll() is None, self.launcher.stderr
+            entries = list(filter(predicate, self.read_events(entry_type)))
+            return entries if len(entries) >= count else None
+
+        return wait_until(get_entries, f"{count} entries of {entry_type}")
+
+    def wait_for_faults(self, count):
+        return self.wait_for_events(history.FaultInjected | history.FaultSkipped, count)
+
+    def release(self):
+        """Let the remaining steps run without sleeping."""
+        self.release_path.touch()
+
+    def read_results(self):
+        """Return the output files, and how often each line was printed by any launcher."""
+        launchers = (command for command in self.commands if "run" in command.process.args)
+        lines = Counter(line for command in launchers for line in command.stdout.splitlines())
+        return read_files(self.output_path), lines
+
+    def verify(self):
+        """Finish the job, check its history and compare its results. Return the summary."""
+        self.release()
+        summary = self.finish()
+        files, lines = self.read_results()
+        expected_files, expected_lines = run_uninterrupted(self.workload, self.rank_count)
+        names = files.keys() | expected_files.keys()
+        wrong_names = [name for name in names if files.get(name) != expected_files.get(name)]
+        assert not wrong_names, f"files differ from the uninterrupted run's: {wrong_names}"
+        assert lines == expected_lines, (
+            f"extra lines: {lines - expected_lines}; missing lines: {expected_lines - lines}"
+        )
+        return summary
+
+
+@functools.cache
+def run_uninterrupted(workload, rank_count):
+    """Return the results of a run on one node with no fault."""
+    with tempfile.TemporaryDirectory() as directory:
+        job = FaultDriver(Path(directory))
+        job.workload = workload
+        job.release()
+        try:
+            job.start_workload("--failure-timeout=60s", nodes=1, ranks_per_node=rank_count)
+            assert job.launcher.wait() == 0, job.launcher.stderr
+        finally:
+            job.close()
+        files, lines = job.read_results()
+    assert "result.txt" in files
+    return files, lines
