@@ -34,7 +34,7 @@ def test_fresh_starts_another_job(settings):
     store.put("output/result", b"old")
     store, new_tail = prepare_job(create_settings(group_count=3, is_fresh=True))
     assert new_tail.job.job_id != tail.job.job_id
-    assert store.list_keys("") == ["log/0000000000.json"]
+    assert store.list_keys("") == ["job.json"]
 
 
 @pytest.mark.parametrize("is_fresh", [False, True])

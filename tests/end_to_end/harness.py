@@ -112,6 +112,11 @@ class JobDriver:
         self.launcher = self.start_command("run", "--summary", self.summary_path, *arguments)
         return self.launcher
 
+    def start_agent(self, *arguments, **variables):
+        """Start `tideover agent` on loopback, in a failure domain of its own."""
+        options = ["--listen", "127.0.0.1:0", "--failure-domain", f"zone-{len(self.commands)}"]
+        return self.start_command("agent", *options, *arguments, **variables)
+
     def wait_for_status(self, predicate, description="a status"):
         """Return the first live status that satisfies `predicate`."""
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover.cli.options import JobOptions, add_job_options, create_option
+from tideover.cli.options import JobOptions, add_job_options, create_option, parse_listen_address
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -24,16 +24,6 @@ def parse_node_prefix(text: str) -> str:
             f"expected up to 100 letters, digits, '.', '_' and '-', not {text!r}"
         )
     return text
-
-
-def parse_listen_address(text: str) -> tuple[str, int]:
-    """Return the host and the port of `HOST:PORT`."""
-    match = re.fullmatch(r"(?:\[([^\s\]]+)\]|([^\s:]+)):([0-9]{1,5})", text)
-    if match is None or int(match[3]) > 65535:
-        raise ConfigurationError(
-            f"invalid --listen {text!r}: expected HOST:PORT with a port from 0 to 65535"
-        )
-    return match[1] or match[2], int(match[3])
 
 
 @add_job_options

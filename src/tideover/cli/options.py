@@ -74,6 +74,16 @@ def parse_factor(text: str) -> float:
     return factor
 
 
+def parse_listen_address(text: str) -> tuple[str, int]:
+    """Return the host and the port of `HOST:PORT`."""
+    match = re.fullmatch(r"(?:\[([^\s\]]+)\]|([^\s:\[\]]+)):([0-9]{1,5})", text)
+    if match is None or int(match[3]) > 65535:
+        raise ConfigurationError(
+            f"invalid --listen {text!r}: expected HOST:PORT with a port from 0 to 65535"
+        )
+    return match[1] or match[2], int(match[3])
+
+
 StoreOption = Annotated[
     str,
     typer.Option(

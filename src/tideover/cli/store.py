@@ -1,7 +1,6 @@
 """`tideover store`: the file server."""
 
 import asyncio
-import re
 import signal
 import sys
 from pathlib import Path
@@ -9,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from tideover.errors import ConfigurationError
+from tideover.cli.options import parse_listen_address
 from tideover.job_token import (
     TOKEN_VARIABLE,
     get_default_token_file,
@@ -49,7 +48,7 @@ def serve_directory(
 
     from tideover.store.server import FileServer
 
-    host, port = _parse_address(listen)
+    host, port = parse_listen_address(listen)
     bytes_per_second = None if bandwidth is None else parse_rate(bandwidth)
     server = FileServer(directory, load_or_create_token(token_file), bytes_per_second)
     limit = (
@@ -74,12 +73,3 @@ def serve_directory(
             await server.stop()
 
     uvloop.run(serve_until_signal())
-
-
-def _parse_address(address: str) -> tuple[str, int]:
-    match = re.fullmatch(r"(?:\[([^\]]+)\]|([^:\[\]]+)):([0-9]{1,5})", address)
-    if match is None or int(match[3]) > 65535:
-        raise ConfigurationError(
-            f"invalid --listen address {address!r}: expected HOST:PORT, such as 127.0.0.1:9000"
-        )
-    return match[1] or match[2], int(match[3])

@@ -1,6 +1,7 @@
 """Executes the instructions for the rank processes of one instance."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import time
@@ -21,7 +22,7 @@ from tideover.node.rank_process import RankProcess, describe_exit
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.node.tasks import gather_all, run_in_thread
 from tideover.output.directory import OutputDirectory
-from tideover.output.manifest import ChunkReference, Manifest
+from tideover.output.manifest import ChunkReference, Manifest, OutputSection
 from tideover.protocol import events, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress, Route
@@ -138,14 +139,15 @@ class Instance:
 
     def list_stored_chunks(self, rank: RankProcess) -> list[ChunkReference]:
         """Return the chunks that the rank's newest cached piece refers to."""
-        bundles = [
-            bundle
-            for key, bundle in self._context.cache.bundles.items()
-            if key[1] == self.group and key[0] != self._launch_id
-        ]
-        if not bundles:
-            return []
-        return read_section(self._context, bundles[-1], rank.index).manifest.list_chunks()
+        section = self._find_newest_section(rank)
+        return section.manifest.list_chunks() if section else []
+
+    def _find_newest_section(self, rank: RankProcess) -> OutputSection | None:
+        for key, bundle in reversed(self._context.cache.bundles.items()):
+            if key[1] == self.group:
+                with contextlib.suppress(CorruptDataError):  # A bootstrap log is not a piece.
+                    return read_section(self._context, bundle, rank.index)
+        return None
 
     def _spawn_ranks(self, fork_server: ForkServer, words_descriptor: int) -> None:
         context = self._context
@@ -338,9 +340,15 @@ class Instance:
         """Capture the output directories of the exited ranks, as pieces without state."""
         context = self._context
 
-        def write_piece(rank: RankProcess) -> tuple[Buffer, int]:
+        def open_directory(rank: RankProcess) -> OutputDirectory:
             directory = OutputDirectory(rank.output_directory)
             directory.mark_stored(rank.stored_digests)
+            # Other chunk boundaries would put the whole of every appended file in the piece.
+            if section := self._find_newest_section(rank):
+                directory.adopt_section(section)
+            return directory
+
+        def write_piece(rank: RankProcess, directory: OutputDirectory) -> tuple[Buffer, int]:
             label = PieceLabel(context.job_id, request.checkpoint_id, rank.rank)
             piece = PieceWriter(label, request.step, directory.snapshot())
             buffer = context.cache.pool.acquire(piece.byte_count)
@@ -348,7 +356,8 @@ class Instance:
             return buffer, piece.byte_count
 
         pieces = await asyncio.gather(
-            *(run_in_thread(write_piece, rank) for rank in self.ranks), return_exceptions=True
+            *(run_in_thread(write_piece, rank, open_directory(rank)) for rank in self.ranks),
+            return_exceptions=True,
         )
         if self._is_stopped:
             return

@@ -1,6 +1,7 @@
 """The entry point of a rank process: runs the user's program as `python` would."""
 
 import atexit
+import builtins
 import contextlib
 import ctypes
 import faulthandler
@@ -9,6 +10,7 @@ import runpy
 import signal
 import socket
 import sys
+import types
 from pathlib import Path
 from typing import NoReturn
 
@@ -47,9 +49,13 @@ def run_rank(
     job = ProtectedJob(specification, link, words, output, StepMarker(stdout_descriptor))
     set_current_job(job)
     atexit.register(_flush_sends, link)
+    # While the module is referenced, finalisation clears its globals in order. The garbage
+    # collector could close a file's descriptor before it flushes the file's buffer.
+    main_module = sys.modules["__main__"] = types.ModuleType("__main__")
+    vars(main_module)["__builtins__"] = builtins
     try:
         job.start_setup(log_descriptor)
-        _run_program(target, is_module, arguments)
+        _run_program(main_module, target, is_module, arguments)
         if not job.has_returned:
             raise ProgramError("the program ended without calling job.run")
     except BaseException as error:
@@ -60,14 +66,19 @@ def run_rank(
     os._exit(0)
 
 
-def _run_program(target: str, is_module: bool, arguments: tuple[str, ...]) -> None:
+def _run_program(
+    main_module: types.ModuleType, target: str, is_module: bool, arguments: tuple[str, ...]
+) -> None:
     sys.argv = [target, *arguments]
     sys.path.insert(0, os.getcwd() if is_module else str(Path(target).resolve().parent))
     try:
         if is_module:
-            runpy.run_module(target, run_name="__main__", alter_sys=True)
+            # This implements `python -m`. The public functions use a temporary module.
+            runpy._run_module_as_main(target)  # type: ignore[attr-defined]
         else:
-            runpy.run_path(target, run_name="__main__")
+            main_module.__file__ = target
+            code = compile(Path(target).read_bytes(), target, "exec", dont_inherit=True)
+            exec(code, vars(main_module))
     except SystemExit as error:
         if error.code not in (None, 0):
             raise

@@ -30,6 +30,7 @@ from tideover.rank.shared_words import (
 )
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state import StateOrigins, encode_state, record_origins, restore_state
+from tideover.rank.state_swaps import SwapCheck
 
 
 class ProtectedJob(Job):
@@ -92,7 +93,7 @@ class ProtectedJob(Job):
             self._end_step()
             record_origins(state, self._origins)
             if not is_ended(0):
-                self._run_step(advance, state)
+                self._run_first_step(advance, state)
                 record_origins(state, self._origins)
             self._finish_setup(state, step_count)
             while not self._pass_boundary(state, is_ended):
@@ -100,7 +101,14 @@ class ProtectedJob(Job):
         except BaseException as error:
             self.fail(error)
         self.has_returned = True
+        # The state's objects may own files, which are flushed only when nothing refers to them.
+        self._origins = StateOrigins()
         self._endpoint.begin_step(self._step)
+
+    def _run_first_step(self, advance: Callable[[State, int], object], state: State) -> None:
+        swap_check = SwapCheck(advance, state)
+        self._run_step(advance, state)
+        swap_check.verify()
 
     def _run_step(self, advance: Callable[[State, int], object], state: State) -> None:
         link, step, start_time = self._link, self._step, time.monotonic_ns()

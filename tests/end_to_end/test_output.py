@@ -1,0 +1,52 @@
+"""Output files and printed lines equal those of an uninterrupted run under mpiexec or python."""
+
+import pytest
+
+from tests.end_to_end import gated_jobs as gated
+from tests.end_to_end.harness import read_files
+
+ARGUMENTS = [*gated.FREQUENT_CHECKPOINTS, "--store-interval", "0.3s", gated.VARIED_MODEL]
+
+
+def group_by_rank(lines):
+    """Each line starts with its rank. The order between ranks is not defined."""
+    return sorted(lines, key=lambda line: line.partition(" ")[0])
+
+
+@pytest.mark.parametrize(("node_count", "ranks_per_node"), [(1, 1), (1, 2), (2, 2)])
+def test_output_through_takeovers_and_rollbacks(job, node_count, ranks_per_node):
+    rank_count = node_count * ranks_per_node
+    gated.start_gated(job, node_count, ranks_per_node, *ARGUMENTS)
+    status = gated.wait_for_progress(job)
+    for rank in (0, rank_count - 1):
+        source = gated.find_node(status, rank)
+        gated.reclaim(job, source)
+        lost = gated.find_node(gated.wait_for_progress(job, source), rank)
+        gated.kill(lost)
+        status = gated.wait_for_progress(job, lost)
+    gated.open_gate(job)
+
+    summary = job.finish()
+    expected_files, expected_lines = gated.run_unprotected(job, rank_count, gated.VARIED_MODEL)
+    assert expected_files["open_0.log"].endswith(b"after job.run\n")
+    assert read_files(job.output_path) == expected_files
+    assert group_by_rank(job.launcher.stdout.splitlines()) == group_by_rank(expected_lines)
+    assert summary["takeover_count"] == 2
+
+
+def test_output_through_the_loss_of_every_node(job):
+    store_step = 0
+    for _ in range(2):
+        launcher = gated.start_gated(job, 2, 1, *ARGUMENTS)
+        status = job.wait_for_status(lambda status, step=store_step: status.store_step > step + 10)
+        store_step = status.store_step
+        launcher.kill()
+    gated.open_gate(job)
+    gated.start_gated(job, 2, 1, *ARGUMENTS)
+
+    job.finish()
+    expected_files, expected_lines = gated.run_unprotected(job, 2, gated.VARIED_MODEL)
+    assert read_files(job.output_path) == expected_files
+    lines = job.launcher.stdout.splitlines()
+    assert len(set(lines)) == len(lines) >= 2
+    assert set(lines) <= set(expected_lines)
