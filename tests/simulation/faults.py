@@ -155,6 +155,20 @@ class FaultInjector:
         if instance := self._select_instance(hosts[0]):
             instance.fail("error")
 
+    def _inject_agent_error(self, hosts, duration):
+        hosts[0].run(hosts[0].deliver, events.ErrorRaised("injected error"))
+
+    def _inject_lost_message(self, hosts, duration):
+        if instance := self._select_instance(hosts[0]):
+            self._world.crash_count += 1
+            instance.next_send_defect = "lost"
+
+    def _inject_deadlock(self, hosts, duration):
+        if instance := self._select_instance(hosts[0]):
+            self._world.invariants.expected_errors.append("deadlock")
+            self._world.crash_count += 1
+            instance.next_send_defect = "omitted"
+
     def _inject_corrupt_output(self, hosts, duration):
         if commit := self._world.store.records[-1].newest_commit:
             self._world.invariants.unusable_ids.add(commit.checkpoint_id)

@@ -1,5 +1,7 @@
 """One machine: the production state machines and a model of their driver."""
 
+import math
+
 import msgspec
 
 from tests.simulation.invariants import require
@@ -29,6 +31,7 @@ class Host:
         self.cache = {}
         self.corrupt_keys = set()
         self._operations = {}
+        self._store_error_time = -math.inf
         self._deferred_calls = []
         self._is_poll_scheduled = False
         self._monotonic_offset = world.random.uniform(0, 1e5)
@@ -92,6 +95,11 @@ class Host:
         if key in self.corrupt_keys and key in self.cache:
             self.deliver(events.BundleCorrupt(key))
 
+    def report_store_error(self):
+        if self.world.now - self._store_error_time > 5:
+            self._store_error_time = self.world.now
+            self.record(history.Problem("the store does not answer"))
+
     def _report_digest(self, key):
         if key in self.cache:
             self.deliver(events.BundleReady(key, self.cache[key].digest))
@@ -101,6 +109,8 @@ class Host:
         now = self.world.now + self._monotonic_offset
         self.machine.handle(events.Sampled(progress, self._measurements), now)
         self._poll()
+        if self.world.random.random() < 0.1 and (status := self.machine.get_status(now)):
+            self.world.invariants.check_status(status)
         self.call_later(self.world.scenario.poll_seconds, self._tick)
 
     def _poll(self):

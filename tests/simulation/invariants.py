@@ -23,6 +23,7 @@ class Invariants:
         self._groups = range(world.parameters.group_count)
         self.damaged_keys = set()
         self.unusable_ids = set()
+        self.expected_errors = ["injected error"]
         self._proposals = set()
         self._start_positions = {}
         self._steps = {}
@@ -130,9 +131,16 @@ class Invariants:
             require(bundle.step == self._world.scenario.step_count, f"P3: {bundle} is not final")
             self._published.add((bundle.checkpoint_id, bundle.group))
 
+    def check_status(self, status):
+        commits = [commit for record in self._world.store.records for commit in record.commits]
+        require(
+            status.committed_step in {0, *(commit.step for commit in commits)},
+            f"P1: the status reports step {status.committed_step} as saved without a record",
+        )
+
     def check_failure(self, outcome):
         require(
-            outcome.message == "injected error"
+            outcome.message.startswith(tuple(self.expected_errors))
             or (outcome.message.startswith("giving up") and self._world.crash_count >= 3),
             f"P6: a correct program failed: {outcome.message}",
         )

@@ -30,6 +30,7 @@ class Instance:
         self.is_alive = True
         self.has_returned = False
         self.is_hung = False
+        self.next_send_defect = None
         self._peers = {}
         self._inbox = {}
         self._balances = {}
@@ -200,9 +201,10 @@ class Instance:
         deadline = self._world.now + self._world.parameters.failure_timeout_seconds
         for group in range(self._group_count):
             if group != self.group:
-                self._count_message(self.generation, 1)
+                defect, self.next_send_defect = self.next_send_defect, None
+                self._count_message(self.generation, defect != "omitted")
                 route = self._host.routes[group]
-                if route is not None:
+                if route is not None and defect is None:
                     self._send(group, route, tag, self.state, deadline)
         self._finish_exchange()
 

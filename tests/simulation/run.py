@@ -1,9 +1,12 @@
 """Runs one scenario and checks its history."""
 
+import math
+
 from tests.simulation.invariants import require
 from tests.simulation.world import World
 from tideover.analysis.checker import check_history
 from tideover.analysis.summary import summarize
+from tideover.protocol.history import NodeKilled, RecoveryFinished
 
 
 def run_scenario(scenario, trace=None):
@@ -12,12 +15,32 @@ def run_scenario(scenario, trace=None):
     world.run()
     for verdict in check_world(world):
         require(not verdict.violations, f"check {verdict.promise}: {verdict.violations[:1]}")
-    summary = summarize(world.entries, "finished")
+    if scenario.clock_offset_seconds:
+        for verdict in check_world(world, list_entries_of_separate_machines(world)):
+            require(not verdict.violations, f"partial {verdict.promise}: {verdict.violations[:1]}")
+    # A relaunch is the only way to recover from a loss after `job.run` has returned.
+    last_relaunch = ("relaunch", scenario.step_count)
+    entries = [
+        entry
+        for entry in world.entries
+        if not (isinstance(entry, RecoveryFinished) and (entry.kind, entry.step) == last_relaunch)
+    ]
+    summary = summarize(entries, "finished")
     for name in scenario.forbidden_counts:
         require(not getattr(summary, name), f"{name} is {getattr(summary, name)}; expected 0")
     return world
 
 
-def check_world(world):
-    entries = sorted(world.entries, key=lambda entry: entry.time)
+def list_entries_of_separate_machines(world):
+    """Return the log without a launcher, and without the last second of each killed node."""
+    kill_times = {item.member_id: item.time for item in world.entries if type(item) is NodeKilled}
+    return [
+        entry
+        for entry in world.entries
+        if entry.node_id != "launcher" and entry.time < kill_times.get(entry.node_id, math.inf) - 1
+    ]
+
+
+def check_world(world, entries=None):
+    entries = sorted(world.entries if entries is None else entries, key=lambda entry: entry.time)
     return check_history(world.store.records, entries, world.scenario.clock_offset_seconds)

@@ -18,6 +18,7 @@ FAULT_KINDS = (
     "silent_kill",
     "pause",
     "partition",
+    "isolation",
     "one_way_partition",
     "link_failure",
     "store_partition",
@@ -34,6 +35,9 @@ FAULT_KINDS = (
     "program_error",
     "corrupt_output",
     "store_slowdown",
+    "agent_error",
+    "lost_message",
+    "deadlock",
 )
 
 
@@ -121,6 +125,7 @@ def generate_scenario(seed):
         boot_seconds=choose([0.1, 1.0, 4.0, 12.0]),
         message_delay_seconds=choose([0.002, 0.03, 0.03 if is_lossless else 0.3]),
         store_latency_seconds=choose([0.01, 0.1, 0.1 if is_lossless else 0.6]),
+        poll_seconds=choose([0.12] + [0.45] * 9),
         clock_offset_seconds=choose([0.0, 0.05]),
         free_memory_bytes=choose([0, 0, 10**9]),
         settings={
@@ -128,6 +133,7 @@ def generate_scenario(seed):
             "checkpoint_interval_seconds": choose([None, 1.0, 3.0]),
             "store_interval_seconds": choose([None, 2.0, 6.0]),
             "pack_delay_seconds": choose([None, 1.0, 6.0]),
+            "flush_bytes_per_second": choose([None, 1e7]),
         },
         faults=tuple(faults),
         forbidden_counts=forbidden_counts,

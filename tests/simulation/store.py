@@ -42,7 +42,8 @@ class Store:
             if may_land_late and random.random() < 0.15:
                 world.call_later(random.choice([0, 1, 10]) * random.random(), apply)
             if is_retried:
-                host.call_later(RETRY_SECONDS, send)
+                host.run(host.report_store_error)
+                host.call_later(world.draw(RETRY_SECONDS), send)
 
         def send():
             world.call_later(self._draw_latency(), arrive)

@@ -43,15 +43,17 @@ def test_hold_survives_a_delegation_just_before_the_deadline():
         boot_seconds=11,
         step_count=50,
         forbidden_counts=LOSS_COUNTS,
-        seed_count=20,
     )
-    assert max(list_counts(worlds, "takeover_count")) == 3
+    for world in worlds:
+        captures = select_entries(world, history.Captured)
+        assert len({capture.checkpoint_id for capture in captures if capture.is_hold}) == 1
 
 
 def test_newcomer_does_not_depose_a_delegate_after_a_store_outage():
     worlds = run_seeds(
         Fault(2, "store_outage", duration=10),
         Fault(2.5, "reclaim", "coordinator", 8),
+        Fault(11, "store_partition", "coordinator", 1.6),
         step_count=50,
         forbidden_counts=LOSS_COUNTS,
     )
@@ -143,6 +145,18 @@ def test_program_error_stops_the_job_and_the_resume_finishes_it():
     for world in run_seeds(Fault(4, "program_error", "follower")):
         outcomes = [entry.outcome.state for entry in select_entries(world, history.JobEnded)]
         assert outcomes == ["failed", "finished"]
+
+
+def test_lost_message_ends_in_a_rollback():
+    assert (
+        list_counts(run_seeds(Fault(2, "lost_message", "follower")), "rollback_count")
+        == [1] * SEED_COUNT
+    )
+
+
+def test_deadlock_ends_in_a_diagnosis():
+    for world in run_seeds(Fault(2, "deadlock", "follower")):
+        assert "allreduce" in select_entries(world, history.JobEnded)[0].outcome.message
 
 
 def test_state_stays_bounded_over_many_checkpoints_and_replacements():

@@ -11,7 +11,25 @@ from tests.simulation.scenarios import generate_scenario
 
 BATCH_SIZE = 20
 # Every seed that has failed, because of the protocol, the checker or the simulator.
-FAILED_SEEDS = (160, 259, 319, 494, 512, 591, 948, 992, 1291, 2564, 3164, 5269, 5393, 5611, 8543)
+FAILED_SEEDS = (
+    160,
+    259,
+    319,
+    494,
+    512,
+    591,
+    948,
+    992,
+    1291,
+    2564,
+    3164,
+    5269,
+    5393,
+    5611,
+    8543,
+    25464,
+)
+FAILED_SEEDS += (777, 4843, 5282, 5539, 7167, 7322, 7386, 8217)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 8 * BATCH_SIZE, BATCH_SIZE))

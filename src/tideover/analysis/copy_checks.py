@@ -114,7 +114,9 @@ def check_revocations(evidence: Evidence, copies: Copies, verdict: Verdict) -> i
             verdict.add_finding(
                 f"record {record.index} revokes step {commit.step}, although every group had a "
                 "copy in the store or on a node that was alive",
-                is_certain=math.isfinite(time) and all(item & member_ids for item in holder_sets),
+                is_certain=evidence.is_proposal_logged(record)
+                and evidence.are_all_logged_until(time)
+                and all(item & member_ids for item in holder_sets),
             )
     return len(revocations)
 
@@ -137,7 +139,7 @@ def _check_copies(
     key, digest = (commit.checkpoint_id, group), commit.digests[group]
     time, tolerance = evidence.proposal_times[record.index], evidence.tolerance
     required_count = 2 if commit.level == "memory" else math.inf
-    kept_until = time - tolerance if math.isfinite(time) else -math.inf
+    kept_until = time - tolerance if evidence.is_proposal_logged(record) else -math.inf
     holder_ids = copies.list_holders(key, digest, time + tolerance, kept_until)
     if len(holder_ids) >= required_count or copies.is_stored(key, digest, time + tolerance):
         return

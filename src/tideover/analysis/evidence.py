@@ -10,6 +10,7 @@ from tideover.protocol.history import (
     AppendStarted,
     BundleEntry,
     Entry,
+    NodeJoined,
     NodeStarted,
     RecordAppended,
 )
@@ -64,27 +65,34 @@ class Evidence(EventIndex):
         self.max_loss_seconds = {
             entry.node_id: entry.max_loss_seconds for entry in self.select(NodeStarted)
         }
+        node_ids = {entry.member_id for entry in self.select(NodeJoined)}
+        for record in records:
+            node_ids.update([record.leader.node_id] if record.leader else ())
+            node_ids.update(*(record.newest_commit.holders if record.newest_commit else ()))
+        self._has_every_log = node_ids <= self.lifetimes.keys()
         self._appended = group_by(self.select(RecordAppended), lambda entry: entry.index)
         self.durable_times = [math.inf] * len(records)
         time = math.inf
         for record in reversed(records):
             time = min([time, *(entry.time for entry in self._appended.get(record.index, ()))])
             self.durable_times[record.index] = time
-        started = group_by(
-            self.select(AppendStarted), lambda entry: (entry.index, entry.kind, entry.checkpoint_id)
-        )
-        self.proposal_times = [
-            started[key][0].time
-            if (key := (record.index, record.kind, record.checkpoint_id)) in started
-            else self.durable_times[record.index]
-            for record in records
-        ]
+        self.proposal_times = self.durable_times.copy()
+        self._proposed_indices = set()
+        for entry in reversed(self.select(AppendStarted)):
+            for record in records[entry.index : entry.index + 1]:
+                if (record.kind, record.checkpoint_id) == (entry.kind, entry.checkpoint_id):
+                    self.proposal_times[entry.index] = entry.time
+                    self._proposed_indices.add(entry.index)
 
     def index_bundle_entries(
         self, entry_type: type[BundleEntryType]
     ) -> dict[BundleKey, list[BundleEntryType]]:
         """Return the entries of `entry_type` per bundle."""
         return group_by(self.select(entry_type), lambda entry: (entry.checkpoint_id, entry.group))
+
+    def is_proposal_logged(self, record: Record) -> bool:
+        """Return whether `proposal_times` is exact for `record`, and not just an upper bound."""
+        return record.index in self._proposed_indices
 
     def is_confirmed(self, record: Record) -> bool:
         """Return whether `durable_times` is exact for `record`, and not just an upper bound."""
@@ -97,7 +105,7 @@ class Evidence(EventIndex):
 
     def are_all_logged_until(self, time: float) -> bool:
         """Return whether no node's log may have lost an entry from before `time`."""
-        return all(
+        return self._has_every_log and all(
             self.is_logged_until(node_id, time)
             for node_id, (start, _) in self.lifetimes.items()
             if start <= time

@@ -8,8 +8,8 @@ from tideover.analysis.evidence import Evidence, Verdict
 from tideover.analysis.losses import Interruption, compute_losses
 from tideover.protocol.history import (
     BundleReleased,
-    BundleUnusable,
     Captured,
+    CoordinatorStarted,
     FaultInjected,
     InstanceEnded,
     InstanceStarted,
@@ -20,6 +20,7 @@ from tideover.protocol.history import (
     NodeLost,
     NoticeExpired,
     NoticeReceived,
+    Problem,
     Resumed,
 )
 
@@ -115,7 +116,11 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
             start < entry.time < end and not entry.is_replay
             for entry in evidence.select(InstanceStarted)
         )
-        if is_relaunched and can_restore and len(evidence.groups) > 1:
+        has_survivor = any(
+            start < entry.time < end and entry.node_id != reclaim.node_id
+            for entry in evidence.select(InstanceEnded)
+        )
+        if is_relaunched and can_restore and has_survivor:
             verdict.violations.append(f"the reclaim of {reclaim.node_id} restarted all ranks")
         rollback_count += any(item.recomputed_step_count for item in reclaim.interruptions)
     holds = {
@@ -189,15 +194,20 @@ def _is_stalled(evidence: Evidence, node_id: str) -> bool:
 
 def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[str, float, float]]:
     """Return (node id, start, end) of everything but the reclaims of `warned_ids`."""
-    faults = []
+    faults, coordinator_id = [], None
     for entry in evidence.entries:
         match entry:
+            case CoordinatorStarted(ballot=(term, delegation_count)):
+                # Nobody records the loss of a coordinator, but an election follows it.
+                if term > 1 and not delegation_count and coordinator_id not in warned_ids:
+                    faults.append(("", entry.time, entry.time))
+                coordinator_id = entry.node_id
             case NodeKilled() | NodeLost() if entry.member_id not in warned_ids:
                 faults.append(("", entry.time, entry.time))
             case FaultInjected() if entry.kind != "reclaim":
                 faults.append(("", entry.time, entry.time + (entry.duration_seconds or 0.0)))
             case InstanceEnded() if entry.reason not in _ORDERLY_ENDS:
                 faults.append(("", entry.time, entry.time))
-            case JobEnded() | BundleUnusable() | BundleReleased(is_corrupt=True):
+            case JobEnded() | Problem() | BundleReleased(is_corrupt=True):
                 faults.append(("", entry.time, entry.time))
     return faults

@@ -274,7 +274,7 @@ class Delegation(Message, frozen=True):
 
     Attributes:
         pending: The append that is still undecided.
-        host_ids: The nodes with an instance. A receiver that has just joined has no plan yet.
+        host_ids: The nodes to wait for, which a receiver that has just joined cannot know.
         hold: Stays in force, since ranks that left it could lose their node before the next cut.
     """
 

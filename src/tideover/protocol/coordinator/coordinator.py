@@ -224,7 +224,8 @@ class Coordinator:
         member = candidates[delegation_count % len(candidates)]
         self.has_resigned = True
         self.successor = Leader((term, delegation_count + 1), member.node_id, member.node.address)
-        host_ids, hold = tuple(self._map.count_groups()), self._checkpoints.export_hold()
+        host_ids = tuple(self._map.count_groups() or context.members.by_node)
+        hold = self._checkpoints.export_hold()
         delegation = Delegation(self.successor, log.tail, log.pending, host_ids, hold)
         context.output.append(Send(member.connection_id, delegation))
         return True
