@@ -43,6 +43,7 @@ def create_parameters(
         pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
         flush_bytes_per_second=options.flush_bandwidth
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
+        takeover_method=options.takeover,
         time_scale=time_scale,
     )
 

@@ -13,6 +13,7 @@ import typer
 
 from tideover import units
 from tideover.errors import ConfigurationError
+from tideover.protocol.parameters import TakeoverMethod
 
 DEFAULT_STORE = "./tideover-store"
 # Option parsing ends at the first argument that is not an option, and the rest is the program's.
@@ -175,6 +176,10 @@ class JobOptions:
             show_default="10m",
         ),
     ] = 600.0
+    takeover: Annotated[
+        TakeoverMethod,
+        typer.Option(help="How ranks move to a replacement: while they run, or during a stop."),
+    ] = "auto"
     pack_delay: Annotated[
         float | None,
         create_option(

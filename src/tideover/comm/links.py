@@ -105,7 +105,12 @@ class RingLink(Link):
     write position, and the reader loads a record before it stores the read position. Either side
     then fences and rings the peer's doorbell if its sleep flag is set. The peer sets that flag,
     fences and polls once more before it sleeps, so that no wake-up is lost.
+
+    Attributes:
+        wake_count: How often this process has written to a doorbell.
     """
+
+    wake_count = 0
 
     def __init__(
         self,
@@ -240,6 +245,7 @@ class RingLink(Link):
     def _wake_peer(self) -> None:
         self._words[self._peer_sleep_word] = 0
         os.eventfd_write(self._peer_doorbell, 1)
+        RingLink.wake_count += 1
 
 
 class SocketLink(Link):

@@ -196,6 +196,8 @@ class Agent:
                 await self._ranks.accept_rank_connection(connection, request)
             case requests.PiecesRequest():
                 await send_pieces(self._context, connection, request)
+            case requests.WaveRequest():
+                await self._ranks.start_wave(connection, request)
             case requests.ManifestRequest() | requests.ChunkRequest():
                 await self._ranks.serve_output(connection, request)
             case requests.StatusRequest():

@@ -20,10 +20,19 @@ class Bundle:
 
     Attributes:
         entries: Resolves to the sizes and digests. Peers may copy the bytes before it does.
+        is_wave: One rank's piece for its shadow. The protocol does not know of it.
     """
 
-    def __init__(self, key: BundleKey, buffers: list[Buffer], byte_counts: list[int]) -> None:
+    def __init__(
+        self,
+        key: BundleKey,
+        buffers: list[Buffer],
+        byte_counts: list[int],
+        *,
+        is_wave: bool = False,
+    ) -> None:
         self.key = key
+        self.is_wave = is_wave
         self.buffers = buffers
         self.byte_counts = byte_counts
         self.entries: asyncio.Future[list[PieceEntry]] = asyncio.get_running_loop().create_future()
@@ -71,7 +80,7 @@ class BundleCache:
         """Hash a bundle that `add_unhashed` added, and announce it."""
         entries = await bundle.compute_entries()
         bundle.entries.set_result(entries)
-        if self.bundles.get(bundle.key) is bundle:
+        if self.bundles.get(bundle.key) is bundle and not bundle.is_wave:
             self._submit(events.BundleReady(bundle.key, compute_bundle_digest(bundle.key, entries)))
         self.unpin(bundle)
 

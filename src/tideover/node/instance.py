@@ -19,8 +19,10 @@ from tideover.node.fork_server import ForkServer
 from tideover.node.output_files import prefetch_for_rank, read_section, stage_for_rank
 from tideover.node.rank_links import RankLinks
 from tideover.node.rank_process import RankProcess, describe_exit
+from tideover.node.shadows import Shadows
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.node.tasks import gather_all, run_in_thread
+from tideover.node.waves import Waves
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection
 from tideover.protocol import events, instructions
@@ -73,6 +75,11 @@ class Instance:
         self.captures = Captures(
             context, self.instance_id, self.group, self._words, self.ranks, self.flush_lines
         )
+        self.waves = Waves(context, self.instance_id, self.group)
+        self._shadows: Shadows | None = None
+        self._shadow_buffers: dict[str, Buffer] = {}
+        # Other ranks print the lines of a bootstrap and of a shadow's steps.
+        self._is_muted = self._is_replay
         self._spawn_ranks(fork_server, words_descriptor)
         os.close(words_descriptor)
         if start.generation is not None:
@@ -97,7 +104,18 @@ class Instance:
                 self.captures.cancel()
             case instructions.Load():
                 self._load(instruction.checkpoint_id)
+            case instructions.StartShadow():
+                self._shadows = Shadows(
+                    self._context, instruction, self.group, self.ranks, self._shadow_buffers
+                )
+            case instructions.FinishShadow() if self._shadows:
+                self._shadows.finish()
+            case instructions.StopShadow():
+                self._stop_shadows()
             case instructions.Resume():
+                if self._is_muted:
+                    self.flush_lines()
+                    self._is_muted = False
                 if instruction.generation != self._attached_generation:
                     self._attach(instruction.generation)
                 self.captures.is_held = False
@@ -126,8 +144,7 @@ class Instance:
         for rank in self.ranks:
             is_last = rank.has_exited and not self._is_stopped
             for step, first_index, lines in rank.lines.read_lines(is_last=is_last):
-                # The ranks that recorded the bootstrap log have printed set-up and step 0.
-                if step > 0 or not self._is_replay or self._is_returning:
+                if not self._is_muted:
                     self._print_lines(LinesPrinted(rank.rank, step, first_index, lines))
 
     def mark_stored(self, rank: RankProcess, manifest: Manifest) -> None:
@@ -195,6 +212,7 @@ class Instance:
         self._pinned = bundle = self._context.cache.pin((checkpoint_id, self.group))
         self._attached_generation = None
         self.links.detach()
+        self.waves.cancel()
         self._end_steps.clear()
         self._words.limit[0] = 0  # A rank that makes no communication call stops here.
         for rank, buffer, entry in zip(
@@ -210,15 +228,25 @@ class Instance:
         self._is_stopped = True
         self.flush_lines()
         self.captures.cancel()
+        self.waves.cancel()
+        self._stop_shadows()
         for rank in self.ranks:
             rank.send_signal()
         self.links.detach()
         self._clean_up()
 
+    def _stop_shadows(self) -> None:
+        if self._shadows is not None:
+            self._shadows.cancel()
+            self._shadows = None
+
     def _clean_up(self) -> None:
         if not all(rank.has_exited for rank in self.ranks):
             return
         self.captures.release_lent_buffers()
+        self.waves.release_lent_buffers()
+        while self._shadow_buffers:
+            self._context.cache.pool.release(self._shadow_buffers.popitem()[1])
         self._unpin()
         self._close_channels()
         for descriptor in self._log_descriptors:
@@ -232,6 +260,18 @@ class Instance:
         match message:
             case messages.Captured() | messages.CaptureCancelled() | messages.BufferTooSmall():
                 self.captures.handle(rank, message)
+            case messages.WaveCaptured():
+                self.waves.handle(rank, message)
+            case (
+                messages.ShadowStarted()
+                | messages.ShadowCaughtUp()
+                | messages.ShadowSynchronized()
+                | messages.ShadowStopped()
+            ):
+                if buffer := self._shadow_buffers.pop(message.wave_id, None):
+                    self._context.cache.pool.release(buffer)
+                if self._shadows is not None:
+                    self._shadows.handle(rank, message)
             case _ if self._is_stopped:
                 pass
             case messages.ConnectionRequest():

@@ -51,6 +51,8 @@ async def send_pieces(
         await context.network.reply(connection, None)
         return
     bundle = context.cache.pin(request.key)
+    if bundle.is_wave:
+        context.cache.release(request.key)
     shares = split_indices(bundle.byte_counts, STREAM_COUNT)
     indices = [index for share in shares[request.share_index :][:1] for index in share]
 

@@ -9,7 +9,7 @@ from tideover.node.context import NodeContext
 from tideover.node.fork_server import ForkServer
 from tideover.node.instance import Instance
 from tideover.node.rank_process import RankProcess
-from tideover.node.requests import ChunkRequest, ManifestRequest, RankRequest
+from tideover.node.requests import ChunkRequest, ManifestRequest, RankRequest, WaveRequest
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.node.tasks import run_in_thread
 from tideover.output.chunks import read_local_chunk
@@ -91,6 +91,15 @@ class RankSupervisor:
                     return
                 await self._changed.wait()
         connection.close()
+
+    async def start_wave(self, connection: socket.socket, request: WaveRequest) -> None:
+        """Connect a rank to its shadow, if the rank runs in the shadow's generation."""
+        instance = self.instances.get(request.instance_id)
+        if instance is None or instance.links.generation != request.generation:
+            connection.close()
+            return
+        rank = instance.ranks[request.rank % len(instance.ranks)]
+        await instance.waves.start(rank, request.wave_id, connection)
 
     async def serve_output(
         self, connection: socket.socket, request: ManifestRequest | ChunkRequest

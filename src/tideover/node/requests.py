@@ -39,6 +39,15 @@ class PiecesRequest(Request, frozen=True):
     share_index: int
 
 
+class WaveRequest(Request, frozen=True):
+    """The connection becomes a rank's stream to its shadow. The piece's key has `wave_id`."""
+
+    instance_id: str
+    generation: Epoch
+    wave_id: str
+    rank: int
+
+
 class ManifestRequest(Request, frozen=True):
     """Answered by the output chunks that a rank's last piece refers to and does not contain."""
 
@@ -53,5 +62,11 @@ class ChunkRequest(Request, frozen=True):
 
 
 AnyRequest = (
-    ControlRequest | StatusRequest | RankRequest | PiecesRequest | ManifestRequest | ChunkRequest
+    ControlRequest
+    | StatusRequest
+    | RankRequest
+    | PiecesRequest
+    | WaveRequest
+    | ManifestRequest
+    | ChunkRequest
 )

@@ -12,6 +12,7 @@ from tideover.protocol.messages import (
     LinkFailure,
     Measurements,
     Progress,
+    ShadowState,
     StoreHeartbeat,
 )
 from tideover.protocol.records import Record
@@ -112,6 +113,15 @@ class LoadFailed(InstanceEvent, frozen=True):
 
     cause: Literal["bundle", "output"]
     message: str
+
+
+class ShadowChanged(InstanceEvent, frozen=True):
+    """With `checkpoint_id`: every rank has its primary's digest at that hold, before `step`."""
+
+    shadow_id: str
+    state: ShadowState
+    checkpoint_id: str | None = None
+    step: int = 0
 
 
 class EndReached(InstanceEvent, frozen=True):

@@ -88,6 +88,13 @@ class Loaded(InstanceEntry, frozen=True):
     interrupted_step: int | None
 
 
+class Synchronized(InstanceEntry, frozen=True):
+    """All ranks replayed their primaries' steps, and have their state digests before `step`."""
+
+    checkpoint_id: str
+    step: int
+
+
 class Resumed(InstanceEntry, frozen=True):
     """The held ranks, which had the state of `position`, go on with `step`."""
 
@@ -259,6 +266,7 @@ AnyEntry = (
     | SetupFinished
     | Captured
     | Loaded
+    | Synchronized
     | Resumed
     | StepReached
     | InstanceEnded

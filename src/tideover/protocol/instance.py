@@ -6,7 +6,8 @@
                            loading <---+                (any phase) -> failed
 
 Invariant: an instance enters a generation only from `held`, with the state of that generation's
-position. Inside its generation it may hold and resume freely.
+position. Inside its generation it may hold and resume freely. A held standby may shadow the
+routed instance; it gets the position of a hold only when the plan routes to it during that hold.
 """
 
 from typing import Any
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.cache import CacheState
-from tideover.protocol.identifiers import Ballot
+from tideover.protocol.identifiers import Ballot, Epoch
 from tideover.protocol.instructions import Output
 from tideover.protocol.messages import (
     Cut,
@@ -24,6 +25,7 @@ from tideover.protocol.messages import (
     InstanceReport,
     Plan,
     PlanHeader,
+    ShadowReport,
 )
 
 
@@ -49,6 +51,8 @@ class InstanceState:
         self._loading = ("", "")
         self._cut: Cut | None = None
         self._is_capture_requested = False
+        self._shadow_generation: Epoch | None = None
+        self._shadow_hold_id: str | None = None
 
     def handle(self, event: events.InstanceEvent) -> None:
         """Apply an event from the ranks. One that a later instruction overtook is ignored."""
@@ -83,6 +87,13 @@ class InstanceState:
                     self._output.append(
                         history.BundleUnusable(self.unusable_id, self._group, cause="output")
                     )
+            case events.ShadowChanged() if self._is_shadowing(event.shadow_id):
+                self._update(shadow=ShadowReport(event.shadow_id, event.state, event.checkpoint_id))
+                if event.checkpoint_id is not None:
+                    self._held_step = event.step
+                    self._record(
+                        history.Synchronized, checkpoint_id=event.checkpoint_id, step=event.step
+                    )
             case events.EndReached() if phase in ("running", "held"):
                 self._update(end_step=event.step)
             case events.InstanceExited() if phase == "finishing":
@@ -115,6 +126,9 @@ class InstanceState:
             self._start(header, is_live=is_routed and header.state == "launching")
         if self.report.phase in ("pending", "starting", "loading", "failed"):
             return
+        self._follow_shadow_order(order, plan)
+        if order.shadow_id is not None:
+            return
         is_current = is_routed and self.report.generation == header.generation
         is_at_position = self.report.position is not None and self.report.position == order.position
         if not is_routed or header.state != "running" or not (is_current or is_at_position):
@@ -146,6 +160,28 @@ class InstanceState:
             instructions.StartInstance(self._id, self._group, launch_id, generation)
         )
         self._record(history.InstanceStarted, launch_id=launch_id, is_replay=not is_live)
+
+    def _follow_shadow_order(self, order: InstanceOrder, plan: Plan) -> None:
+        shadow, header, source = self.report.shadow, plan.header, plan.routes[self._group]
+        if shadow is not None and shadow.shadow_id != order.shadow_id:
+            is_switch = self.report.is_routed and header.generation == self._shadow_generation
+            is_at_hold = is_switch and shadow.checkpoint_id == order.position
+            self._update(shadow=None, position=shadow.checkpoint_id if is_at_hold else None)
+            self._output.append(instructions.StopShadow(self._id))
+        if order.shadow_id is None or source is None or self.report.phase != "held":
+            return
+        if self.report.shadow is None:
+            self._shadow_generation, self._shadow_hold_id = header.generation, None
+            self._update(shadow=ShadowReport(order.shadow_id), position=None, generation=None)
+            self._output.append(
+                instructions.StartShadow(self._id, order.shadow_id, source, header.generation)
+            )
+        if order.position not in (None, self._shadow_hold_id):
+            self._shadow_hold_id = order.position
+            self._output.append(instructions.FinishShadow(self._id))
+
+    def _is_shadowing(self, shadow_id: str) -> bool:
+        return self.report.shadow is not None and self.report.shadow.shadow_id == shadow_id
 
     def _load(self, order: InstanceOrder) -> None:
         if self.report.phase not in ("held", "running") or order.position is None:

@@ -7,7 +7,7 @@ import msgspec
 
 from tideover.protocol.history import Entry
 from tideover.protocol.identifiers import BundleKey, Epoch
-from tideover.protocol.messages import ControlMessage, Plan, Source, StoreHeartbeat
+from tideover.protocol.messages import ControlMessage, Plan, Route, Source, StoreHeartbeat
 from tideover.protocol.records import Leader, Outcome, Record
 
 
@@ -123,6 +123,22 @@ class Load(InstanceInstruction, frozen=True):
     """Interrupt the ranks, restore a cached bundle and hold. `LoadDone` or `LoadFailed`."""
 
     checkpoint_id: str
+
+
+class StartShadow(InstanceInstruction, frozen=True):
+    """Have the held ranks follow those of `source`, in waves. `ShadowChanged`, several times."""
+
+    shadow_id: str
+    source: Route
+    generation: Epoch
+
+
+class FinishShadow(InstanceInstruction, frozen=True):
+    """The source holds, so give every rank that does not follow it its state now."""
+
+
+class StopShadow(InstanceInstruction, frozen=True):
+    """End the streams. The ranks keep the state that they have."""
 
 
 class Resume(InstanceInstruction, frozen=True):

@@ -15,6 +15,7 @@ from tideover.protocol.records import Leader, Outcome, Record
 InstancePhase = Literal[
     "pending", "starting", "held", "loading", "running", "finishing", "exited", "failed"
 ]
+ShadowState = Literal["starting", "running", "ready", "diverged", "failed"]
 PlanState = Literal["waiting", "launching", "restoring", "running"]
 
 
@@ -77,12 +78,17 @@ class Cut(Value, frozen=True):
 
 
 class InstanceOrder(Value, frozen=True):
-    """Run an instance. Unless it is in the current generation, it loads `position`."""
+    """Run an instance. Unless it is in the current generation, it loads `position`.
+
+    With a `shadow_id` it follows the group's routed instance instead, and `position` is the hold
+    at which it must have the same state.
+    """
 
     instance_id: str
     group: int
     position: str | None
     digest: str | None
+    shadow_id: str | None = None
 
 
 class Source(Value, frozen=True):
@@ -136,10 +142,27 @@ class CaptureSummary(Value, frozen=True):
 
 
 class Failure(Value, frozen=True):
-    """Why an instance ended: a program error, a crash, or a replay that differed from its log."""
+    """Why an instance ended.
 
-    kind: Literal["error", "crash", "mismatch"]
+    A "mismatch" is a set-up that differs from its log, and a "divergence" a shadow whose state
+    differs from its primary's.
+    """
+
+    kind: Literal["error", "crash", "mismatch", "divergence"]
     message: str
+
+
+class ShadowReport(Value, frozen=True):
+    """The progress of a live takeover: "running" after the waves, and "ready" with little lag.
+
+    Attributes:
+        checkpoint_id: The last hold at which every shadow had its primary's digest. The shadows
+            still have that state only while that hold lasts.
+    """
+
+    shadow_id: str
+    state: ShadowState = "starting"
+    checkpoint_id: str | None = None
 
 
 class InstanceReport(Value, frozen=True):
@@ -165,6 +188,7 @@ class InstanceReport(Value, frozen=True):
     step_count: int | None = None
     failure: Failure | None = None
     is_routed: bool = False
+    shadow: ShadowReport | None = None
 
 
 class Progress(Value, frozen=True):

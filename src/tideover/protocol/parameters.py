@@ -1,6 +1,10 @@
 """The settings that the state machines read."""
 
+from typing import Literal
+
 import msgspec
+
+TakeoverMethod = Literal["auto", "live", "copy"]
 
 
 class Parameters(msgspec.Struct, frozen=True, kw_only=True):
@@ -19,6 +23,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     step_timeout_seconds: float = 600.0
     pack_delay_seconds: float | None = 30.0
     flush_bytes_per_second: float | None = None
+    takeover_method: TakeoverMethod = "auto"
     time_scale: float = 1.0
 
     @property

@@ -3,6 +3,7 @@
 import mmap
 import os
 import socket
+from collections.abc import Callable
 
 import msgspec
 
@@ -11,7 +12,7 @@ from tideover.comm.shared_memory import GroupChannels
 from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
 from tideover.rank.channel import receive_message, send_message
-from tideover.rank.shared_words import IN_FLIGHT_BALANCE
+from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING
 
 # A rank alternates between two buffers, and uses a third while a flush pins one.
 MAX_MAPPED_BUFFERS = 4
@@ -41,6 +42,9 @@ class AgentLink:
         self.control_descriptor = connection.fileno()
         self.capture_request: tuple[messages.CaptureRequest, memoryview] | None = None
         self.load_request: tuple[messages.LoadRequest, memoryview] | None = None
+        self.shadow_request: tuple[messages.ShadowRequest, memoryview, socket.socket] | None = None
+        self.wave_requests: list[tuple[messages.WaveRequest, memoryview, socket.socket]] = []
+        self.wave_count = 0
         self.held_capture_id: str | None = None
         self.staging_result: messages.ChunksStaged | None = None
         self.is_attached = False
@@ -48,7 +52,7 @@ class AgentLink:
         self.is_in_step = False
         self.may_return = False
         self._connection = connection
-        self._words = words
+        self.words = words
         self._output = output
         self._mappings: dict[int, memoryview] = {}
         self._route_change_count = 0
@@ -59,6 +63,27 @@ class AgentLink:
     def send(self, message: messages.FromRank) -> None:
         """Send to the agent."""
         send_message(self._connection, message)
+
+    def wait_until(self, predicate: Callable[[], bool]) -> None:
+        """Serve the agent and the peers at a step boundary."""
+
+        def publish_and_test() -> bool:
+            self.words[IN_FLIGHT_BALANCE] = self.endpoint.in_flight_balance
+            return predicate()
+
+        self.words[IS_WAITING] = 1
+        self.endpoint.wait_until(publish_and_test)
+        self.words[IS_WAITING] = 0
+
+    def refuse_waves(self) -> None:
+        """Drop the requests of a live takeover that a load has overtaken."""
+        for request, _, connection in self.wave_requests:
+            connection.close()
+            self.send(messages.WaveCaptured(request.wave_id, None))
+        self.wave_requests.clear()
+        if self.shadow_request is not None:
+            request_id, self.shadow_request = self.shadow_request[0].checkpoint_id, None
+            self.send(messages.ShadowStopped(request_id, "failed", "it was interrupted"))
 
     def handle_control(self) -> None:
         """Apply one message from the agent."""
@@ -82,6 +107,13 @@ class AgentLink:
                 self.capture_request = message, self._map_buffer(message, descriptors[0])
             case messages.CancelCapture():
                 self._cancel_capture(message.checkpoint_id)
+            case messages.WaveRequest():
+                self.wave_count += 1
+                buffer = self._map_buffer(message, descriptors[0])
+                self.wave_requests.append((message, buffer, socket.socket(fileno=descriptors[1])))
+            case messages.ShadowRequest():
+                buffer = self._map_buffer(message, descriptors[0])
+                self.shadow_request = message, buffer, socket.socket(fileno=descriptors[1])
             case messages.LoadRequest():
                 self.load_request = message, self._map_buffer(message, descriptors[0])
                 self._interrupt_step()
@@ -104,7 +136,7 @@ class AgentLink:
 
     def report_blocked(self, description: str | None) -> None:
         """Tell the agent which call is blocked."""
-        self._words[IN_FLIGHT_BALANCE] = self.endpoint.in_flight_balance
+        self.words[IN_FLIGHT_BALANCE] = self.endpoint.in_flight_balance
         self.send(messages.Blocked(description))
         if description is not None:
             self._interrupt_step()  # Again, in case the program caught the first interruption.
@@ -121,7 +153,9 @@ class AgentLink:
             self.is_held, self.held_capture_id = False, None
 
     def _map_buffer(
-        self, request: messages.CaptureRequest | messages.LoadRequest, descriptor: int
+        self,
+        request: messages.CaptureRequest | messages.LoadRequest | messages.WaveRequest,
+        descriptor: int,
     ) -> memoryview:
         """Keep mappings, since a new one takes a page fault for every page."""
         view = self._mappings.pop(request.buffer_id, None)

@@ -10,6 +10,20 @@ from tideover.comm.replay import ReplayMismatchError
 from tideover.rank.messages import RankSpecification
 
 
+class LogReader:
+    """Reads a receive log from memory."""
+
+    def __init__(self, log: memoryview) -> None:
+        self.unread = log
+
+    def read_into(self, view: memoryview) -> None:
+        """Fill `view`, or raise `EOFError`."""
+        if len(view) > len(self.unread):
+            raise EOFError
+        view[:] = self.unread[: len(view)]
+        self.unread = self.unread[len(view) :]
+
+
 class BootstrapLog:
     """Records the log into `descriptor`, or replays it from there. Closes `descriptor`."""
 
@@ -29,8 +43,8 @@ class BootstrapLog:
         digest = xxhash.xxh3_128_hexdigest(log)
         if digest != specification.replay_digest or log[: len(label)] != label:
             raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
-        self._unread = log[len(label) :]
-        endpoint.start_replay(self._read_into)
+        self._reader = LogReader(log[len(label) :])
+        endpoint.start_replay(self._reader.read_into)
 
     def close(self) -> None:
         """End the recording or the replay."""
@@ -39,7 +53,7 @@ class BootstrapLog:
             self._file.close()
             return
         self._endpoint.stop_replay()
-        unread_bytes, self._unread = len(self._unread), memoryview(b"")
+        unread_bytes, self._reader.unread = len(self._reader.unread), memoryview(b"")
         if unread_bytes:
             raise ReplayMismatchError(
                 f"set-up made fewer communication calls than its log holds ({unread_bytes} bytes "
@@ -49,9 +63,3 @@ class BootstrapLog:
     def _write(self, data: bytes | bytearray | memoryview) -> None:
         if self._file is not None:
             self._file.write(data)
-
-    def _read_into(self, view: memoryview) -> None:
-        if len(view) > len(self._unread):
-            raise EOFError
-        view[:] = self._unread[: len(view)]
-        self._unread = self._unread[len(view) :]

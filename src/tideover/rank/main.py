@@ -24,6 +24,7 @@ from tideover.rank.messages import RankSpecification
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import SharedWords
 from tideover.rank.standard_output import StepMarker
+from tideover.rank.stepper import Stepper
 
 # The agent sends this to a rank that makes no progress, which then prints its stack.
 STACK_DUMP_SIGNAL = signal.SIGUSR2
@@ -46,7 +47,8 @@ def run_rank(
     output = OutputDirectory(Path(specification.output_directory))
     rank_words = words.ranks[specification.rank % specification.group_size]
     link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output)
-    job = ProtectedJob(specification, link, words, output, StepMarker(stdout_descriptor))
+    stepper = Stepper(specification, link, output, StepMarker(stdout_descriptor))
+    job = ProtectedJob(link, stepper, words.limit)
     set_current_job(job)
     atexit.register(_flush_sends, link)
     # While the module is referenced, finalisation clears its globals in order. The garbage

@@ -67,6 +67,18 @@ class LoadRequest(ChannelMessage, frozen=True):
     digest: str
 
 
+class ShadowRequest(LoadRequest, frozen=True):
+    """Load a wave's piece and follow its primary. Descriptors: the piece, the stream."""
+
+
+class WaveRequest(ChannelMessage, frozen=True):
+    """Capture at the next boundary, and forward from then on. Descriptors: buffer, stream."""
+
+    wave_id: str
+    buffer_id: int
+    capacity: int
+
+
 class ChunksStaged(ChannelMessage, frozen=True):
     """Answers `ChunksMissing`."""
 
@@ -140,6 +152,41 @@ class LoadRefused(ChannelMessage, frozen=True):
     message: str
 
 
+class WaveCaptured(ChannelMessage, frozen=True):
+    """The buffer holds the piece, unless `byte_count` is None or exceeds its capacity."""
+
+    wave_id: str
+    byte_count: int | None
+
+
+class ShadowStarted(ChannelMessage, frozen=True):
+    """The rank has loaded the wave's piece."""
+
+    wave_id: str
+
+
+class ShadowCaughtUp(ChannelMessage, frozen=True):
+    """The rank had to wait for its primary's next step."""
+
+    wave_id: str
+
+
+class ShadowSynchronized(ChannelMessage, frozen=True):
+    """The rank has the same state digest as its primary at a hold."""
+
+    wave_id: str
+    checkpoint_id: str
+    step: int
+
+
+class ShadowStopped(ChannelMessage, frozen=True):
+    """The rank no longer follows. After "ended", another wave may succeed."""
+
+    wave_id: str
+    cause: Literal["ended", "diverged", "failed"]
+    reason: str
+
+
 class Ended(ChannelMessage, frozen=True):
     """The rank waits at the end of `job.run`."""
 
@@ -168,7 +215,7 @@ class Blocked(ChannelMessage, frozen=True):
 class Failed(ChannelMessage, frozen=True):
     """The rank exits."""
 
-    kind: Literal["error", "mismatch"]
+    kind: Literal["error", "mismatch", "divergence"]
     message: str
 
 
@@ -179,6 +226,8 @@ ToRank = (
     | CaptureRequest
     | CancelCapture
     | LoadRequest
+    | ShadowRequest
+    | WaveRequest
     | ChunksStaged
     | ChunksStored
     | Proceed
@@ -192,6 +241,11 @@ FromRank = (
     | ChunksMissing
     | Loaded
     | LoadRefused
+    | WaveCaptured
+    | ShadowStarted
+    | ShadowCaughtUp
+    | ShadowSynchronized
+    | ShadowStopped
     | Ended
     | ConnectionRequest
     | LinkLost

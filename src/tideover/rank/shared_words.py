@@ -15,6 +15,7 @@ STEP = 0
 IS_WAITING = 1
 IN_FLIGHT_BALANCE = 2
 STEP_NANOSECONDS = 3
+WAVE_COUNT = 4  # Written by the agent: the number of wave requests that it has sent.
 
 _WORDS_PER_LINE = 8
 

@@ -39,6 +39,11 @@ class StepMarker:
         )
         sys.stdout = sys.__stdout__ = self._stream  # type: ignore[misc]
 
+    @property
+    def byte_count(self) -> int:
+        """How much has been written to standard output, markers included."""
+        return os.lseek(self._descriptor, 0, os.SEEK_END)
+
     def end_step(self, step: int) -> None:
         """Attribute everything printed since the last call to `step`."""
         self._flush()

@@ -13,9 +13,11 @@ Without `origins`, objects are matched by their current key paths. That is exact
 itself, but not for references outside the state to an object that a step rebinds.
 """
 
+import ctypes
 from typing import Any
 
 import numpy as np
+import xxhash
 
 from tideover.errors import ProgramError
 from tideover.rank import state_format as form
@@ -68,6 +70,20 @@ class EncodedState:
                     if padding_size := -block.byte_count % form.ALIGNMENT:
                         end = data_start + block.data_offset + block.byte_count
                         output[end : end + padding_size] = _PADDING[:padding_size]
+
+    def compute_digest(self) -> str:
+        """Hash the state where it is. Equal states give equal digests."""
+        hasher = xxhash.xxh3_128(self._header_bytes)
+        for region, address in zip(self._regions, self._region_addresses, strict=True):
+            for block in region.blocks:
+                if block.shape:
+                    packed = np.empty(block.byte_count, np.uint8)
+                    pack_block(block, address, get_address(packed) - block.data_offset)
+                    hasher.update(packed.data)
+                else:
+                    view_type = ctypes.c_char * block.byte_count
+                    hasher.update(memoryview(view_type.from_address(address + block.offset)))
+        return hasher.hexdigest()
 
 
 def record_origins(state: object, origins: StateOrigins) -> None:

@@ -267,6 +267,8 @@ class Coordinator:
     def _advance_ranks(self) -> None:
         context, takeovers, recovery = self._context, self._takeovers, self._recovery
         takeovers.remove_failed_standbys()
+        if context.outcome is not None:
+            return
         takeovers.switch_routes()
         is_saved = self._checkpoints.get_captured_hold() and self._checkpoints.attempt is None
         if takeovers.relaunch_reason and (is_saved or self._map.header.state != "running"):
@@ -286,6 +288,9 @@ class Coordinator:
                 self._schedule_checkpoints()
         if self._map.header.state != "running":
             takeovers.paused_since = None
+            takeovers.shadows.advance(None)
+            if self._map.header.state == "launching" and recovery.is_first_start:
+                takeovers.is_rehearsal_due = context.parameters.takeover_method != "copy"
         is_waiting = takeovers.paused_since is not None or (
             recovery.waiting_since is not None and not recovery.is_first_start
         )
@@ -360,7 +365,7 @@ class Coordinator:
                 instance.position == position or instance.generation == header.generation
             ):
                 continue
-            if position is not None:
+            if position is not None and not self._get_shadow_id(route.instance_id):
                 self._transfers.fetch(route.node_id, (position, group), digest)
 
     def _order_protection(self) -> None:
@@ -464,7 +469,9 @@ class Coordinator:
         orders: dict[str, list[InstanceOrder]] = defaultdict(list)
         for group, route in self._map.list_all_routes() if context.outcome is None else ():
             position, digest = self._get_position(group, route.instance_id)
-            orders[route.node_id].append(InstanceOrder(route.instance_id, group, position, digest))
+            shadow_id = self._get_shadow_id(route.instance_id)
+            order = InstanceOrder(route.instance_id, group, position, digest, shadow_id)
+            orders[route.node_id].append(order)
         cut, retained_ids = self._checkpoints.get_cut(), self._list_retained_ids()
         newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
         for node_id, member in context.members.by_node.items():
@@ -505,13 +512,17 @@ class Coordinator:
         """Return the checkpoint that an instance outside the generation loads, and its digest."""
         standby, hold = self._map.standbys.get(group), self._checkpoints.hold
         if standby is not None and standby.instance_id == instance_id:
-            if hold is None or group not in hold.summaries:
+            is_ready = self._takeovers.shadows.is_ready(group)
+            if hold is None or group not in hold.summaries or not is_ready:
                 return None, None
             return hold.checkpoint_id, hold.digests.get(group)
         position, commit = self._map.header.position, self._context.log.tail.newest_commit
         if commit is not None and commit.checkpoint_id == position:
             return position, commit.digests[group]
         return position, None
+
+    def _get_shadow_id(self, instance_id: str) -> str | None:
+        return self._takeovers.shadows.get_shadow_id(instance_id)
 
     def _list_retained_ids(self) -> tuple[str, ...]:
         log, checkpoints = self._context.log, self._checkpoints

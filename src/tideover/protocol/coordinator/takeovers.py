@@ -8,12 +8,15 @@ from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.coordinator.shadows import Shadows
 from tideover.protocol.messages import Route
+from tideover.protocol.records import Outcome
 
 # The last safe moment leaves this many commit latencies, and this share of the notice.
-LATENCY_MARGIN = 3
-NOTICE_MARGIN = 0.15
+LATENCY_MARGIN = 2
+NOTICE_MARGIN = 0.1
 MAX_STANDBY_CRASHES = 2
+REHEARSAL_GROUP = 0
 
 
 class Takeovers:
@@ -22,11 +25,15 @@ class Takeovers:
     Attributes:
         relaunch_reason: Why no standby can be made, so that all ranks must be relaunched.
         paused_since: Since when the ranks have been held for lack of a replacement.
+        is_rehearsal_due: A spare is to shadow one group without taking it over, so that a program
+            whose steps cannot be repeated is found at its start.
     """
 
     def __init__(self, context: Context, rank_map: RankMap, checkpoints: Checkpoints) -> None:
         self.relaunch_reason: str | None = None
         self.paused_since: float | None = None
+        self.is_rehearsal_due = False
+        self.shadows = Shadows(context, rank_map, checkpoints, self._get_spare_seconds)
         self._context = context
         self._map = rank_map
         self._checkpoints = checkpoints
@@ -36,16 +43,11 @@ class Takeovers:
         """Return whether the last safe moment to save the node's data has come."""
         if member.deadline is None:
             return member.is_quarantined
-        return member.deadline - self._context.now <= self._get_margin(member)
+        return self._get_spare_seconds(member) <= 0
 
     def list_ready_groups(self) -> list[int]:
-        """Return the groups whose standby has finished its bootstrap."""
-        get_instance = self._context.members.get_instance
-        return [
-            group
-            for group, route in self._map.standbys.items()
-            if (instance := get_instance(route)) and instance.phase in ("held", "loading")
-        ]
+        """Return the groups whose standby needs the job to hold."""
+        return [group for group in self._map.standbys if self.shadows.is_ready(group)]
 
     def must_pause(self) -> bool:
         """Return whether a node is about to go with ranks on it."""
@@ -64,7 +66,7 @@ class Takeovers:
             and (
                 group not in self._map.standbys
                 or _get_deadline(owner) - owner.noticed_at
-                < 1.5 * takeover_seconds + self._get_margin(owner)
+                < 1.25 * takeover_seconds + self._get_margin(owner)
             )
             for group, owner in self._list_warned_owners()
         )
@@ -76,6 +78,8 @@ class Takeovers:
             member, instance = members.by_node.get(route.node_id), members.get_instance(route)
             if member is None or not member.is_safe:
                 del self._map.standbys[group]
+            elif instance and instance.failure and instance.failure.kind == "divergence":
+                self._context.end_job(Outcome("failed", instance.failure.message))
             elif instance is not None and instance.failure is not None:
                 is_crash = instance.failure.kind == "crash"
                 self.discard_standby(group, instance.failure.message, may_retry=is_crash)
@@ -83,6 +87,13 @@ class Takeovers:
     def discard_standby(self, group: int, reason: str, *, may_retry: bool) -> None:
         """Drop a standby that failed or hangs. If another would too, ask for a relaunch."""
         del self._map.standbys[group]
+        if self._is_rehearsal(group):
+            self.is_rehearsal_due = False
+            self._context.report_problem(
+                f"a takeover will relaunch all ranks, since a spare could not replay the "
+                f"program's set-up: {reason}"
+            )
+            return
         self._crash_counts[group] += 1
         if not may_retry or self._crash_counts[group] >= MAX_STANDBY_CRASHES:
             del self._crash_counts[group]
@@ -96,7 +107,15 @@ class Takeovers:
         routes: dict[int, Route | None] = {}
         for group, target in list(self._map.standbys.items()):
             instance, source = context.members.get_instance(target), self._map.plan.routes[group]
-            if source and instance and instance.position == hold.checkpoint_id:
+            if source is None or instance is None:
+                continue
+            shadow = self.shadows.get_report(instance)
+            is_copy = self.shadows.get_shadow_id(target.instance_id) is None
+            position = instance.position if is_copy else shadow and shadow.checkpoint_id
+            if position == hold.checkpoint_id and self._is_rehearsal(group):
+                self.is_rehearsal_due = False
+                del self._map.standbys[group]
+            elif position == hold.checkpoint_id:
                 routes[group] = self._map.standbys.pop(group)
                 self._crash_counts.pop(group, None)
                 context.output.append(
@@ -105,7 +124,7 @@ class Takeovers:
                         source_id=source.node_id,
                         target_id=target.node_id,
                         step=hold.summaries[group].step,
-                        method="copy",
+                        method="copy" if is_copy else "live",
                     )
                 )
         if routes:
@@ -116,6 +135,9 @@ class Takeovers:
         context, standbys = self._context, self._map.standbys
         warned = [group for group, _ in self._list_warned_owners()]
         moving = warned + self._list_packed_groups()
+        self.is_rehearsal_due &= not moving
+        if self.is_rehearsal_due and context.log.tail.newest_commit is not None:
+            moving = [REHEARSAL_GROUP]
         for group in set(standbys).difference(moving):
             del standbys[group]
         waiting = [group for group in moving if group not in standbys]
@@ -131,6 +153,7 @@ class Takeovers:
                 hosts += second_hosts[: max(0, len(set(waiting) & set(warned)) - len(hosts))]
             for group, host in zip(waiting, hosts, strict=False):
                 self._start_standby(group, host)
+        self.shadows.advance(REHEARSAL_GROUP if self.is_rehearsal_due else None)
         is_paused = self._checkpoints.get_captured_hold() is not None and any(
             self.is_urgent(owner) and group not in standbys
             for group, owner in self._list_warned_owners()
@@ -142,7 +165,9 @@ class Takeovers:
 
     def _start_standby(self, group: int, host: Member) -> None:
         context, owner = self._context, self._map.get_owner(group)
-        if not context.is_available((self._map.header.launch_id or "", group), None):
+        if self._is_rehearsal(group):
+            self._map.standbys[group] = self._map.create_route(host)
+        elif not context.is_available((self._map.header.launch_id or "", group), None):
             self.relaunch_reason = "a bootstrap log is lost"
         elif owner is not None:
             self._map.standbys[group] = self._map.create_route(host)
@@ -151,6 +176,14 @@ class Takeovers:
                     phase="takeover", source_ids=(owner.node_id,), target_ids=(host.node_id,)
                 )
             )
+
+    def _is_rehearsal(self, group: int) -> bool:
+        owner = self._map.get_owner(group)
+        is_staying = owner is not None and owner.is_safe
+        return self.is_rehearsal_due and group == REHEARSAL_GROUP and is_staying
+
+    def _get_spare_seconds(self, member: Member) -> float:
+        return _get_deadline(member) - self._context.now - self._get_margin(member)
 
     def _may_pack(self) -> bool:
         delay, since = self._context.parameters.pack_delay_seconds, self.paused_since

@@ -114,7 +114,7 @@ class Watchdog:
                 if self._map.header.state == "restoring" and not is_restorable(instance):
                     self._recovery.relaunch("ranks have left job.run or not yet reached it")
                     return
-            elif failure.kind == "error":
+            elif failure.kind in ("error", "divergence"):
                 self._context.end_job(Outcome("failed", failure.message))
                 return
             elif failure.kind == "mismatch":

@@ -1,0 +1,208 @@
+"""The target's side of a live takeover: starts a shadow for each rank, in waves.
+
+A shadow lags by its own wave's transfer, and catches up because it never waits for a peer. A rank
+whose steps cannot be replayed gets its wave when the job holds: stop-and-copy for that rank alone.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import socket
+import time
+from dataclasses import dataclass
+
+from tideover.errors import CorruptDataError
+from tideover.node.buffers import Buffer
+from tideover.node.context import NodeContext
+from tideover.node.framing import receive_exactly
+from tideover.node.peer_transfer import BundleMissingError, PeerFetch
+from tideover.node.rank_process import RankProcess
+from tideover.node.requests import WaveRequest
+from tideover.node.tasks import gather_all
+from tideover.node.waves import close_stream
+from tideover.protocol import events, history, instructions
+from tideover.protocol.messages import ShadowState, Source
+from tideover.rank import messages
+from tideover.rank.shadow_stream import CAPTURE_SECONDS, HEADER, FrameKind
+
+# A rank gets this many waves before the job holds, and this many more afterwards.
+MAX_WAVES_PER_RANK = 2
+# Shadows that have not caught up within this multiple of the waves' duration are not going to.
+CATCH_UP_FACTOR = 1.5
+
+ShadowMessage = (
+    messages.ShadowStarted
+    | messages.ShadowCaughtUp
+    | messages.ShadowSynchronized
+    | messages.ShadowStopped
+)
+
+
+@dataclass
+class _Follower:
+    """One rank's shadow. It has a `wave_id` from the start of its wave until it stops."""
+
+    rank: RankProcess
+    wave_id: str | None = None
+    connection: socket.socket | None = None
+    remaining_waves: int = MAX_WAVES_PER_RANK
+    has_caught_up: bool = False
+    cut: tuple[str, int] | None = None
+
+
+class Shadows:
+    """Executes one `StartShadow`. `lent` holds the buffers that ranks are restoring from."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        start: instructions.StartShadow,
+        group: int,
+        ranks: list[RankProcess],
+        lent: dict[str, Buffer],
+    ) -> None:
+        self._context = context
+        self._start = start
+        self._group = group
+        self._lent = lent
+        self._followers = [_Follower(rank) for rank in ranks]
+        self._wave_numbers = itertools.count()
+        self._wave_size = 1
+        self._fetches: set[PeerFetch] = set()
+        self._changed = asyncio.Event()
+        self._state: ShadowState = "starting"
+        self._is_finishing = self._is_cancelled = False
+        context.tasks.start(self._run())
+
+    def finish(self) -> None:
+        """The job holds, so every rank that has no shadow gets one now."""
+        self._is_finishing = True
+        for follower in self._followers:
+            follower.remaining_waves = MAX_WAVES_PER_RANK
+        self._changed.set()
+
+    def cancel(self) -> None:
+        """End all streams, with no further event."""
+        self._is_cancelled = True
+        self._changed.set()
+        for fetch in self._fetches:
+            fetch.cancel()
+        for follower in self._followers:
+            self._disconnect(follower)
+
+    def handle(self, rank: RankProcess, message: ShadowMessage) -> None:
+        """Apply a shadow's message."""
+        follower = self._followers[rank.index]
+        if message.wave_id != follower.wave_id:
+            return
+        match message:
+            case messages.ShadowCaughtUp():
+                follower.has_caught_up = True
+            case messages.ShadowSynchronized():
+                follower.cut, follower.has_caught_up = (message.checkpoint_id, message.step), True
+                if all(other.cut == follower.cut for other in self._followers):
+                    self._submit("ready", message.checkpoint_id, message.step)
+            case messages.ShadowStopped(cause="ended"):
+                self._disconnect(follower)
+            case messages.ShadowStopped(cause="diverged"):
+                self._submit("diverged")
+                self.cancel()
+            case messages.ShadowStopped():
+                self._fail(f"rank {rank.rank}: {message.reason}")
+        self._changed.set()
+
+    async def _run(self) -> None:
+        start_time, ready_time = time.monotonic(), math.inf
+        while not self._is_cancelled:
+            self._changed.clear()
+            waiting = [item for item in self._followers if not item.wave_id]
+            if wave := [item for item in waiting if item.remaining_waves]:
+                try:
+                    await self._run_wave(wave if self._is_finishing else wave[: self._wave_size])
+                except (OSError, BundleMissingError, CorruptDataError) as error:
+                    self._fail(str(error) or "the source does not answer")
+                continue
+            if waiting and self._is_finishing:
+                self._fail(f"rank {waiting[0].rank.rank} could not be captured")
+            now = time.monotonic()
+            if self._state == "starting":
+                ready_time = now + CATCH_UP_FACTOR * (now - start_time)
+                self._submit("running")
+            has_caught_up = all(item.has_caught_up for item in self._followers if item.wave_id)
+            if self._state == "running" and (has_caught_up or now >= ready_time):
+                self._submit("ready")
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(ready_time - now if self._state == "running" else None):
+                    await self._changed.wait()
+
+    async def _run_wave(self, followers: list[_Follower]) -> None:
+        """Choose the next size: k waves cost k captures, and leave 1/k of the transfer as lag."""
+        timings = [item for item in await gather_all(map(self._follow, followers)) if item]
+        if timings:
+            wait_seconds, capture_seconds, transfer_seconds = map(max, zip(*timings, strict=True))
+            piece_seconds = transfer_seconds / len(timings)
+            balanced_size = math.sqrt(len(self._followers) * capture_seconds / piece_seconds)
+            # With long steps, smaller waves would leave the link idle until the next boundary.
+            self._wave_size = max(1, round(balanced_size), int(wait_seconds / piece_seconds))
+
+    async def _follow(self, follower: _Follower) -> tuple[float, float, float] | None:
+        """Start one shadow. Return the seconds until its capture, of it, and of its transfer."""
+        context, source, rank = self._context, self._start.source, follower.rank
+        follower.remaining_waves -= 1
+        follower.wave_id = wave_id = f"{self._start.shadow_id}/{next(self._wave_numbers)}"
+        request = WaveRequest(source.instance_id, self._start.generation, wave_id, rank.rank)
+        start_time = time.monotonic()
+        connection = await context.network.connect(source.node_id, source.address, request)
+        follower.connection = connection
+        kind, byte_count = HEADER.unpack(await self._receive(follower, HEADER.size))
+        payload = await self._receive(follower, byte_count)
+        if kind != FrameKind.CAPTURED:
+            self._disconnect(follower)
+            return None
+        captured_time = time.monotonic()
+        fetch = PeerFetch(context, (wave_id, self._group), Source(source.node_id, source.address))
+        self._fetches.add(fetch)
+        try:
+            (entry,) = await fetch.run()
+            if not self._is_cancelled:
+                buffer = self._lent[wave_id] = fetch.buffers.pop(0)
+                rank.piece_bytes = entry.byte_count
+                message = messages.ShadowRequest(
+                    wave_id, buffer.buffer_id, buffer.capacity, entry.byte_count, entry.digest
+                )
+                rank.send(message, [buffer.descriptor, connection.fileno()])
+        finally:
+            self._fetches.remove(fetch)
+            for unused_buffer in fetch.buffers.values():
+                context.cache.pool.release(unused_buffer)
+        (capture_seconds,) = CAPTURE_SECONDS.unpack(payload)
+        return captured_time - start_time, capture_seconds, time.monotonic() - captured_time
+
+    async def _receive(self, follower: _Follower, byte_count: int) -> bytes:
+        """Read through a duplicate, so that `cancel` can close the socket meanwhile."""
+        if self._is_cancelled or follower.connection is None:
+            self._disconnect(follower)
+            raise ConnectionAbortedError("the live takeover was cancelled")
+        with follower.connection.dup() as connection:
+            return await receive_exactly(connection, byte_count)
+
+    def _disconnect(self, follower: _Follower) -> None:
+        if follower.connection is not None:
+            close_stream(follower.connection)
+        follower.wave_id = follower.connection = follower.cut = None
+        follower.has_caught_up = False
+
+    def _fail(self, reason: str) -> None:
+        if not self._is_cancelled:
+            message = f"ranks are moved by stop-and-copy, since a shadow failed: {reason}"
+            self._context.record(history.Problem(message=message))
+            self._submit("failed")
+            self.cancel()
+
+    def _submit(self, state: ShadowState, checkpoint_id: str | None = None, step: int = 0) -> None:
+        self._state, start = state, self._start
+        if not self._is_cancelled:
+            self._context.submit(
+                events.ShadowChanged(start.instance_id, start.shadow_id, state, checkpoint_id, step)
+            )

@@ -1,0 +1,99 @@
+"""Chooses live takeover or stop-and-copy for each standby, and falls back to the latter."""
+
+from collections.abc import Callable
+
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
+from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.messages import InstanceReport, ShadowReport
+
+# Waves use the link less fully than one transfer does.
+WAVE_TIME_FACTOR = 1.2
+
+
+class Shadows:
+    """Tracks how each standby obtains its state.
+
+    `get_spare_seconds` returns the time that is left until a member's last safe moment.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        rank_map: RankMap,
+        checkpoints: Checkpoints,
+        get_spare_seconds: Callable[[Member], float],
+    ) -> None:
+        self._context = context
+        self._map = rank_map
+        self._checkpoints = checkpoints
+        self._get_spare_seconds = get_spare_seconds
+        # Per standby that has finished its bootstrap: a shadow id, or None for stop-and-copy.
+        self._shadow_ids: dict[str, str | None] = {}
+        self._waiting_since: dict[str, float] = {}
+
+    def advance(self, forced_group: int | None) -> None:
+        """Decide for new standbys, and give up the shadows that fail or are late."""
+        previous_ids, self._shadow_ids = self._shadow_ids, {}
+        previous_times, self._waiting_since = self._waiting_since, {}
+        if self._map.header.state != "running":
+            return
+        context = self._context
+        for group, route in self._map.standbys.items():
+            instance, owner = context.members.get_instance(route), self._map.get_owner(group)
+            if owner is None or instance is None or instance.phase not in ("held", "loading"):
+                continue
+            key = route.instance_id
+            if key in previous_ids:
+                self._shadow_ids[key] = previous_ids[key]
+            else:
+                is_live = group == forced_group or self._is_live_better(owner)
+                self._shadow_ids[key] = context.create_id() if is_live else None
+            if self._shadow_ids[key] is None:
+                continue
+            report = self.get_report(instance)
+            state = report.state if report else "starting"
+            if self.is_ready(group) and self._checkpoints.get_captured_hold():
+                self._waiting_since[key] = previous_times.get(key, context.now)
+            waited_seconds = context.now - self._waiting_since.get(key, context.now)
+            is_late = state == "starting" and self._get_spare_seconds(owner) <= 0
+            timeout_seconds = 2 * context.latency_seconds + context.parameters.heartbeat_seconds
+            if state in ("failed", "diverged") or is_late or waited_seconds > timeout_seconds:
+                self._shadow_ids[key] = None
+
+    def get_shadow_id(self, instance_id: str) -> str | None:
+        """Return the id of the live takeover that the instance is the target of, if any."""
+        return self._shadow_ids.get(instance_id)
+
+    def get_report(self, instance: InstanceReport) -> ShadowReport | None:
+        """Return the instance's report on its current live takeover."""
+        shadow = instance.shadow
+        is_current = shadow and shadow.shadow_id == self.get_shadow_id(instance.instance_id)
+        return shadow if is_current else None
+
+    def is_ready(self, group: int) -> bool:
+        """Return whether the job should hold for the group's standby."""
+        route, owner = self._map.standbys[group], self._map.get_owner(group)
+        instance = self._context.members.get_instance(route)
+        if owner is None or instance is None or route.instance_id not in self._shadow_ids:
+            return False
+        if self.get_shadow_id(route.instance_id) is None:
+            return True
+        report = self.get_report(instance)
+        if report is not None and report.state == "running":
+            return self._get_spare_seconds(owner) <= 0
+        return report is not None and report.state == "ready"
+
+    def _is_live_better(self, owner: Member) -> bool:
+        context = self._context
+        costs, method = context.costs, context.parameters.takeover_method
+        spare_seconds = self._get_spare_seconds(owner)
+        if method == "copy" or spare_seconds <= 0:
+            return False
+        # The job waits for the shadow's last step, the captures and the digests.
+        stall_seconds = costs.step_seconds + 3 * costs.capture_seconds
+        wave_seconds = WAVE_TIME_FACTOR * costs.transfer_seconds + 2 * costs.step_seconds
+        return method == "live" or (
+            stall_seconds < costs.transfer_seconds and wave_seconds < spare_seconds
+        )

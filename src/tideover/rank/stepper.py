@@ -1,0 +1,144 @@
+"""A rank's state and the operations on it: run a step, describe it as a piece, restore it."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import xxhash
+
+from tideover.errors import CorruptDataError
+from tideover.output.directory import OutputDirectory
+from tideover.output.manifest import OutputSection
+from tideover.rank import messages
+from tideover.rank.agent_link import AgentLink
+from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
+from tideover.rank.shared_words import SETUP_STEP, STEP, STEP_NANOSECONDS
+from tideover.rank.standard_output import StepMarker
+from tideover.rank.state import (
+    EncodedState,
+    StateOrigins,
+    encode_state,
+    record_origins,
+    restore_state,
+)
+from tideover.rank.state_swaps import SwapCheck
+
+
+class Stepper:
+    """Runs the program's steps, live or from a log, as the endpoint is set up.
+
+    Attributes:
+        step: The step that is running, or that runs next.
+    """
+
+    def __init__(
+        self,
+        specification: messages.RankSpecification,
+        link: AgentLink,
+        output: OutputDirectory,
+        marker: StepMarker,
+    ) -> None:
+        self.step = SETUP_STEP
+        self.specification = specification
+        self.output = output
+        self.marker = marker
+        self._link = link
+        self._endpoint = link.endpoint
+        self._words = link.words
+        self._advance: Callable[[Any, int], object] = _do_nothing
+        self._state: Any = None
+        self._origins = StateOrigins()
+
+    def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
+        """End set-up."""
+        self._advance, self._state = advance, state
+        self._end_step()
+        record_origins(state, self._origins)
+
+    def release_program(self) -> None:
+        """Drop the state, whose objects may own files that are flushed when they are collected."""
+        self._advance, self._state, self._origins = _do_nothing, None, StateOrigins()
+
+    def run_first_step(self) -> None:
+        """Run step 0, which every process runs before it loads a piece."""
+        swap_check = SwapCheck(self._advance, self._state)
+        self.run_step()
+        swap_check.verify()
+        record_origins(self._state, self._origins)
+
+    def run_step(self) -> None:
+        """Run one step. A load request ends it early, and the state is then invalid."""
+        link, step, start_time = self._link, self.step, time.monotonic_ns()
+        link.is_in_step = True
+        try:
+            self._endpoint.begin_step(step)
+            self._advance(self._state, step)
+            if link.load_request is None:
+                self._end_step()
+        except BaseException:
+            # The interruption may have become any exception on its way through the program.
+            if link.load_request is None:
+                raise
+        finally:
+            link.is_in_step = False
+        if step and link.load_request is None:
+            mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
+            self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
+
+    def encode_state(self) -> EncodedState:
+        """Describe the state as it is now."""
+        return encode_state(self._state, self._origins)
+
+    def create_piece(self, checkpoint_id: str) -> PieceWriter:
+        """Describe the state, the output directory and the unfinished line."""
+        encoded_state = self.encode_state()
+        self.output.check_open_files()
+        return PieceWriter(
+            self._get_label(checkpoint_id),
+            self.step,
+            self.output.snapshot(),
+            encoded_state,
+            self.marker.partial_line,
+        )
+
+    def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
+        """Verify a piece's digest and label."""
+        buffer = buffer[: request.byte_count]
+        if xxhash.xxh3_128_hexdigest(buffer) != request.digest:
+            raise CorruptDataError(
+                f"the cached piece of rank {self.specification.rank} for checkpoint "
+                f"{request.checkpoint_id} does not match its digest"
+            )
+        return PieceReader(buffer, self._get_label(request.checkpoint_id))
+
+    def restore(self, piece: PieceReader) -> None:
+        """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
+        self.marker.abort_step(self.step)
+        self._restore_output(OutputSection(piece.output))
+        restore_state(self._state, piece.state, self._origins)
+        self._words[STEP] = self.step = piece.header.step
+        self.marker.restore_partial_line(piece.header.partial_line)
+
+    def _end_step(self) -> None:
+        self._endpoint.end_step()
+        self.marker.end_step(self.step)
+        self._words[STEP] = self.step = self.step + 1
+
+    def _restore_output(self, section: OutputSection) -> None:
+        link = self._link
+        self.output.flush_open_files()
+        if references := self.output.find_missing_chunks(section):
+            link.send(messages.ChunksMissing(references))
+            link.wait_until(lambda: link.staging_result is not None)
+            result, link.staging_result = link.staging_result, None
+            if result is not None and result.error is not None:
+                raise CorruptDataError(result.error)
+        self.output.restore(section, Path(self.specification.staging_directory))
+
+    def _get_label(self, checkpoint_id: str) -> PieceLabel:
+        return PieceLabel(self.specification.job_id, checkpoint_id, self.specification.rank)
+
+
+def _do_nothing(state: Any, step: int) -> None:
+    pass
