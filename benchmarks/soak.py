@@ -188,8 +188,6 @@ def run_squeeze(job, arguments):
     run_until(job, seconds)
     summary = job.verify()
     print_summary(summary)
-    kinds = ("revocation_count", "skipped_fault_count", "recomputed_step_count")
-    print({kind: summary[kind] for kind in kinds}, summary["interruptions"])
     assert not summary["revocation_count"], "a commit was revoked"
     assert not summary["skipped_fault_count"], "a fault was skipped"
 
@@ -201,7 +199,9 @@ def measure_resources(job, agent_pid):
     groups = {"launcher": [psutil.Process(job.launcher.process.pid)], "agent": [agent]}
     sample = {}
     for name, processes in {**groups, "ranks": ranks}.items():
-        sample[f"{name} resident kB"] = sum(item.memory_info().rss for item in processes) // 1000
+        usages = [item.memory_info() for item in processes]
+        sample[f"{name} private kB"] = sum(usage.rss - usage.shared for usage in usages) // 1000
+        sample[f"{name} shared kB"] = sum(usage.shared for usage in usages) // 1000
         sample[f"{name} descriptors"] = sum(item.num_fds() for item in processes)
     job_path = job.output_path.parent
     for directory, _, names in os.walk(job_path):
@@ -269,8 +269,12 @@ def parse_arguments():
     add_command(
         "endurance",
         run_endurance,
-        **{"nodes": 4, "ranks_per_node": 2, "seed": 1},
-        **{"checkpoints": 1500, "replacements": 200, "steps": 16_000},
+        nodes=4,
+        ranks_per_node=2,
+        seed=1,
+        checkpoints=1500,
+        replacements=200,
+        steps=16_000,
     )
     return parser.parse_args()
 

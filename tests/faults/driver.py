@@ -7,10 +7,18 @@ from collections import Counter
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+import psutil
+
 from tests.end_to_end.harness import TIMEOUT_SECONDS, JobDriver, read_files, wait_until
 from tideover.protocol import history
 
 WORKLOAD_PATH = Path(__file__).with_name("workload.py")
+FREQUENT_CHECKPOINTS = ("--checkpoint-interval=300ms", "--store-interval=1s")
+# For tests in which a node must be declared lost. They assert nothing that a false alarm changes.
+SHORT_TIMEOUT = "--failure-timeout=1s"
+# For tests that assert that no node is declared lost.
+LONG_TIMEOUT = f"--failure-timeout={2 * TIMEOUT_SECONDS}s"
+FOREVER_SECONDS = 10 * TIMEOUT_SECONDS
 
 
 @dataclass(frozen=True)
@@ -51,6 +59,14 @@ class FaultDriver(JobDriver):
             f"--release-file={self.release_path}",
         )
 
+    def start_agent(self, *options):
+        """Start one node of the workload that no launcher supervises."""
+        return self.start_command(
+            *("agent", "--listen=127.0.0.1:0", *options),
+            *self.workload.list_arguments(),
+            f"--release-file={self.release_path}",
+        )
+
     def wait_for_events(self, entry_type, count=1, predicate=lambda entry: True):
         """Return the matching entries of the event log once there are `count` of them."""
 
@@ -64,18 +80,35 @@ class FaultDriver(JobDriver):
     def wait_for_faults(self, count):
         return self.wait_for_events(history.FaultInjected | history.FaultSkipped, count)
 
+    def wait_for_commit(self, level="memory"):
+        """Return the live status once a higher step than now is committed at `level`."""
+        field = "store_step" if level == "store" else "committed_step"
+        step = getattr(self.wait_for_status(lambda status: True), field)
+        return self.wait_for_status(
+            lambda status: status.state == "running" and getattr(status, field) > step,
+            f"a {level} commit above step {step}",
+        )
+
+    def find_file_server(self):
+        """Return the process that `--store-bandwidth` starts."""
+        children = psutil.Process(self.launcher.process.pid).children()
+        return next(item for item in children if "tideover.cluster.store_process" in item.cmdline())
+
     def release(self):
         """Let the remaining steps run without sleeping."""
         self.release_path.touch()
 
     def read_results(self):
-        """Return the output files, and how often each line was printed by any launcher."""
-        launchers = (command for command in self.commands if "run" in command.process.args)
-        lines = Counter(line for command in launchers for line in command.stdout.splitlines())
+        """Return the output files, and how often each line was printed by any rank."""
+        hosts = (item for item in self.commands if {"run", "agent"} & set(item.process.args))
+        lines = Counter(line for command in hosts for line in command.stdout.splitlines())
         return read_files(self.output_path), lines
 
-    def verify(self):
-        """Finish the job, check its history and compare its results. Return the summary."""
+    def verify(self, may_repeat_lines=False):
+        """Finish the job, check its history and compare its results. Return the summary.
+
+        A launcher does not know what an earlier one printed, hence `may_repeat_lines`.
+        """
         self.release()
         summary = self.finish()
         files, lines = self.read_results()
@@ -83,6 +116,8 @@ class FaultDriver(JobDriver):
         names = files.keys() | expected_files.keys()
         wrong_names = [name for name in names if files.get(name) != expected_files.get(name)]
         assert not wrong_names, f"files differ from the uninterrupted run's: {wrong_names}"
+        if may_repeat_lines:
+            lines = Counter(lines.keys())
         assert lines == expected_lines, (
             f"extra lines: {lines - expected_lines}; missing lines: {expected_lines - lines}"
         )

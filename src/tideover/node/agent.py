@@ -84,7 +84,7 @@ class Agent:
         self._reporter: Reporter = (
             SupervisedReporter(supervisor, self._handle_supervisor_request)
             if supervisor
-            else StandaloneReporter(context.store, settings.node_id)
+            else StandaloneReporter(context.store, settings.node_id, job.job_id)
         )
         fork_server = ForkServer(fork_connection, self._handle_fork_server_exit)
         self._ranks = RankSupervisor(context, fork_server, self._reporter.print_lines)

@@ -121,8 +121,8 @@ class SupervisedReporter:
 class StandaloneReporter:
     """Writes the event log to the store, and lines and messages to the standard streams."""
 
-    def __init__(self, store: Store, node_id: str) -> None:
-        self._writer = EventLogWriter(store, node_id)
+    def __init__(self, store: Store, node_id: str, job_id: str) -> None:
+        self._writer = EventLogWriter(store, node_id, job_id)
         self._filter = LineFilter()
         self._has_entries = False
 

@@ -7,17 +7,22 @@ import msgspec
 from tideover.errors import CorruptDataError
 from tideover.protocol.history import AnyEntry, Entry
 from tideover.store.base import Store
+from tideover.store.commit_log import CommitLog
 
 _PREFIX = "events"
 _decoder: msgspec.json.Decoder[AnyEntry] = msgspec.json.Decoder(AnyEntry)
 
 
 class EventLogWriter:
-    """Buffers entries and writes them under `events/<writer_id>/`. All methods are thread-safe."""
+    """Buffers entries and writes them under `events/<writer_id>/`. All methods are thread-safe.
 
-    def __init__(self, store: Store, writer_id: str) -> None:
+    A writer that can outlive its job gives `job_id`. It names a subdirectory, so that the
+    entries are not taken for those of a later job with the same name.
+    """
+
+    def __init__(self, store: Store, writer_id: str, job_id: str | None = None) -> None:
         self._store = store
-        self._prefix = f"{_PREFIX}/{writer_id}"
+        self._prefix = f"{_PREFIX}/{writer_id}" + (f"/{job_id}" if job_id else "")
         self._entries: list[Entry] = []
         self._entries_lock = threading.Lock()
         self._flush_lock = threading.Lock()
@@ -52,9 +57,13 @@ class EventLogWriter:
 
 
 def read_events(store: Store) -> list[AnyEntry]:
-    """Return the entries of all writers by time. Equal times keep their writer's order."""
+    """Return the entries of the job's writers by time. Equal times keep their writer's order."""
     entries: list[AnyEntry] = []
+    job = CommitLog(store).read_job()
     for key in store.list_keys(_PREFIX):
+        job_ids = key.split("/")[2:-1]
+        if job and job_ids not in ([], [job.job_id]):
+            continue
         try:
             entries += _decoder.decode_lines(store.get(key) or b"")
         except msgspec.DecodeError as error:

@@ -1,0 +1,83 @@
+"""The capacity squeeze, packing, and pausing for lack of nodes."""
+
+import os
+import signal
+
+from tests.faults.driver import FOREVER_SECONDS, FREQUENT_CHECKPOINTS, LONG_TIMEOUT, SHORT_TIMEOUT
+from tideover.protocol import history
+
+SQUEEZE_OPTIONS = ("--checkpoint-interval=300ms", "--store-interval=2s", "--pack-delay=never")
+
+
+def test_squeeze_with_notices_loses_no_commit(job):
+    """Three of eight nodes, among them both holders of a piece, and then a replacement."""
+    notice = {"kind": "reclaim", "notice_s": 5}
+    events = [
+        {**notice, "selector": "node_and_replica", "time_s": 1, "trigger": "store_flush"},
+        {**notice, "selector": "random", "trigger": "takeover", "trigger_delay_s": 0.5},
+        {**notice, "selector": "newest", "trigger": "takeover", "trigger_delay_s": 3},
+    ]
+    job.start_workload(
+        *SQUEEZE_OPTIONS, LONG_TIMEOUT, events=events, nodes=8, boot_delays_s=[2, 6, 7, 3]
+    )
+    job.wait_for_events(history.NodeKilled, 3)
+    job.wait_for_faults(3)
+    job.wait_for_commit()
+    summary = job.verify()
+    assert (summary["revocation_count"], summary["skipped_fault_count"]) == (0, 0)
+    assert summary["takeover_count"] >= 3
+
+
+def test_squeeze_without_notices_revokes_and_resumes_from_the_store(job):
+    job.start_workload(*SQUEEZE_OPTIONS, SHORT_TIMEOUT, nodes=8, boot_delays_s=[1, 2])
+    job.wait_for_commit("store")
+    status = job.wait_for_status(
+        lambda status: status.committed_step > status.store_step and status.nodes[0].replica_nodes
+    )
+    first, *others = (node for node in status.nodes if node.replica_nodes)
+    others.sort(key=lambda node: node.id not in first.replica_nodes)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for node in (first, *others[:2]):
+            os.killpg(node.pid, signal_number)
+    job.wait_for_events(history.RecoveryFinished, predicate=lambda entry: entry.kind != "start")
+    job.verify()
+    # The checker has verified that a commit was revoked if, and only if, it had no copy left.
+    recoveries = job.read_events(history.RecoveryFinished)
+    assert recoveries[-1].step >= status.store_step
+    if recoveries[-1].step < status.committed_step:
+        assert "revoking the checkpoint" in job.launcher.stderr
+
+
+def test_ranks_are_packed_onto_a_survivor_and_moved_back(job):
+    job.start_workload(
+        *FREQUENT_CHECKPOINTS,
+        *(LONG_TIMEOUT, "--spares=0", "--pack-delay=100ms"),
+        boot_delays_s=[FOREVER_SECONDS],
+    )
+    os.killpg(job.wait_for_commit().nodes[1].pid, signal.SIGKILL)
+    job.wait_for_status(lambda status: any(len(node.ranks) == 2 for node in status.nodes))
+    assert len(job.wait_for_commit().nodes) == 3
+    agent = job.start_agent("--nodes=4", LONG_TIMEOUT)
+    job.wait_for_status(lambda status: [len(node.ranks) for node in status.nodes] == [1] * 4)
+    summary = job.verify(may_repeat_lines=True)
+    assert (summary["takeover_count"], summary["relaunch_count"]) == (1, 0)
+    assert agent.wait() == 0
+
+
+def test_without_packing_the_job_pauses_and_flushes(job):
+    """The paused job survives the loss of every node without a repeated step."""
+    options = (LONG_TIMEOUT, "--spares=0", "--pack-delay=never", "--store-interval=1h")
+    events = [{"kind": "reclaim", "notice_s": 3, "kill_after_s": FOREVER_SECONDS, "time_s": 0.5}]
+    job.start_workload(*options, events=events, boot_delays_s=[FOREVER_SECONDS])
+    status = job.wait_for_status(
+        lambda status: status.state == "paused" and status.store_step == status.step > 1
+    )
+    assert all(len(node.ranks) <= 1 for node in status.nodes)
+    # The checker needs the entries, which the launcher writes once a second.
+    job.wait_for_events(
+        history.RecordAppended, 1, lambda entry: (entry.level, entry.step) == ("store", status.step)
+    )
+    job.launcher.kill()
+    job.start_workload(*options)
+    job.verify()
+    assert job.read_events(history.RecoveryFinished)[-1].step == status.step

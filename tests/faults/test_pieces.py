@@ -1,0 +1,106 @@
+"""Damaged pieces in the store and in a cache, and the cache's memory budget."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.faults.driver import FREQUENT_CHECKPOINTS, LONG_TIMEOUT, Workload
+from tideover.protocol import history
+from tideover.store.commit_log import CommitLog
+
+DAMAGE_OFFSET = 100_000
+ONE_CHECKPOINT = ("--checkpoint-interval=5m", "--store-interval=1h")
+
+
+def corrupt_file(path):
+    with open(path, "r+b") as file:
+        file.seek(DAMAGE_OFFSET)
+        file.write(b"corrupt!")
+
+
+def truncate_file(path):
+    os.truncate(path, DAMAGE_OFFSET)
+
+
+def list_buffers(pid, name="memfd:tideover-piece"):
+    """Return the path and the size of each open file of the agent whose name contains `name`."""
+    buffers = {}
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if name in os.readlink(path):
+                status = path.stat()
+                buffers[status.st_ino] = (path, status.st_size)
+    return list(buffers.values())
+
+
+def damage_cache(node, damage):
+    paths = [path for path, size in list_buffers(node.pid) if size > Workload.state_bytes]
+    assert len(paths) >= 2
+    for path in paths:
+        damage(path)
+
+
+@pytest.mark.parametrize("damage", [corrupt_file, truncate_file])
+def test_damaged_store_piece_falls_back_to_the_older_commit(job, damage):
+    job.start_workload(*FREQUENT_CHECKPOINTS)
+    job.wait_for_commit("store")
+    job.wait_for_commit("store")
+    job.launcher.process.terminate()
+    assert job.launcher.wait() == 130
+    newest, older = CommitLog(job.store).read_tail().commits
+    damage(next(job.store_path.rglob(f"{newest.checkpoint_id}/2-0.piece")))
+    job.start_workload(*FREQUENT_CHECKPOINTS)
+    assert job.verify(may_repeat_lines=True)["revocation_count"] == 1
+    assert "does not match its digest" in job.launcher.stderr
+    assert job.read_events(history.RecoveryFinished)[-1].step == older.step
+
+
+@pytest.mark.parametrize("damage", [corrupt_file, truncate_file])
+def test_damaged_cache_is_replaced_by_the_other_copy(job, damage):
+    job.start_workload(*ONE_CHECKPOINT, LONG_TIMEOUT)
+    status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
+    damaged, *others = (node for node in status.nodes if node.ranks)
+    damage_cache(damaged, damage)
+    unrelated = next(node for node in others if node.id not in damaged.replica_nodes)
+    os.killpg(unrelated.pid, signal.SIGKILL)
+    recovery = job.wait_for_events(history.RecoveryFinished, 2)[1]
+    assert recovery.step == status.committed_step
+    assert job.verify()["revocation_count"] == 0
+    assert damaged.id in job.launcher.stderr
+
+
+def test_commit_whose_last_copy_is_corrupt_is_revoked(job):
+    job.start_workload(*ONE_CHECKPOINT, "--failure-timeout=2s")
+    status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
+    damaged = next(node for node in status.nodes if node.ranks)
+    damage_cache(damaged, corrupt_file)
+    partner = next(node for node in status.nodes if node.id in damaged.replica_nodes)
+    os.killpg(partner.pid, signal.SIGKILL)
+    job.wait_for_events(history.RecoveryFinished, 2)
+    assert job.verify()["revocation_count"] == 1
+
+
+def test_cache_stays_within_a_budget_of_the_state_size(job):
+    job.workload = Workload(state_bytes=2_000_000, large_rank_factor=1)
+    budget_bytes, spill_path = 2 * job.workload.state_bytes, job.directory / "spill"
+    job.start_workload(
+        *FREQUENT_CHECKPOINTS,
+        *(LONG_TIMEOUT, f"--cache-memory={budget_bytes}B", f"--cache-directory={spill_path}"),
+        nodes=2,
+        ranks_per_node=2,
+    )
+    for entry_type, send_signal, signal_number, count in (
+        (history.TakeoverFinished, os.kill, signal.SIGTERM, 1),
+        (history.RecoveryFinished, os.killpg, signal.SIGKILL, 2),
+    ):
+        node = next(node for node in job.wait_for_commit().nodes if node.ranks)
+        send_signal(node.pid, signal_number)
+        job.wait_for_events(entry_type, count)
+        for node in job.wait_for_commit("store").nodes:
+            if node.ranks:
+                assert 0 < sum(size for _, size in list_buffers(node.pid)) <= budget_bytes
+                assert list_buffers(node.pid, str(spill_path))
+    job.verify()
