@@ -120,6 +120,7 @@ def test_impossible_value_is_named(get_error, arguments, expected):
         ("ndoes = 4", "unknown key 'ndoes'; did you mean 'nodes'?"),
         ("nodes = true", "'nodes' must be a string or a number"),
         ("nodes = 2.5", "'2.5'"),
+        ("max-loss = 5", "(set in tideover.toml)"),
         ("fresh = true", "only on the command line"),
         ("nodes =", "cannot read tideover.toml"),
     ],

@@ -18,6 +18,10 @@ _JOB_COMMANDS = ("run", "agent")
 _COMMAND_LINE_KEYS = ("fresh",)
 
 
+class FileValue(str):
+    """An option's text that comes from the configuration file."""
+
+
 def bind_variables(group: TyperGroup) -> None:
     """Give each configurable option its variable."""
     for _, key, option in _list_options(group):
@@ -50,7 +54,7 @@ def read_defaults(group: TyperGroup, path: Path = CONFIGURATION_FILE) -> dict[st
                 raise ConfigurationError(
                     f"{path}: {written_key!r} must be a string or a number, not {value!r}"
                 )
-            texts = [str(item) for item in items]
+            texts = [FileValue(item) for item in items]
             defaults.setdefault(command_name, {})[str(option.name)] = (
                 texts if option.multiple else texts[0]
             )

@@ -12,6 +12,7 @@ from typing import Annotated, Any
 import typer
 
 from tideover import units
+from tideover.cli.configuration import CONFIGURATION_FILE, FileValue
 from tideover.errors import ConfigurationError
 
 DEFAULT_STORE = "./tideover-store"
@@ -29,7 +30,8 @@ def create_option(
             # Typer also passes the default, which is parsed already.
             return parse(value) if isinstance(value, str) else value
         except ConfigurationError as error:
-            raise typer.BadParameter(str(error)) from None
+            source = f" (set in {CONFIGURATION_FILE})" if isinstance(value, FileValue) else ""
+            raise typer.BadParameter(f"{error}{source}") from None
 
     return typer.Option(*names, parser=parse_value, metavar=metavar, help=help_text, **arguments)
 

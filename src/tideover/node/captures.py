@@ -26,6 +26,7 @@ class Captures:
 
     Attributes:
         is_held: All ranks hold at their step.
+        requested_step: The step of the last request since the ranks loaded a checkpoint.
         pause_seconds: The longest time that a rank needed for its last capture.
     """
 
@@ -39,6 +40,7 @@ class Captures:
         flush_lines: Callable[[], None],
     ) -> None:
         self.is_held = False
+        self.requested_step = 0
         self.pause_seconds = 0.0
         self._context = context
         self._instance_id = instance_id
@@ -62,7 +64,8 @@ class Captures:
         else:
             step_seconds = max(words[STEP_NANOSECONDS] for words in ranks) / 1e9
             margin = 1 + (int(2 * self._decision_seconds / step_seconds) if step_seconds else 0)
-            limit[0] = max(words[STEP] for words in ranks) + margin
+            # A rank may still serve a cancelled request, and then passes a limit at that step.
+            limit[0] = max(max(words[STEP] for words in ranks) + margin, self.requested_step + 1)
             fence_memory()
             while (highest_step := max(words[STEP] for words in ranks)) >= limit[0]:
                 limit[0] = highest_step + margin
@@ -77,7 +80,7 @@ class Captures:
             MAX_DECISION_SECONDS,
         )
         self._request = request
-        self._words.limit[0] = request.step
+        self._words.limit[0] = self.requested_step = request.step
         for rank in self._ranks:
             self._lend_buffer(rank, request)
 

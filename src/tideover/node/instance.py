@@ -23,7 +23,7 @@ from tideover.node.supervisor_messages import LinesPrinted
 from tideover.node.tasks import gather_all, run_in_thread
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection
-from tideover.protocol import events, instructions
+from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress, Route
 from tideover.rank import messages
@@ -196,6 +196,7 @@ class Instance:
         self._attached_generation = None
         self.links.detach()
         self._end_steps.clear()
+        self.captures.requested_step = 0
         self._words.limit[0] = 0  # A rank that makes no communication call stops here.
         for rank, buffer, entry in zip(
             self.ranks, bundle.buffers, bundle.entries.result(), strict=True
@@ -274,6 +275,9 @@ class Instance:
         if not self._has_failed:
             self._has_failed = True
             self.flush_lines()
+            if failure.kind == "mismatch":
+                message = f"could not replay the program's set-up: {failure.message}"
+                self._context.record(history.Problem(message=message))
             self._submit(events.InstanceFailed(self.instance_id, failure))
 
     async def _finish_setup(self) -> None:

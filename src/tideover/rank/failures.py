@@ -15,7 +15,7 @@ _RUNTIME_PREFIXES = (
 
 
 def describe_failure(error: BaseException) -> str:
-    """Return the message, and the traceback without the runtime's own outer frames."""
+    """Return the message, and the traceback without the runtime's own frames."""
     if isinstance(error, SystemExit):
         return f"the program called sys.exit({error.code!r})"
     frame = error.__traceback__
@@ -23,5 +23,9 @@ def describe_failure(error: BaseException) -> str:
         frame = frame.tb_next
     if frame is None and isinstance(error, TideoverError):
         return str(error)
-    text = "".join(traceback.format_exception(type(error), error, frame)).rstrip()
+    report = traceback.TracebackException(type(error), error, frame)
+    if isinstance(error, TideoverError):  # Only the program's call matters.
+        while report.stack and report.stack[-1].filename.startswith(_RUNTIME_PREFIXES):
+            report.stack.pop()
+    text = "".join(report.format()).rstrip()
     return f"\n{text}".encode(errors="backslashreplace").decode()

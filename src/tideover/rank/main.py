@@ -49,10 +49,9 @@ def run_rank(
     job = ProtectedJob(specification, link, words, output, StepMarker(stdout_descriptor))
     set_current_job(job)
     atexit.register(_flush_sends, link)
-    # While the module is referenced, finalisation clears its globals in order. The garbage
-    # collector could close a file's descriptor before it flushes the file's buffer.
     main_module = sys.modules["__main__"] = types.ModuleType("__main__")
     vars(main_module)["__builtins__"] = builtins
+    atexit.register(_release_globals, main_module)
     try:
         job.start_setup(log_descriptor)
         _run_program(main_module, target, is_module, arguments)
@@ -82,6 +81,18 @@ def _run_program(
     except SystemExit as error:
         if error.code not in (None, 0):
             raise
+
+
+def _release_globals(main_module: types.ModuleType) -> None:
+    """Delete the program's variables, newest first, so that its open files close in order.
+
+    Left to finalisation, a file could lose its descriptor, or its class's module, before its flush.
+    """
+    namespace = vars(main_module)
+    for name in reversed(list(namespace)):
+        is_code = type(namespace.get(name)) in (types.ModuleType, types.FunctionType, type)
+        if not is_code and not name.startswith("__"):
+            namespace.pop(name, None)
 
 
 def _flush_sends(link: AgentLink) -> None:

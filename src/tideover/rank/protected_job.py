@@ -70,9 +70,12 @@ class ProtectedJob(Job):
     def fail(self, error: BaseException) -> NoReturn:
         """Report `error` and end the process, so that the program cannot catch it and go on."""
         self._marker.end_step(self._step)
-        location = f"in step {self._step}"
-        if self.has_returned or self._step == SETUP_STEP:
-            location = "after job.run" if self.has_returned else "in set-up"
+        if self.has_returned:
+            location = "after job.run"
+        elif self._link.is_in_step:
+            location = f"in step {self._step}"
+        else:
+            location = f"after step {self._step - 1}" if self._step > 0 else "in set-up"
         is_replay = self._specification.replay_bytes is not None and self._step < 1
         self._link.send(
             messages.Failed(

@@ -5,6 +5,7 @@ then publishes the next step. So every line gets a (step, index) that is the sam
 repeats the step, and printing never waits for the agent.
 """
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -60,8 +61,10 @@ class StepMarker:
         os.write(self._descriptor, text)
 
     def _flush(self) -> None:
-        if not self._stream.closed:
-            self._stream.flush()
+        # The program may have wrapped, detached, closed or removed the stream.
+        for stream in (sys.stdout, self._stream):
+            with contextlib.suppress(AttributeError, ValueError):
+                stream.flush()
         _libc.fflush(None)
 
 

@@ -1,0 +1,228 @@
+"""A faulty program ends in an error that names the cause, never in a stall or a wrong result."""
+
+import textwrap
+
+import pytest
+
+from tests.end_to_end import gated_jobs as gated
+from tests.end_to_end.harness import read_files
+from tideover.protocol import history
+
+PREAMBLE = """
+import ctypes, os, sys, time
+import numpy as np
+import tideover
+job = tideover.init()
+comm, rank = job.comm, job.comm.rank
+state = {"u": np.zeros(3), "total": 0}
+"""
+TEMPLATE = """
+scratch = np.zeros(3)
+def advance(state, step):
+    global scratch
+    state["total"] += comm.allreduce(step)
+    %s
+job.run(advance, state, 10)
+print("total", state["total"])
+"""
+# The body of a step, and what the error must contain.
+FAULTY_STEPS = {
+    "exception": (
+        "if (step, rank) == (4, 1): 1 / 0",
+        ["rank 1 failed in step 4", "Traceback", 'model.py", line', "ZeroDivisionError"],
+    ),
+    "exit": ("if (step, rank) == (4, 1): sys.exit(3)", ["rank 1", "step 4", "sys.exit(3)"]),
+    "unsupported value": (
+        "state['seen'] = [{1}]",
+        ["after step 0", "state['seen'][0]", "builtins.set"],
+    ),
+    "scratch outside the state": (
+        "state['u'], scratch = scratch, state['u']",
+        ["step 0", "`scratch`"],
+    ),
+    "message across a boundary": (
+        "if step - rank == 4: comm.recv(source=0) if rank else comm.send(1, dest=1)",
+        ["step 4"],
+    ),
+    "unreceived message": (
+        "if (step, rank) == (4, 0): comm.send(1, dest=1)",
+        ["message", "step 4"],
+    ),
+    "mismatched collectives": (
+        "if step == 4: comm.allgather(1) if rank else comm.barrier()",
+        ["step 4", "allgather", "arrier"],
+    ),
+    "deadlock": ("if step == 4: comm.recv(source=1 - rank)", ["deadlock", "rank 0", "rank 1"]),
+    "open file": (
+        "if step == 0: scratch = open(job.output_directory / f'open_{rank}.txt', 'w')",
+        ["open_", ".txt"],
+    ),
+    "one path on two ranks": ("(job.output_directory / 'same.txt').touch()", ["same.txt"]),
+}
+FAULTY_PROGRAMS = {
+    "no job.run": ("", ["without calling job.run"]),
+    "exception in set-up": ("import absent_module", ["in set-up", "absent_module"]),
+    "exit after job.run": (
+        "job.run(lambda state, step: None, state, 2); sys.exit(3 * rank)",
+        ["rank 1", "after job.run", "sys.exit(3)"],
+    ),
+    "until differs between ranks": (
+        "job.run(lambda state, step: state.update(total=step), state, "
+        "until=lambda state: state['total'] > 3 + rank)",
+        ["until"],
+    ),
+    "until differs, with communication": (
+        "job.run(lambda state, step: state.update(total=comm.allreduce(step)), state, "
+        "until=lambda state: state['total'] > 6 + 10 * rank)",
+        ["same step"],
+    ),
+    **{name: (TEMPLATE % step, texts) for name, (step, texts) in FAULTY_STEPS.items()},
+}
+
+
+def write_program(job, source):
+    (job.directory / "gate.py").write_bytes((gated.PROGRAMS / "gate.py").read_bytes())
+    (job.directory / "model.py").write_text(PREAMBLE + textwrap.dedent(source))
+    return "model.py"
+
+
+def assert_failure(job, expected_texts):
+    assert job.launcher.wait() == 1
+    message = job.launcher.stderr.partition("the job 'job' failed: ")[2]
+    for text in expected_texts:
+        assert text in message
+    assert job.read_summary()["state"] == "failed"
+    job.check_history()
+
+
+@pytest.mark.parametrize("name", FAULTY_PROGRAMS)
+def test_faulty_program_fails_once(job, name):
+    source, expected_texts = FAULTY_PROGRAMS[name]
+    job.start("--spares", 0, "--failure-timeout", "3s", write_program(job, source))
+    assert_failure(job, expected_texts)
+    assert len(job.read_events(history.InstanceStarted)) == 2
+
+
+@pytest.mark.parametrize(
+    ("statement", "diagnosis"),
+    [("ctypes.string_at(0)", "Segmentation fault"), ("time.sleep(1000)", "made no progress")],
+)
+def test_rank_that_always_crashes_or_hangs_is_diagnosed(job, statement, diagnosis):
+    program = write_program(job, TEMPLATE % f"if (step, rank) == (4, 1): {statement}")
+    job.start("--spares", 0, "--step-timeout", "3s", program)
+    assert_failure(job, ["3 attempts", diagnosis, "step 4"])
+    assert 'model.py", line 13 in advance' in job.launcher.stderr
+
+
+@pytest.mark.parametrize("statement", ["ctypes.string_at(0)", "time.sleep(1000)"])
+def test_one_crash_or_hang_is_survived(job, statement):
+    condition = "(step, rank) == (4, 1) and not os.path.exists('marker')"
+    program = write_program(job, TEMPLATE % f"if {condition}: os.mkdir('marker'); {statement}")
+    job.start("--spares", 0, "--step-timeout", "3s", program)
+    assert job.finish()["rollback_count"] >= 1
+    assert job.launcher.stdout == "total 90\n" * 2
+
+
+def test_bare_except_does_not_hide_a_rollback(job):
+    source = """
+    import io
+    from gate import run_until_gate
+    sys.stdout = io.TextIOWrapper(sys.stdout.detach())  # Block-buffered.
+    def advance(state, step):
+        if rank == 1:
+            print(step)
+        if rank == 1 and step > 5 and os.path.exists("block"):
+            os.rename("block", "blocked")
+            time.sleep(1000)
+        try:
+            state["total"] += comm.allreduce(step)
+        except:
+            state["total"] = -1000
+            open("caught", "w").close()
+    run_until_gate(job, advance, state)
+    (job.output_directory / str(rank)).write_text(str(state["total"]))
+    """
+    gated.start_gated(job, 2, 1, *gated.FREQUENT_CHECKPOINTS, write_program(job, source))
+    lost = gated.find_node(gated.wait_for_progress(job), 1)
+    (job.directory / "block").touch()
+    job.wait_for_status(lambda _: (job.directory / "blocked").exists())
+
+    gated.kill(lost)
+    gated.wait_for_progress(job, lost)
+    gated.open_gate(job)
+
+    job.finish()
+    expected = str(2 * sum(range(gated.read_step_count(job)))).encode()
+    assert read_files(job.output_path) == {"0": expected, "1": expected}
+    assert (job.directory / "caught").exists()
+    assert job.launcher.stdout.split() == list(map(str, range(gated.read_step_count(job))))
+
+
+def test_setup_that_cannot_be_replayed_is_relaunched(job):
+    source = """
+    from gate import run_until_gate
+    if not os.path.exists("mesh"):
+        comm.barrier()
+        os.makedirs("mesh", exist_ok=True)
+    def advance(state, step):
+        state["total"] += comm.allreduce(step)
+    run_until_gate(job, advance, state)
+    print(state["total"])
+    """
+    gated.start_gated(job, 2, 1, *gated.FREQUENT_CHECKPOINTS, write_program(job, source))
+    lost = gated.find_node(gated.wait_for_progress(job), 1)
+
+    gated.kill(lost)
+    gated.wait_for_progress(job, lost)
+    gated.open_gate(job)
+
+    assert job.finish()["relaunch_count"] == 1
+    assert "could not replay" in job.launcher.stderr
+    assert job.launcher.stdout.split() == [str(2 * sum(range(gated.read_step_count(job))))] * 2
+
+
+@pytest.mark.parametrize("fault", ["loss", "crash"])
+def test_program_edited_while_it_runs_is_never_mixed_in(job, fault):
+    source = """
+    from gate import run_until_gate
+    def advance(state, step):
+        state["total"] += comm.allreduce(1)
+        if rank == 1 and os.path.exists("crash"):
+            os.remove("crash")
+            os.abort()
+    run_until_gate(job, advance, state)
+    print(state["total"])
+    """
+    arguments = [*gated.FREQUENT_CHECKPOINTS, write_program(job, source)]
+    gated.start_gated(job, 2, 1, *arguments)
+    status = gated.wait_for_progress(job)
+
+    write_program(job, source.replace("allreduce(1)", "allreduce(2)"))
+    if fault == "loss":
+        gated.kill(gated.find_node(status, 1))
+    else:
+        (job.directory / "crash").touch()
+    assert job.launcher.wait() != 0
+    assert "script" in job.launcher.stderr or "model.py" in job.launcher.stderr
+
+    assert gated.start_gated(job, 2, 1, *arguments).wait() == 1
+    assert "different program" in job.launcher.stderr
+    write_program(job, source)
+    gated.start_gated(job, 2, 1, *arguments)
+    gated.wait_for_progress(job)
+    gated.open_gate(job)
+    job.finish()
+    assert job.launcher.stdout.split() == [str(2 * gated.read_step_count(job))] * 2
+    assert min(entry.step for entry in job.read_events(history.Loaded)) >= status.committed_step
+
+
+def test_state_that_does_not_fit_is_refused_with_the_numbers(job):
+    # The pages are never touched, so the array takes no memory.
+    source = """
+    import mmap, shutil
+    size = shutil.disk_usage(job.output_directory).total
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x4000)  # MAP_NORESERVE
+    job.run(lambda state, step: None, {"u": np.frombuffer(memory, np.uint8)}, 5)
+    """
+    job.start("--spares", 0, "--cache-memory", "1MB", write_program(job, source))
+    assert_failure(job, ["does not fit", "1 MB of memory", "--cache-memory"])
