@@ -13,6 +13,7 @@ from tideover.protocol.history import (
     OutputPublished,
     Resumed,
     SetupFinished,
+    Synchronized,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
 from tideover.protocol.records import Commit
@@ -75,8 +76,7 @@ def check_results(evidence: Evidence, copies: Copies) -> Verdict:
         _check_finish(evidence, verdict)
     verdict.examined = (
         f"{len(commits)} cuts, the copies of {len(copies.held)} bundles, {len(publications)} "
-        f"publications{' and the finish' if is_finished else ''}; `tideover verify` compares the "
-        "result with an uninterrupted run"
+        f"publications{' and the finish' if is_finished else ''}"
     )
     return verdict
 
@@ -99,7 +99,7 @@ def _check_instance_states(evidence: Evidence, verdict: Verdict) -> dict[Epoch, 
     for entry in evidence.entries:
         if isinstance(entry, SetupFinished):
             positions[entry.instance_id] = launch_ids.get(entry.instance_id, "")
-        elif isinstance(entry, Loaded):
+        elif isinstance(entry, Loaded | Synchronized):
             positions[entry.instance_id] = entry.checkpoint_id
         elif isinstance(entry, Captured) and entry.is_hold:
             positions[entry.instance_id] = entry.checkpoint_id

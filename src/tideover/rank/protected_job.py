@@ -49,9 +49,12 @@ class ProtectedJob(Job):
         """Report `error` and end the process, so that the program cannot catch it and go on."""
         step = self._stepper.step
         self._stepper.marker.end_step(step)
-        location = f"in step {step}"
-        if self.has_returned or step == SETUP_STEP:
-            location = "after job.run" if self.has_returned else "in set-up"
+        if self.has_returned:
+            location = "after job.run"
+        elif self._link.is_in_step:
+            location = f"in step {step}"
+        else:
+            location = f"after step {step - 1}" if step > 0 else "in set-up"
         message = f"rank {self._specification.rank} failed {location}: {describe_failure(error)}"
         if isinstance(error, DivergenceError):
             self._link.send(messages.Failed("divergence", str(error)))

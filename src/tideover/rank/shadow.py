@@ -104,6 +104,7 @@ class Shadow:
             # The primary finished this step, so the error is the shadow's own.
             raise CorruptDataError(f"a step failed in replay: {describe_failure(error)}") from None
         finally:
+            self._link.is_in_step = False
             endpoint.stop_replay()
 
     def _read_frame(self, connection: socket.socket, wave_id: str) -> tuple[int, memoryview]:

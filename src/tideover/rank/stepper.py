@@ -80,8 +80,7 @@ class Stepper:
             # The interruption may have become any exception on its way through the program.
             if link.load_request is None:
                 raise
-        finally:
-            link.is_in_step = False
+        link.is_in_step = False
         if step and link.load_request is None:
             mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
             self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
