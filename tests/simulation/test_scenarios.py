@@ -51,9 +51,9 @@ def test_hold_survives_a_delegation_just_before_the_deadline():
 
 def test_newcomer_does_not_depose_a_delegate_after_a_store_outage():
     worlds = run_seeds(
-        Fault(2, "store_outage", duration=10),
-        Fault(2.5, "reclaim", "coordinator", 8),
-        Fault(11, "store_partition", "coordinator", 1.6),
+        # The undecided commit record keeps the delegate from appending its leader record.
+        Fault(2, "store_outage", duration=10, trigger="commit"),
+        Fault(2, "reclaim", "coordinator", 8, trigger="commit", delay=0.1),
         step_count=50,
         forbidden_counts=LOSS_COUNTS,
     )

@@ -8,6 +8,7 @@ from tideover.protocol.history import (
     BundleReleased,
     BundleStored,
     BundleUnusable,
+    CoordinatorStarted,
     NodeJoined,
     NodeLost,
     UploadStarted,
@@ -123,10 +124,12 @@ def check_revocations(evidence: Evidence, copies: Copies, verdict: Verdict) -> i
 
 def _list_members(evidence: Evidence, record: Record, time: float) -> set[str]:
     """Return the nodes that the writer of `record` itself says it could reach at `time`."""
-    member_ids = set()
+    member_ids: set[str] = set()
     for entry in evidence.entries:
         if entry.time <= time and record.leader and entry.node_id == record.leader.node_id:
-            if isinstance(entry, NodeJoined):
+            if isinstance(entry, CoordinatorStarted):
+                member_ids.clear()
+            elif isinstance(entry, NodeJoined):
                 member_ids.add(entry.member_id)
             elif isinstance(entry, NodeLost):
                 member_ids.discard(entry.member_id)
@@ -144,7 +147,8 @@ def _check_copies(
     if len(holder_ids) >= required_count or copies.is_stored(key, digest, time + tolerance):
         return
     has_gap = not all(evidence.is_logged_until(node_id, time) for node_id in commit.holders[group])
-    if commit.level == "store":
+    if len(commit.holders[group]) < required_count:
+        # Any node may have uploaded the bundle.
         has_gap = not evidence.are_all_logged_until(time)
     verdict.add_finding(
         f"record {record.index} commits step {commit.step} at the {commit.level} level, but group "

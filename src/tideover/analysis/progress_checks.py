@@ -121,7 +121,10 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
             for entry in evidence.select(InstanceEnded)
         )
         if is_relaunched and can_restore and has_survivor:
-            verdict.violations.append(f"the reclaim of {reclaim.node_id} restarted all ranks")
+            verdict.add_finding(
+                f"the reclaim of {reclaim.node_id} restarted all ranks",
+                is_certain=evidence.are_all_logged_until(end),
+            )
         rollback_count += any(item.recomputed_step_count for item in reclaim.interruptions)
     holds = {
         (entry.checkpoint_id, entry.instance_id): entry.step
@@ -194,12 +197,15 @@ def _is_stalled(evidence: Evidence, node_id: str) -> bool:
 
 def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[str, float, float]]:
     """Return (node id, start, end) of everything but the reclaims of `warned_ids`."""
-    faults, coordinator_id = [], None
+    faults, coordinator_id = [], ""
     for entry in evidence.entries:
         match entry:
             case CoordinatorStarted(ballot=(term, delegation_count)):
                 # Nobody records the loss of a coordinator, but an election follows it.
-                if term > 1 and not delegation_count and coordinator_id not in warned_ids:
+                is_reclaimed = coordinator_id in warned_ids and (
+                    evidence.lifetimes.get(coordinator_id, (0, 0))[1] < entry.time
+                )
+                if term > 1 and not delegation_count and not is_reclaimed:
                     faults.append(("", entry.time, entry.time))
                 coordinator_id = entry.node_id
             case NodeKilled() | NodeLost() if entry.member_id not in warned_ids:

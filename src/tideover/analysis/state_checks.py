@@ -75,8 +75,8 @@ def check_results(evidence: Evidence, copies: Copies) -> Verdict:
         _check_finish(evidence, verdict)
     verdict.examined = (
         f"{len(commits)} cuts, the copies of {len(copies.held)} bundles, {len(publications)} "
-        f"publications{' and the finish' if is_finished else ''}; `tideover verify` compares the "
-        "result with an uninterrupted run"
+        f"publications{' and the finish' if is_finished else ''}; not the comparison with "
+        "an uninterrupted run"
     )
     return verdict
 

@@ -30,6 +30,8 @@ class RestorePoint:
         is_unusable = commit.checkpoint_id in context.unusable_ids
         if not missing_groups and not is_unusable:
             self._missing_id = None
+            # From now on, nodes of this run hold copies of it.
+            self._abandoned_ids.discard(commit.checkpoint_id)
             return True
         if pending is None and (is_unusable or self._is_lost(commit, missing_groups)):
             self._revoke(commit, missing_groups)

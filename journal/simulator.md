@@ -1,0 +1,104 @@
+# The simulator and the history checker
+
+## Problem
+
+The faults that break a checkpoint protocol are races: a notice between two messages, a store that
+answers again just before a timer. A test on real processes takes seconds and meets each race by
+luck. The state machines in `protocol/` have no I/O, so they can run against a model of everything
+else, in simulated time.
+
+## Design
+
+`tests/simulation/` drives the production `Node`. It models the driver: TCP control connections,
+rank connections per generation, caches, transfers, the store and a provisioner.
+
+| Decision | Instead of | Reason |
+|---|---|---|
+| Rank state is a hash chain over all groups | A step counter | One stale or mixed piece changes every later state, and each step is compared with the uninterrupted run. |
+| Invariants read the simulator's ground truth at the instant of each append, release and resume | Only the product's checker | The two are independent, so each seed also tests the checker for false alarms. |
+| One to five of the fault kinds per seed, half of the faults about a second after the previous one | All kinds in every seed | Repeats of one kind, and overlaps, reach states that a uniform mix rarely does. Not measured. |
+| A quarter of the seeds have only full notices and must lose nothing | Safety and progress only | Five of the bugs below break neither. Only these seeds found them. |
+| Polls every 0.9 heartbeats in nine seeds of ten | The driver's 0.25 | Polls dominate the cost, and late timers are the harder case. |
+
+`python -m tests.simulation --seeds A:B --jobs N` runs a range, and `--trace SEED` prints one seed's
+events. A change to the generator or the protocol changes what a seed does, so each bug that can be
+scripted also has a named scenario in `test_scenarios.py`.
+
+The checker (`tideover check`) orders events by identifiers where it can. Checkpoint ids and
+generations are epochs, so "the newest commit when this generation was created" needs no clock, and
+a deposed coordinator is judged by its own ballot without a special case. From the coordinator's
+entries it takes only the times of appends and statements that count against the coordinator.
+
+Lost time has one definition, for the summary and for P4: when ranks resume at a checkpoint, all the
+time since they captured it, or last resumed at it, is lost. Both ends are agents' entries. It
+includes the time to detect a failure, which the coordinator's own entries cannot show.
+
+## Protocol bugs found
+
+None gave a wrong result. Seeds are those of the generator at the time.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 512 | A full notice restarted the job from an older commit. | The delegate had just joined and had no plan. It saw enough idle nodes and launched a second copy of the job before the owners reconnected. | The delegation names the nodes to wait for. An elected leader without a plan waits two heartbeats. |
+| 160 | A squeeze with full notices rolled back. | The delegate did not know that the ranks were paused for a departing node. It released them and began a new cut, and the node died before that cut was saved. | The delegation carries the hold. |
+| 3164 | A pause ended in a second recovery. | Ranks were restored onto nodes whose deadline had passed. | During a restore, a node past its last safe moment loses its groups. |
+| 2564 | A pause was reported as a rollback, and counted as a sudden loss. | A new coordinator did not know about the hold. | It derives the hold from the remaining instances. |
+| 259 | The job finished, but its output record was not the published one. | A holder of the first output commit came back while a second one was being appended. | Nothing is published while an output record is undecided, and a usable one cancels the second attempt. |
+| 5393 | A stop released the newest commit. | The flush compared steps, so it skipped a memory commit with the same step as a store commit. | It looks at the level of the newest commit. |
+| 5611 | A commit was revoked although a healthy node held it. | The holder followed a deposed coordinator that could not reach the store. It had a leader, so it wrote no heartbeat and read no record. | Pings say that the store is unreachable. Agents then write heartbeats and read the log. |
+| 8543 | A commit was revoked right after a store outage, with all holders alive. | The wait for silent holders ran on the wall clock. No heartbeat can change during an outage, so the first read after it showed every holder as dead. The election had the same flaw. | Timers run on watched time: a gap between two reads counts as a third of the timeout at most. |
+| 948, 992 | A takeover during a store outage was followed by a rollback. | A new node read the old leader from the log, was refused there, and deposed the delegate, which had not recorded itself yet. The delegate then took each agent that left for a lost node and rolled the others back. | A node that never had a leader watches for half a timeout first. An agent that leaves tells the old coordinator who leads. |
+| (seen in a trace) | Each rollback was followed by a checkpoint of the step that it had just restored. | The timer ran through the recovery. | It restarts when the ranks resume. |
+
+The wait of a new node has a cost: a resume after the loss of all nodes, with no stop record, starts
+half a failure timeout later (2.5 s by default; projected from the timer).
+
+## Checker bugs found
+
+All were false alarms.
+
+| Seed | Cause |
+|---|---|
+| 591 | A paused coordinator logged an append late. The successor's leader record, which proves it earlier, was not logged. |
+| 1291 | The estimated start of a stall hid an earlier loss, so a reclaim counted as single. |
+| 5269 | A late flush of another checkpoint of the same step looked like a newer commit. |
+| 777, 4843, 5539, 8217 | Without the last second of a destroyed node's log, an upper bound on a time was used as the time. Half of the seeds now check such a log too. |
+
+## Wrong guesses
+
+- The first model let held ranks pass their step when a limit was set, and broke connections when a
+  rank crashed. The driver does neither. The first error made the bug of seed 160 lose a step, where
+  the real system would only have captured again and risked the deadline.
+- A link between the coordinator and a node that never heals stalls the job when there is no spare:
+  the node stays alive, so the provisioner does not replace it. Letting such a node exit was
+  rejected, because a cluster without a provisioner would lose it for good after a long partition.
+  The fix belongs in the provisioner, which should count the coordinator's members. Random seeds use
+  link failures of at most 52 s.
+- The first regression scenario for seed 948 passed on the old code. The race needs an undecided
+  append at the moment of the delegation. Named scenarios for bugs were run against the old code.
+
+## The checks can fail
+
+`test_mutations.py` patches each defect into the state machines. It runs once with the simulator's
+invariants, and once with only the checker.
+
+| Defect | Simulator's invariants | Checker alone |
+|---|---|---|
+| Commit on one copy | P1 | P1 |
+| Release the newest commit early | P1 | P1 |
+| Skip the epoch check | P2 | P2 |
+| Accept a piece of another step | P2 | P2 |
+| Restore an older commit | P2 | P2 |
+| Revoke without cause | P2 | P2 |
+| Publish before the commit | P3 | P3 |
+| Never checkpoint again | not covered | P4 |
+| Relaunch on a notice | not covered | P5 |
+
+## Limits
+
+- The driver is a model. Its bugs, bandwidth limits and memory pressure need tests on real processes.
+- Every fault ends. An upload or publication stays with its node, so a node that can never reach the
+  store again delays the finish for as long as it lives.
+- A loss after `job.run` has returned relaunches the ranks, even after a full notice.
+
+## Results
