@@ -2,6 +2,7 @@
 
 import functools
 import json
+import math
 import tempfile
 from collections import Counter
 from dataclasses import asdict, dataclass
@@ -126,13 +127,14 @@ class FaultDriver(JobDriver):
 
 @functools.cache
 def run_uninterrupted(workload, rank_count):
-    """Return the results of a run on one node with no fault."""
+    """Return the results of a run with no fault, on as few nodes as is practical."""
     with tempfile.TemporaryDirectory() as directory:
         job = FaultDriver(Path(directory))
         job.workload = workload
         job.release()
         try:
-            job.start_workload("--failure-timeout=60s", nodes=1, ranks_per_node=rank_count)
+            size = math.gcd(rank_count, 16)
+            job.start_workload(LONG_TIMEOUT, nodes=rank_count // size, ranks_per_node=size)
             assert job.launcher.wait() == 0, job.launcher.stderr
         finally:
             job.close()

@@ -59,7 +59,7 @@ def test_ranks_are_packed_onto_a_survivor_and_moved_back(job):
     assert len(job.wait_for_commit().nodes) == 3
     agent = job.start_agent("--nodes=4", LONG_TIMEOUT)
     job.wait_for_status(lambda status: [len(node.ranks) for node in status.nodes] == [1] * 4)
-    summary = job.verify(may_repeat_lines=True)
+    summary = job.verify()
     assert (summary["takeover_count"], summary["relaunch_count"]) == (1, 0)
     assert agent.wait() == 0
 
@@ -79,5 +79,5 @@ def test_without_packing_the_job_pauses_and_flushes(job):
     )
     job.launcher.kill()
     job.start_workload(*options)
-    job.verify()
+    job.verify(may_repeat_lines=True)
     assert job.read_events(history.RecoveryFinished)[-1].step == status.step

@@ -57,6 +57,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
         self._is_poll_scheduled = False
+        self._program_check: asyncio.Task[None] | None = None
         self._listener = create_listener(settings.listen_host, settings.listen_port)
         address = f"{settings.advertised_host}:{self._listener.getsockname()[1]}"
         description = NodeDescription(
@@ -127,6 +128,18 @@ class Agent:
 
     def _submit(self, event: events.Event) -> None:
         """Events are applied at once, and instructions follow after all events that are ready."""
+        if isinstance(event, events.SetupDone) and self._program_check:
+            self._context.tasks.start(self._submit_after(self._program_check, event))
+        else:
+            self._apply(event)
+
+    async def _submit_after(self, check: asyncio.Task[None], event: events.Event) -> None:
+        """Ranks of a changed program must not join the job while its files are being hashed."""
+        await asyncio.wait([check])
+        if check.exception() is None:
+            self._apply(event)
+
+    def _apply(self, event: events.Event) -> None:
         self._node.handle(event, time.monotonic())
         if isinstance(event, events.CaptureDone):
             self._context.tasks.start(self._free_idle_buffers())
@@ -166,7 +179,7 @@ class Agent:
             case instructions.InstanceInstruction():
                 self._ranks.execute(instruction)
                 if isinstance(instruction, instructions.StartInstance):
-                    context.tasks.start(self._check_program())
+                    self._program_check = context.tasks.start(self._check_program())
             case instructions.StartFetch():
                 is_bootstrap = instruction.key[0] == self._ranks.plan.header.launch_id
                 transfers.start_fetch(instruction, is_bootstrap=is_bootstrap)
