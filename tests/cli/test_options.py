@@ -128,3 +128,7 @@ def test_impossible_value_is_named(get_error, arguments, expected):
 def test_invalid_configuration_file_is_named(get_error, text, expected):
     Path("tideover.toml").write_text(text)
     assert expected in get_error("model.py")
+
+
+def test_too_many_ranks_per_node_are_refused(get_error):
+    assert "256 exceeds the limit of 250" in get_error("--ranks-per-node 256 model.py")

@@ -15,12 +15,18 @@ from tideover.units import format_duration
 # Process start-up and scheduling delays do not shrink with the time scale.
 _MIN_SCALED_SECONDS = 2.0
 _FLUSH_SHARE = 0.9
+# One message passes a descriptor per rank of a node, and Linux allows 253 per message.
+MAX_RANKS_PER_NODE = 250
 
 
 def create_parameters(
     options: JobOptions, time_scale: float = 1.0, store_bytes_per_second: float | None = None
 ) -> Parameters:
     """Return the protocol's parameters. Only defaults are divided by `time_scale`."""
+    if options.ranks_per_node > MAX_RANKS_PER_NODE:
+        raise ConfigurationError(
+            f"--ranks-per-node {options.ranks_per_node} exceeds the limit of {MAX_RANKS_PER_NODE}"
+        )
     max_loss_seconds = options.max_loss or 600.0 / time_scale
     if options.max_loss and (options.checkpoint_interval or 0) > options.max_loss:
         raise ConfigurationError(

@@ -207,7 +207,8 @@ class ProtectedJob(Job):
             link.send(messages.BufferTooSmall(request.checkpoint_id, piece.byte_count))
             return
         piece.write_to(buffer)
-        self._passed_limit = NO_LIMIT if request.is_hold else self._step
+        # A cancelled request can be served late, at the limit of the next cut, which still binds.
+        self._passed_limit = NO_LIMIT if request.is_hold else request.step
         if request.is_hold:
             link.is_held, link.held_capture_id = True, request.checkpoint_id
         link.send(
