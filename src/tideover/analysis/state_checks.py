@@ -76,7 +76,8 @@ def check_results(evidence: Evidence, copies: Copies) -> Verdict:
         _check_finish(evidence, verdict)
     verdict.examined = (
         f"{len(commits)} cuts, the copies of {len(copies.held)} bundles, {len(publications)} "
-        f"publications{' and the finish' if is_finished else ''}"
+        f"publications{' and the finish' if is_finished else ''}; not the comparison with "
+        "an uninterrupted run"
     )
     return verdict
 

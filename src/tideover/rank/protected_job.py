@@ -150,7 +150,8 @@ class ProtectedJob(Job):
             link.is_held, link.held_capture_id = True, request.checkpoint_id
             self._forwarder.announce_cut(request.checkpoint_id)
         piece.write_to(buffer)
-        self._passed_limit = NO_LIMIT if request.is_hold else step
+        # A cancelled request can be served late, at the limit of the next cut, which still binds.
+        self._passed_limit = NO_LIMIT if request.is_hold else request.step
         link.send(
             messages.Captured(
                 checkpoint_id=request.checkpoint_id,
