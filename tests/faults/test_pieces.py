@@ -1,6 +1,7 @@
 """Damaged pieces in the store and in a cache, and the cache's memory budget."""
 
 import contextlib
+import json
 import os
 import signal
 from pathlib import Path
@@ -25,6 +26,11 @@ def truncate_file(path):
     os.truncate(path, DAMAGE_OFFSET)
 
 
+def negate_size_in_index(path):
+    (entry,) = json.loads(path.read_text())
+    path.write_text(json.dumps([{**entry, "byte_count": -entry["byte_count"]}]))
+
+
 def list_buffers(pid, name="memfd:tideover-piece"):
     """Return the path and the size of each open file of the agent whose name contains `name`."""
     buffers = {}
@@ -43,18 +49,26 @@ def damage_cache(node, damage):
         damage(path)
 
 
-@pytest.mark.parametrize("damage", [corrupt_file, truncate_file])
-def test_damaged_store_piece_falls_back_to_the_older_commit(job, damage):
+@pytest.mark.parametrize(
+    ("name", "damage"),
+    [
+        ("2-0.piece", corrupt_file),
+        ("2-0.piece", truncate_file),
+        ("index/2.json", negate_size_in_index),
+    ],
+)
+def test_damaged_store_piece_falls_back_to_the_older_commit(job, name, damage):
     job.start_workload(*FREQUENT_CHECKPOINTS)
     job.wait_for_commit("store")
     job.wait_for_commit("store")
     job.launcher.process.terminate()
     assert job.launcher.wait() == 130
     newest, older = CommitLog(job.store).read_tail().commits
-    damage(next(job.store_path.rglob(f"{newest.checkpoint_id}/2-0.piece")))
+    damage(next(job.store_path.rglob(f"{newest.checkpoint_id}/{name}")))
+    job.store.put("heartbeats/node-0", b"corrupt")
     job.start_workload(*FREQUENT_CHECKPOINTS)
     assert job.verify(may_repeat_lines=True)["revocation_count"] == 1
-    assert "does not match its digest" in job.launcher.stderr
+    assert "does not match" in job.launcher.stderr
     assert job.read_events(history.RecoveryFinished)[-1].step == older.step
 
 
@@ -103,4 +117,25 @@ def test_cache_stays_within_a_budget_of_the_state_size(job):
             if node.ranks:
                 assert 0 < sum(size for _, size in list_buffers(node.pid)) <= budget_bytes
                 assert list_buffers(node.pid, str(spill_path))
+    job.verify()
+
+
+def test_copy_is_not_changed_by_the_steps_that_run_during_its_transfer(job):
+    job.workload = Workload(state_bytes=1_000_000, large_rank_factor=1, step_seconds=0.05)
+    job.start_workload(*FREQUENT_CHECKPOINTS, LONG_TIMEOUT, "--link-bandwidth=2MB/s")
+    job.wait_for_commit()
+    status = job.wait_for_commit()
+    os.killpg(next(node for node in status.nodes if node.ranks).pid, signal.SIGKILL)
+    assert job.wait_for_events(history.RecoveryFinished, 2)[1].step >= status.committed_step
+    assert job.verify()["revocation_count"] == 0
+
+
+def test_buffers_are_reused_across_checkpoints(job):
+    """Own and peer pieces of three checkpoints: the committed, the next and the flushed one."""
+    job.workload = Workload(large_rank_factor=1, step_seconds=0.05)
+    job.start_workload("--checkpoint-interval=10ms", "--store-interval=200ms", LONG_TIMEOUT)
+    job.wait_for_events(history.RecordAppended, 40, lambda entry: entry.level == "memory")
+    for node in job.wait_for_commit().nodes:
+        sizes = [size for _, size in list_buffers(node.pid) if size > job.workload.state_bytes]
+        assert len(sizes) <= 2 * 3 + 2, "two more can wait for a transfer's end"
     job.verify()

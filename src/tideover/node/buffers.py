@@ -19,6 +19,10 @@ SLACK_SHARE = 128
 _buffer_ids = itertools.count()
 
 
+class CacheTruncatedError(Exception):
+    """This node's memory or disk cannot be trusted, so the node must be replaced."""
+
+
 class Buffer:
     """A file, mapped in the agent, that ranks map too and that `sendfile` reads.
 
@@ -35,6 +39,14 @@ class Buffer:
         self.idle_count = 0
         flags = mmap.MAP_SHARED | (mmap.MAP_POPULATE if is_in_memory else 0)
         self.view = memoryview(mmap.mmap(descriptor, capacity, flags=flags))
+
+    def check_size(self) -> None:
+        """End this node if the file has shrunk. A rank's SIGBUS would be blamed on the program."""
+        size = os.fstat(self.descriptor).st_size
+        if size < self.capacity:
+            raise CacheTruncatedError(
+                f"a file of the piece cache has {size} bytes, expected {self.capacity}"
+            )
 
 
 class BufferPool:
@@ -63,6 +75,7 @@ class BufferPool:
                 ),
             )
             self._free.remove(buffer)
+        buffer.check_size()
         buffer.user, buffer.idle_count = user, 0
         return buffer
 

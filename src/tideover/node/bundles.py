@@ -94,6 +94,8 @@ class BundleCache:
     def pin(self, key: BundleKey) -> Bundle:
         """Return a held bundle, which stays readable until `unpin`."""
         bundle = self.bundles[key]
+        for buffer in bundle.buffers:
+            buffer.check_size()
         bundle.reference_count += 1
         return bundle
 

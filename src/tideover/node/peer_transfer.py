@@ -5,7 +5,7 @@ import contextlib
 import os
 import socket
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import xxhash
@@ -97,7 +97,7 @@ class PeerFetch:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
 
-    async def run(self) -> list[PieceEntry]:
+    async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces."""
         try:
             first, byte_counts = await self._open_stream(0)
@@ -112,6 +112,7 @@ class PeerFetch:
             results: list[list[PieceEntry]] = await gather_all(
                 map(receive_share, range(len(shares)))
             )
+            verify_entries(results[0])
             return results[0]
         finally:
             for connection in self._connections:

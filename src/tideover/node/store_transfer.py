@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from tideover.node.buffers import Buffer
 from tideover.node.bundles import Bundle, split_indices
@@ -39,9 +39,10 @@ class StoreFetch:
         """Make `run` raise `TransferCancelledError` soon."""
         self._is_cancelled = True
 
-    async def run(self) -> list[PieceEntry]:
+    async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces."""
         entries = await run_in_thread(self._checkpoints.read_index, self._key)
+        verify_entries(entries)  # A corrupt size must not reach the allocator.
         shares = split_indices([entry.byte_count for entry in entries], STREAM_COUNT)
         await gather_all(run_in_thread(self._download, share, entries) for share in shares)
         return entries

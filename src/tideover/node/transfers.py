@@ -9,7 +9,7 @@ from tideover.node.peer_transfer import BundleMissingError, PeerFetch
 from tideover.node.store_transfer import StoreFetch, TransferCancelledError, Upload
 from tideover.protocol import events, instructions
 from tideover.protocol.identifiers import BundleKey
-from tideover.store.checkpoints import compute_bundle_digest
+from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 from tideover.store.throttle import TokenBucket
 
 Fetch = PeerFetch | StoreFetch
@@ -59,13 +59,16 @@ class Transfers:
         self, fetch: Fetch, instruction: instructions.StartFetch, is_bootstrap: bool
     ) -> None:
         context, key, start_time = self._context, instruction.key, time.monotonic()
-        failure = None
-        try:
-            entries = await fetch.run()
+
+        def verify_entries(entries: list[PieceEntry]) -> None:
             is_complete = len(entries) == context.settings.parameters.group_size
             digest = compute_bundle_digest(key, entries)
             if not is_complete or instruction.digest not in (None, digest):
                 raise CorruptDataError("its list of pieces does not match the commit record")
+
+        failure = None
+        try:
+            entries = await fetch.run(verify_entries)
         except BundleMissingError as error:
             failure = events.FetchFailed(key, "missing", str(error))
         except CorruptDataError as error:

@@ -1,12 +1,15 @@
 """The heartbeats and the job status that nodes leave in the store."""
 
 from collections.abc import Iterable
+from typing import TypeVar
 
 import msgspec
 
 from tideover.protocol.messages import StoreHeartbeat
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
+
+Hint = TypeVar("Hint")
 
 _PREFIX = "heartbeats"
 _STATUS_KEY = "status.json"
@@ -29,8 +32,8 @@ def list_heartbeat_writers(store: Store) -> list[str]:
 
 def read_heartbeats(store: Store, node_ids: Iterable[str]) -> tuple[StoreHeartbeat, ...]:
     """Return the heartbeats of those nodes that have one."""
-    objects = (store.get(f"{_PREFIX}/{node_id}") for node_id in node_ids)
-    return tuple(msgspec.json.decode(data, type=StoreHeartbeat) for data in objects if data)
+    hints = (_read_hint(store, f"{_PREFIX}/{node_id}", StoreHeartbeat) for node_id in node_ids)
+    return tuple(hint for hint in hints if hint)
 
 
 def write_status(store: Store, status: JobStatus) -> None:
@@ -40,5 +43,12 @@ def write_status(store: Store, status: JobStatus) -> None:
 
 def read_status(store: Store) -> JobStatus | None:
     """Return the status that a coordinator wrote last."""
-    data = store.get(_STATUS_KEY)
-    return msgspec.json.decode(data, type=JobStatus) if data else None
+    return _read_hint(store, _STATUS_KEY, JobStatus)
+
+
+def _read_hint(store: Store, key: str, hint_type: type[Hint]) -> Hint | None:
+    """A corrupt object counts as absent, since a live writer soon replaces it."""
+    try:
+        return msgspec.json.decode(store.get(key) or b"", type=hint_type)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
