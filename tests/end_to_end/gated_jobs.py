@@ -98,7 +98,7 @@ def assert_stencil_result(job, rank_count, stdout=None, is_resumed=False):
     assert lines == expected.stdout_lines[-len(lines) if is_resumed else 0 :]
 
 
-def run_unprotected(job, rank_count, program):
+def run_unprotected(job, rank_count, *program):
     """Run as many steps as the job did, under mpiexec or python. Return the files and lines."""
     directory = job.directory / "reference"
     directory.mkdir()
@@ -106,7 +106,7 @@ def run_unprotected(job, rank_count, program):
     launcher += ["-outfile-pattern", "stdout-%r"]
     with (directory / "stdout").open("wb") as stdout:
         subprocess.run(
-            [*(launcher if rank_count > 1 else []), sys.executable, program],
+            [*(launcher if rank_count > 1 else []), sys.executable, *program],
             cwd=directory,
             env={**job.environment, "GATE_STEP_COUNT": str(read_step_count(job))},
             stdin=subprocess.DEVNULL,

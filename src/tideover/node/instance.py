@@ -161,7 +161,7 @@ class Instance:
 
     def _find_newest_section(self, rank: RankProcess) -> OutputSection | None:
         for key, bundle in reversed(self._context.cache.bundles.items()):
-            if key[1] == self.group:
+            if key[1] == self.group and not bundle.is_wave:
                 with contextlib.suppress(CorruptDataError):  # A bootstrap log is not a piece.
                     return read_section(self._context, bundle, rank.index)
         return None

@@ -164,7 +164,7 @@ class Shadows:
         fetch = PeerFetch(context, (wave_id, self._group), Source(source.node_id, source.address))
         self._fetches.add(fetch)
         try:
-            (entry,) = await fetch.run()
+            (entry,) = await fetch.run(lambda entries: None)  # No record names a wave.
             if not self._is_cancelled:
                 buffer = self._lent[wave_id] = fetch.buffers.pop(0)
                 rank.piece_bytes = entry.byte_count

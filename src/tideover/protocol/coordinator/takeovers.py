@@ -77,6 +77,8 @@ class Takeovers:
         for group, route in list(self._map.standbys.items()):
             member, instance = members.by_node.get(route.node_id), members.get_instance(route)
             if member is None or not member.is_safe:
+                # A rehearsal may be what killed the node, so it is not repeated.
+                self.is_rehearsal_due &= member is not None
                 del self._map.standbys[group]
             elif instance and instance.failure and instance.failure.kind == "divergence":
                 self._context.end_job(Outcome("failed", instance.failure.message))
