@@ -12,6 +12,9 @@ from tideover.examples.grid import INTERIOR, HaloExchange
 def main(arguments: Sequence[str] | None = None) -> None:
     parser = driver.create_parser("stencil", __doc__, block_size=32, step_count=1000)
     parser.add_argument("--land", action="store_true", help="add coasts and a sea floor")
+    parser.add_argument(
+        "--copy-capture", action="store_true", help="let checkpoints copy the field, for comparison"
+    )
     options = parser.parse_args(arguments)
     job = tideover.init()
     block = driver.create_rank_block(job, parser, options)

@@ -1,0 +1,213 @@
+"""The cost of a checkpoint, in units of one copy of the state, with all cores busy.
+
+    python -m benchmarks.checkpoints [--rows time memory link store] [--captures copy zero-copy]
+
+The unit is the time that all ranks need to copy their state at once into pre-faulted memory. Each
+figure is a median with its range. Every run's digest is compared with that of the other capture.
+"""
+
+import argparse
+import contextlib
+import mmap
+import multiprocessing
+import os
+import statistics
+import threading
+import time
+from collections import defaultdict
+
+import numpy as np
+import psutil
+
+from benchmarks.runs import check_digest, compute_block_size, run_under_tideover
+from benchmarks.takeover import measure_window_loss
+from tideover.protocol import history
+from tideover.units import parse_size
+
+COPY_COUNT = 9
+# The first checkpoints allocate the buffers, and are reported separately.
+WARM_UP_CHECKPOINTS = 2
+CAPTURE_ARGUMENTS = {"copy": ["--copy-capture"], "zero-copy": []}
+
+
+def print_row(name, values, unit=""):
+    median = statistics.median(values)
+    print(f"{name}: {median:.2f}{unit} ({min(values):.2f} to {max(values):.2f}, n={len(values)})")
+
+
+def time_copies(byte_count, barrier, results):
+    source = np.ones(byte_count, np.uint8)
+    target = np.frombuffer(mmap.mmap(-1, byte_count), np.uint8)
+    target.fill(0)
+    durations = []
+    for _ in range(COPY_COUNT):
+        barrier.wait()
+        start_time = time.monotonic()
+        target[:] = source
+        durations.append(time.monotonic() - start_time)
+    results.put(durations)
+
+
+def measure_unit(rank_count, byte_count):
+    """Return the slowest rank's time for each simultaneous copy."""
+    barrier, results = multiprocessing.Barrier(rank_count), multiprocessing.Queue()
+    for _ in range(rank_count):
+        multiprocessing.Process(target=time_copies, args=(byte_count, barrier, results)).start()
+    return np.max([results.get() for _ in range(rank_count)], axis=0)
+
+
+@contextlib.contextmanager
+def sample_peak_memory():
+    """Yield a dict that gets the peak PSS of each descendant process group, that is, node."""
+    peaks, is_done = defaultdict(int), threading.Event()
+
+    def sample():
+        while not is_done.wait(0.25):
+            totals = defaultdict(int)
+            for process in psutil.Process().children(recursive=True):
+                with contextlib.suppress(psutil.Error, ProcessLookupError):
+                    totals[os.getpgid(process.pid)] += process.memory_full_info().pss
+            for group, total in totals.items():
+                peaks[group] = max(peaks[group], total)
+
+    thread = threading.Thread(target=sample)
+    thread.start()
+    try:
+        yield peaks
+    finally:
+        is_done.set()
+        thread.join()
+
+
+class Benchmark:
+    def __init__(self, options):
+        self.options = options
+        self.block_size = compute_block_size(options.piece_size)
+        self.piece_bytes = 8 * (self.block_size + 2) ** 3
+        self.node_bytes = self.piece_bytes * options.ranks_per_node
+        self.references = {}
+
+    def run(self, capture, step_count, *run_options, block_size=None, trace=None):
+        options, block_size = self.options, block_size or self.block_size
+        arguments = ["--block-size", block_size, "--output-interval", 0, "--steps", step_count]
+        run = run_under_tideover(
+            options.nodes,
+            options.ranks_per_node,
+            ["--spares", 0, "--store-interval", "1h", *run_options],
+            [*arguments, *CAPTURE_ARGUMENTS[capture]],
+            trace,
+        )
+        check_digest(run, self.references.setdefault((block_size, step_count), run))
+        return run
+
+    def measure_time(self, capture):
+        options = self.options
+        copy_seconds = measure_unit(options.nodes * options.ranks_per_node, self.piece_bytes)
+        unit = statistics.median(copy_seconds)
+        run = self.run(capture, options.steps, "--checkpoint-interval", f"{options.interval}s")
+        starts = [item.time for item in run.select(history.PhaseStarted)]
+        blocked, added, latencies = [], [], []
+        for record in run.select(history.RecordAppended):
+            captures = list_captures(run, record.checkpoint_id)
+            if record.level != "memory" or not 1 < record.step < options.steps - 20:
+                continue
+            capture_time = min(item.time - item.pause_seconds for item in captures)
+            start_time = max(item for item in starts if item < capture_time)
+            end_time = record.time + 2 * run.step_seconds
+            blocked.append(max(item.pause_seconds for item in captures))
+            added.append(measure_window_loss(run, start_time, end_time, options.interval / 3))
+            latencies.append(record.time - capture_time)
+        print(f"{capture}: step {1000 * run.step_seconds:.1f} ms")
+        print_row("  unit", 1000 * copy_seconds, " ms")
+        print_row("  ranks blocked", 1000 * np.array(blocked[WARM_UP_CHECKPOINTS:]), " ms")
+        rows = {"ranks blocked": blocked, "wall time added": added, "capture to commit": latencies}
+        for name, values in rows.items():
+            print_row(f"  {name} / unit", np.array(values[WARM_UP_CHECKPOINTS:]) / unit)
+        print_row(
+            "  wall time added in warm-up / unit", np.array(added[:WARM_UP_CHECKPOINTS]) / unit
+        )
+
+    def measure_memory(self, capture):
+        def measure_peak(*run_options, block_size=None):
+            with sample_peak_memory() as peaks:
+                interval = ["--checkpoint-interval", "0.5s"]
+                self.run(capture, 150, *interval, *run_options, block_size=block_size)
+            return np.array(sorted(peaks.values())[-self.options.nodes :]) / self.node_bytes
+
+        # What the program needs besides its state: the interpreters, and one scratch level.
+        program_share = np.median(measure_peak(block_size=24)) + 1
+        print(f"{capture}: the program's own memory besides its state / state: {program_share:.2f}")
+        print_row("  peak PSS without that / state", measure_peak() - program_share)
+        budget = f"{int(2.1 * self.node_bytes)}B"
+        capped = measure_peak("--cache-memory", budget) - program_share
+        print_row("  the same with --cache-memory of 2.1 states", capped)
+
+    def measure_link(self, capture):
+        rate = self.node_bytes / self.options.transfer_seconds
+        interval = f"{1.5 * self.options.transfer_seconds}s"
+        run = self.run(
+            capture, 250, "--checkpoint-interval", interval, "--link-bandwidth", f"{rate:.0f}B/s"
+        )
+        shares = [
+            self.options.transfer_seconds / (held.time - capture.time)
+            for held in run.select(history.BundleHeld)
+            for capture in list_captures(run, held.checkpoint_id)
+            if held.source != "capture" and capture.group == held.group and capture.step < 250
+        ]
+        print_row(f"{capture}: share of a capped link", 100 * np.array(shares), "%")
+
+    def measure_store(self, capture):
+        """Flush, then lose all nodes, so that the job restores from the store."""
+        seconds = self.options.transfer_seconds
+        rate = self.options.nodes * self.node_bytes / seconds
+        options = ["--store-bandwidth", f"{rate:.0f}B/s", "--checkpoint-interval", "1s"]
+        options += ["--store-interval", "1s", "--failure-timeout", "2s"]
+        kill = {"time_s": 3 + 2 * seconds, "kind": "kill", "selector": "all"}
+        run = self.run(capture, 300, *options, trace={"events": [kill]})
+        starts, ends = defaultdict(list), defaultdict(list)
+        for entry in run.select(history.UploadStarted):
+            starts[entry.checkpoint_id].append(entry.time)
+        for entry in run.select(history.BundleStored):
+            ends[entry.checkpoint_id].append(entry.time)
+        flushes = [
+            seconds / 0.9 / (max(times) - min(starts[key]))
+            for key, times in ends.items()
+            if len(times) == self.options.nodes and any(c.step > 1 for c in list_captures(run, key))
+        ]
+        print_row(
+            f"{capture}: flush, share of its 90% of the store", 100 * np.array(flushes[:-1]), "%"
+        )
+        loaded_id = run.select(history.Loaded)[-1].checkpoint_id
+        restored = [item for item in run.select(history.BundleHeld) if item.source == "store"]
+        end_time = max(item.time for item in restored if item.checkpoint_id == loaded_id)
+        phases = [item for item in run.select(history.PhaseStarted) if item.phase == "restore"]
+        start_time = max(item.time for item in phases if item.time < end_time)
+        print_row("  restore, share of the store", [100 * seconds / (end_time - start_time)], "%")
+
+
+def list_captures(run, checkpoint_id):
+    return [item for item in run.select(history.Captured) if item.checkpoint_id == checkpoint_id]
+
+
+def main():
+    rows, captures = ["time", "memory", "link", "store"], list(CAPTURE_ARGUMENTS)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
+    parser.add_argument("--captures", nargs="+", choices=captures, default=captures)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--ranks-per-node", type=int, default=2)
+    parser.add_argument("--piece-size", type=parse_size, default="128MiB")
+    parser.add_argument("--steps", type=int, default=300, help="of the time row")
+    parser.add_argument("--interval", type=float, default=1.2, help="seconds, of the time row")
+    parser.add_argument("--transfer-seconds", type=float, default=1.5, help="sets the caps")
+    options = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[-options.nodes * options.ranks_per_node :])
+    benchmark = Benchmark(options)
+    for row in options.rows:
+        for capture in options.captures:
+            getattr(benchmark, f"measure_{row}")(capture)
+
+
+if __name__ == "__main__":
+    main()
