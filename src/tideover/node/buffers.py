@@ -8,6 +8,7 @@ import threading
 from collections.abc import Hashable, Iterable
 
 from tideover.errors import ConfigurationError
+from tideover.rank.mappings import allocate_huge_pages, map_file
 from tideover.units import format_size
 
 # A buffer that this many captures have not used is freed.
@@ -28,17 +29,21 @@ class Buffer:
 
     Attributes:
         user: Who used it last. A rank prefers its own buffers, which it has mapped already.
+        holder_count: The calls of `BufferPool.release` after which it is free.
     """
 
-    def __init__(self, descriptor: int, capacity: int, *, is_in_memory: bool) -> None:
+    def __init__(
+        self, descriptor: int, capacity: int, *, is_in_memory: bool, has_huge_pages: bool = False
+    ) -> None:
         self.buffer_id = next(_buffer_ids)
         self.descriptor = descriptor
         self.capacity = capacity
         self.is_in_memory = is_in_memory
         self.user: Hashable = None
         self.idle_count = 0
-        flags = mmap.MAP_SHARED | (mmap.MAP_POPULATE if is_in_memory else 0)
-        self.view = memoryview(mmap.mmap(descriptor, capacity, flags=flags))
+        self.holder_count = 1
+        self.has_huge_pages = has_huge_pages
+        self.view = map_file(descriptor, capacity, is_populated=is_in_memory)
 
     def check_size(self) -> None:
         """End this node if the file has shrunk. A rank's SIGBUS would be blamed on the program."""
@@ -76,7 +81,7 @@ class BufferPool:
             )
             self._free.remove(buffer)
         buffer.check_size()
-        buffer.user, buffer.idle_count = user, 0
+        buffer.user, buffer.idle_count, buffer.holder_count = user, 0, 1
         return buffer
 
     def acquire(self, byte_count: int, user: Hashable = None) -> Buffer:
@@ -85,10 +90,17 @@ class BufferPool:
         buffer.user = user
         return buffer
 
-    def release(self, buffer: Buffer) -> None:
-        """Make a buffer available again."""
+    def retain(self, buffer: Buffer) -> None:
+        """Add a holder to an acquired buffer."""
         with self._lock:
-            self._free.append(buffer)
+            buffer.holder_count += 1
+
+    def release(self, buffer: Buffer) -> None:
+        """Make a buffer available again, unless it has another holder."""
+        with self._lock:
+            buffer.holder_count -= 1
+            if not buffer.holder_count:
+                self._free.append(buffer)
 
     def reserve(self, byte_counts: Iterable[int]) -> None:
         """Allocate ahead of time, so that there is a free buffer for each size. Blocks."""
@@ -131,6 +143,7 @@ class BufferPool:
             self.memory_bytes += capacity * is_in_memory
         descriptor = os.memfd_create("tideover-piece") if is_in_memory else self.create_file()
         try:
+            has_huge_pages = is_in_memory and allocate_huge_pages(descriptor, capacity)
             # Allocating now turns a full disk into an error here instead of a SIGBUS in a rank.
             os.posix_fallocate(descriptor, 0, capacity)
         except OSError as error:
@@ -140,7 +153,9 @@ class BufferPool:
                 f"the piece cache could not allocate {format_size(capacity)} in {location}: "
                 f"{error.strerror}; see --cache-memory and --cache-directory"
             ) from error
-        return Buffer(descriptor, capacity, is_in_memory=is_in_memory)
+        return Buffer(
+            descriptor, capacity, is_in_memory=is_in_memory, has_huge_pages=has_huge_pages
+        )
 
 
 def get_capacity(byte_count: int) -> int:

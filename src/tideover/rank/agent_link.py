@@ -1,7 +1,7 @@
 """A rank's connection to its agent: collects the agent's requests, and hosts the endpoint."""
 
-import mmap
 import os
+import select
 import socket
 from collections.abc import Callable
 
@@ -12,6 +12,7 @@ from tideover.comm.shared_memory import GroupChannels
 from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
 from tideover.rank.channel import receive_message, send_message
+from tideover.rank.mappings import map_file
 from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING
 
 # A rank alternates between two buffers, and uses a third while a flush pins one.
@@ -28,6 +29,7 @@ class AgentLink:
     """The requests that the step loop acts on at the next boundary.
 
     Attributes:
+        capture_descriptor: The buffer of the last capture request.
         is_held: The rank must not start a step.
         is_in_step: A load request interrupts the running communication call.
     """
@@ -41,6 +43,7 @@ class AgentLink:
     ) -> None:
         self.control_descriptor = connection.fileno()
         self.capture_request: tuple[messages.CaptureRequest, memoryview] | None = None
+        self.capture_descriptor = -1
         self.load_request: tuple[messages.LoadRequest, memoryview] | None = None
         self.shadow_request: tuple[messages.ShadowRequest, memoryview, socket.socket] | None = None
         self.wave_requests: list[tuple[messages.WaveRequest, memoryview, socket.socket]] = []
@@ -85,6 +88,13 @@ class AgentLink:
             request_id, self.shadow_request = self.shadow_request[0].checkpoint_id, None
             self.send(messages.ShadowStopped(request_id, "failed", "it was interrupted"))
 
+    def poll_control(self) -> None:
+        """Apply the messages that have arrived."""
+        poller = select.poll()
+        poller.register(self._connection, select.POLLIN)
+        while poller.poll(0):
+            self.handle_control()
+
     def handle_control(self) -> None:
         """Apply one message from the agent."""
         try:
@@ -104,6 +114,9 @@ class AgentLink:
                 self._route_change_count += 1
                 self.endpoint.drop_connections(message.groups)
             case messages.CaptureRequest():
+                if self.capture_descriptor >= 0:
+                    os.close(self.capture_descriptor)
+                self.capture_descriptor = os.dup(descriptors[0])
                 self.capture_request = message, self._map_buffer(message, descriptors[0])
             case messages.CancelCapture():
                 self._cancel_capture(message.checkpoint_id)
@@ -160,8 +173,7 @@ class AgentLink:
         """Keep mappings, since a new one takes a page fault for every page."""
         view = self._mappings.pop(request.buffer_id, None)
         if view is None:
-            flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
-            view = memoryview(mmap.mmap(descriptor, request.capacity, flags=flags))
+            view = map_file(descriptor, request.capacity, is_populated=True)
         os.close(descriptor)
         self._mappings[request.buffer_id] = view
         if len(self._mappings) > MAX_MAPPED_BUFFERS:
