@@ -194,8 +194,9 @@ def test_invalid_buffer_is_refused_before_the_state_changes():
     buffer = save_state({"a": np.ones(100)})
     header, data = state_format.decode_header(buffer)
     header.regions[0].blocks[0].offset = 8
-    out_of_bounds = state_format.encode_header(header, data.size) + data.tobytes()
-    bad_header = bytes(buffer[:24]) + b"\xc1" + bytes(buffer[25:])
+    out_of_bounds = data.tobytes().join(state_format.encode_header(header, data.size))
+    bad_header = bytearray(buffer)
+    bad_header[state_format.DATA_START + data.size] = 0xC1
     state = {"a": np.zeros(100)}
     for content in (b"", bytes(len(buffer)), buffer[:-1], bad_header, out_of_bounds):
         with pytest.raises(CorruptDataError):

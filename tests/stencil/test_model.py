@@ -28,6 +28,12 @@ class ScriptedJob:
     def __init__(self, run_steps):
         self.run_steps = run_steps
 
+    def create_array(self, shape):
+        return np.zeros(shape)
+
+    def discard(self, array):
+        array.fill(np.nan)
+
     def run(self, advance, state, step_count):
         self.run_steps(advance, state, step_count)
 

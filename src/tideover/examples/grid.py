@@ -31,9 +31,14 @@ class Block:
     shape: Triple
     neighbors: tuple[Triple, ...]
 
+    @property
+    def field_shape(self) -> Triple:
+        """The number of cells of this block with a halo of one cell."""
+        return tuple(size + 2 for size in self.shape)
+
     def create_field(self) -> Field:
         """Return zeros for this block and a halo of one cell, which stays 0 at the boundary."""
-        return np.zeros([size + 2 for size in self.shape])
+        return np.zeros(self.field_shape)
 
 
 def _choose_block_counts(rank_count: int, size: Triple | None, is_uneven: bool) -> Triple:

@@ -102,16 +102,20 @@ def _sum_neighbors(field: Field, i: int, j: int, k: int) -> Any:
 def apply_stencil(
     source: Field, target: Field, depths: NDArray[np.int64], rate: float
 ) -> np.uint64:
-    """Write diffusion and logistic growth of `source` to `target`, and 0 below `depths`.
+    """Write diffusion and logistic growth of `source` to `target`, and 0 to its other cells.
 
-    Values stay in [0, 1) for a `rate` below 4. Returns the sum of the bit patterns of the interior
-    of `source`, modulo 2**64, which detects a change that rounding removes from `target`.
+    Those are the cells below `depths` and the halo. Values stay in [0, 1) for a `rate` below 4.
+    Returns the sum of the bit patterns of the interior of `source`, modulo 2**64, which detects a
+    change that rounding removes from `target`.
     """
     bit_sum = np.uint64(0)
     level_count = source.shape[2] - 2
+    target[0] = target[-1] = 0.0
     for i in range(source.shape[0] - 2):
+        target[i + 1, 0] = target[i + 1, -1] = 0.0
         for j in range(source.shape[1] - 2):
             depth = depths[i, j]
+            target[i + 1, j + 1, 0] = 0.0
             for k in range(depth):
                 center = source[i + 1, j + 1, k + 1]
                 mean = 0.4 * center + 0.1 * _sum_neighbors(source, i, j, k)
@@ -120,6 +124,7 @@ def apply_stencil(
             for k in range(max(depth, 0), level_count):
                 target[i + 1, j + 1, k + 1] = 0.0
                 bit_sum += _get_bits(source[i + 1, j + 1, k + 1])
+            target[i + 1, j + 1, level_count + 1] = 0.0
     return bit_sum
 
 

@@ -21,7 +21,7 @@ def main(arguments: Sequence[str] | None = None) -> None:
     seed = np.uint64(options.seed)
 
     # Constants and scratch memory are not state: every process creates them in set-up.
-    levels = [block.create_field(), block.create_field()]
+    levels = [job.create_array(block.field_shape) for _ in range(2)]
     exchanges = [HaloExchange(job.comm, block, level) for level in levels]
     depths = np.full(block.shape[:2], block.shape[2], np.int64)
     kernels.fill_with_noise(levels[0], block.start, seed)
@@ -35,6 +35,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
         # The state alone determines which level is scratch, also after a restore.
         target_index = 1 if state["field"] is levels[0] else 0
         target, exchange = levels[target_index], exchanges[target_index]
+        if not options.copy_capture:
+            job.discard(target)
         # The checksum sets the growth rate, within the chaotic range of the logistic map.
         rate = 3.7 + 0.25 * (state["checksum"] >> 11) * 2.0**-53
         bit_sum = kernels.apply_stencil(state["field"], target, depths, rate)

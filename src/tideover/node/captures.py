@@ -12,11 +12,13 @@ from tideover.node.tasks import run_in_thread
 from tideover.protocol import events, instructions
 from tideover.protocol.messages import CaptureSummary, Failure
 from tideover.rank import messages
-from tideover.rank.shared_words import NO_LIMIT, STEP, STEP_NANOSECONDS, SharedWords
+from tideover.rank.shared_words import LEAD_STEPS, NO_LIMIT, STEP, STEP_NANOSECONDS, SharedWords
 
 # Bounds on the assumed time from setting a limit to learning the cut.
 MIN_DECISION_SECONDS = 0.002
 MAX_DECISION_SECONDS = 0.25
+# A cut is put off by a step for zero-copy capture only if that is short against a notice.
+MAX_LEAD_SECONDS = 2.0
 
 
 class Captures:
@@ -53,6 +55,7 @@ class Captures:
         self._limit_id: str | None = None
         self._request: instructions.Capture | None = None
         self._lent: dict[tuple[str, int], Buffer] = {}
+        self._pinned: dict[int, Buffer] = {}
         self._results: dict[int, tuple[messages.Captured, Buffer]] = {}
 
     def set_limit(self, checkpoint_id: str) -> None:
@@ -64,6 +67,8 @@ class Captures:
         else:
             step_seconds = max(words[STEP_NANOSECONDS] for words in ranks) / 1e9
             margin = 1 + (int(2 * self._decision_seconds / step_seconds) if step_seconds else 0)
+            if step_seconds < MAX_LEAD_SECONDS:
+                margin += max(words[LEAD_STEPS] for words in ranks)
             # A rank may still serve a cancelled request, and then passes a limit at that step.
             limit[0] = max(max(words[STEP] for words in ranks) + margin, self.requested_step + 1)
             fence_memory()
@@ -96,8 +101,19 @@ class Captures:
 
     def release_lent_buffers(self) -> None:
         """Take the buffers back after all ranks have exited."""
-        self._release(self._lent.values())
-        self._lent.clear()
+        for buffers in (self._lent, self._pinned):
+            self._release(buffers.values())
+            buffers.clear()
+
+    def handle_pin(
+        self, rank: RankProcess, message: messages.BufferPinned | messages.BufferUnpinned
+    ) -> None:
+        """Keep a buffer from reuse while arrays of the rank live in it."""
+        if isinstance(message, messages.BufferPinned):
+            self._pinned[rank.index] = self._lent[message.checkpoint_id, rank.index]
+            self._context.cache.pool.retain(self._pinned[rank.index])
+        else:
+            self._release([self._pinned.pop(rank.index)])
 
     def handle(
         self,
@@ -108,7 +124,7 @@ class Captures:
         buffer, request = self._lent.pop((message.checkpoint_id, rank.index)), self._request
         is_current = request is not None and request.checkpoint_id == message.checkpoint_id
         if is_current and isinstance(message, messages.Captured):
-            rank.piece_bytes = message.byte_count
+            rank.piece_bytes = message.byte_count + message.padding_bytes
             self._results[rank.index] = (message, buffer)
             if request is not None and len(self._results) == len(self._ranks):
                 self._finish(request)
@@ -132,6 +148,7 @@ class Captures:
                 request.is_hold,
                 buffer.buffer_id,
                 buffer.capacity,
+                buffer.has_huge_pages,
             )
             rank.send(message, [buffer.descriptor])
 

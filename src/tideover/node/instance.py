@@ -261,6 +261,8 @@ class Instance:
         match message:
             case messages.Captured() | messages.CaptureCancelled() | messages.BufferTooSmall():
                 self.captures.handle(rank, message)
+            case messages.BufferPinned() | messages.BufferUnpinned():
+                self.captures.handle_pin(rank, message)
             case messages.WaveCaptured():
                 self.waves.handle(rank, message)
             case (

@@ -1,5 +1,6 @@
 """The `Job` that `tideover.init` returns, and its unprotected form for `python` and `mpiexec`."""
 
+import functools
 import importlib
 import importlib.util
 import operator
@@ -9,6 +10,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from tideover.errors import ProgramError
+from tideover.rank import discards
+from tideover.rank.state_format import Array
 
 State = TypeVar("State")
 
@@ -25,6 +28,24 @@ class Job:
         self.comm = comm
         self.output_directory = output_directory
         self._has_run = False
+        self._running_step: int | None = None
+        self._overwrite_check = discards.OverwriteCheck()
+
+    def create_array(self, shape: Any, dtype: Any = float) -> Array:
+        """Return `numpy.zeros(shape, dtype)`, in memory that lets `discard` save a copy."""
+        return discards.create_array(shape, dtype)
+
+    def discard(self, array: Array) -> None:
+        """Declare that this step writes every item of `array` before it reads it.
+
+        The contents become undefined, as from `numpy.empty`. In return, a checkpoint after this
+        step need not copy an array that `create_array` returned.
+        """
+        if self._running_step is None:
+            raise ProgramError("job.discard was called outside a step")
+        discards.check_discardable(array)
+        self._prepare_pages(array, self._running_step)
+        self._overwrite_check.mark(array, self._running_step)
 
     def run(
         self,
@@ -54,7 +75,20 @@ class Job:
                 return True
             return until is not None and bool(until(state))
 
-        self._run_steps(advance, state, step_count, is_ended)
+        @functools.wraps(advance, assigned=(), updated=())
+        def advance_and_verify(state: State, step: int) -> None:
+            self._running_step = step
+            try:
+                advance(state, step)
+                self._overwrite_check.verify()
+            finally:
+                self._running_step = None
+                self._overwrite_check.clear()
+
+        self._run_steps(advance_and_verify, state, step_count, is_ended)
+
+    def _prepare_pages(self, array: Array, step: int) -> None:
+        pass
 
     def _run_steps(
         self,

@@ -49,6 +49,7 @@ class CaptureRequest(ChannelMessage, frozen=True):
     is_hold: bool
     buffer_id: int
     capacity: int
+    has_huge_pages: bool = False
 
 
 class CancelCapture(ChannelMessage, frozen=True):
@@ -108,7 +109,7 @@ class SetupComplete(ChannelMessage, frozen=True):
 
 
 class Captured(ChannelMessage, frozen=True):
-    """The buffer holds the piece."""
+    """The buffer holds the piece. The next one may need `padding_bytes` more."""
 
     checkpoint_id: str
     step: int
@@ -117,6 +118,17 @@ class Captured(ChannelMessage, frozen=True):
     byte_count: int
     state_bytes: int
     seconds: float
+    padding_bytes: int
+
+
+class BufferPinned(ChannelMessage, frozen=True):
+    """Arrays of the rank live in the request's buffer until `BufferUnpinned` or its exit."""
+
+    checkpoint_id: str
+
+
+class BufferUnpinned(ChannelMessage, frozen=True):
+    """Follows `BufferPinned`."""
 
 
 class CaptureCancelled(ChannelMessage, frozen=True):
@@ -236,6 +248,8 @@ ToRank = (
 FromRank = (
     SetupComplete
     | Captured
+    | BufferPinned
+    | BufferUnpinned
     | CaptureCancelled
     | BufferTooSmall
     | ChunksMissing

@@ -1,7 +1,8 @@
 """The piece format: one rank's part of a checkpoint.
 
-Layout: the magic, the header's size as a little-endian 64-bit integer, the header (MessagePack),
-the output section and the state. The last two start at multiples of 64 bytes.
+Layout: the state, the output section, the header (MessagePack), the magic, and the header's size as
+a little-endian 64-bit integer. The first three start at multiples of 64 bytes. The state comes
+first, so that its arrays have the same offsets in every piece.
 """
 
 import struct
@@ -12,7 +13,7 @@ import msgspec
 from tideover.errors import CorruptDataError
 
 _MAGIC = b"TDPIECE\x01"  # The last byte is the format version.
-_PREFIX = struct.Struct("<8sQ")
+_SUFFIX = struct.Struct("<8sQ")
 _ALIGNMENT = 64
 
 
@@ -59,20 +60,19 @@ class PieceWriter:
         self.state_bytes = state.byte_count if state else 0
         header = PieceHeader(label, step, partial_line, output.byte_count, self.state_bytes)
         encoded = msgspec.msgpack.encode(header)
-        prefix = _PREFIX.pack(_MAGIC, len(encoded)) + encoded
-        self._prefix = prefix.ljust(_align(len(prefix)), b"\0")
+        self._trailer = encoded + _SUFFIX.pack(_MAGIC, len(encoded))
         self._output, self._state = output, state
-        self.byte_count = len(self._prefix) + _align(output.byte_count) + self.state_bytes
+        self.byte_count = _align(self.state_bytes) + _align(output.byte_count) + len(self._trailer)
 
     def write_to(self, buffer: memoryview) -> None:
         """Copy the piece to the start of `buffer`."""
-        output_end = len(self._prefix) + self._output.byte_count
-        state_start = _align(output_end)
-        buffer[: len(self._prefix)] = self._prefix
-        self._output.write_to(buffer[len(self._prefix) : output_end])
-        buffer[output_end:state_start] = bytes(state_start - output_end)
-        if self._state:
-            self._state.write_to(buffer[state_start : self.byte_count])
+        start = 0
+        for section in filter(None, (self._state, self._output)):
+            end = start + section.byte_count
+            section.write_to(buffer[start:end])
+            start = _align(end)
+            buffer[end:start] = bytes(start - end)
+        buffer[start : self.byte_count] = self._trailer
 
 
 class PieceReader:
@@ -80,24 +80,23 @@ class PieceReader:
 
     def __init__(self, buffer: memoryview, label: PieceLabel) -> None:
         try:
-            magic, header_bytes = _PREFIX.unpack_from(buffer)
-            header_end = _PREFIX.size + header_bytes
+            magic, header_bytes = _SUFFIX.unpack(buffer[-_SUFFIX.size :])
+            trailer_bytes = header_bytes + _SUFFIX.size
             self.header = msgspec.msgpack.decode(
-                buffer[_PREFIX.size : header_end], type=PieceHeader
+                buffer[max(len(buffer) - trailer_bytes, 0) : -_SUFFIX.size], type=PieceHeader
             )
         except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"the piece for {label} has no valid header: {error}") from error
         if magic != _MAGIC or self.header.label != label:
             raise CorruptDataError(f"expected the piece for {label}, found {self.header.label}")
-        output_start = _align(header_end)
-        state_start = output_start + _align(self.header.output_bytes)
-        expected_bytes = state_start + self.header.state_bytes
+        output_start = _align(self.header.state_bytes)
+        expected_bytes = output_start + _align(self.header.output_bytes) + trailer_bytes
         if len(buffer) != expected_bytes:
             raise CorruptDataError(
                 f"the piece for {label} has {len(buffer)} bytes, expected {expected_bytes}"
             )
         self.output = buffer[output_start : output_start + self.header.output_bytes]
-        self.state = buffer[state_start:]
+        self.state = buffer[: self.header.state_bytes]
 
 
 def _align(byte_count: int) -> int:

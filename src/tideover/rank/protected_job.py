@@ -15,8 +15,10 @@ from tideover.rank.bootstrap_log import BootstrapLog
 from tideover.rank.failures import describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
+from tideover.rank.pins import Pins
 from tideover.rank.shadow import DivergenceError, Shadow
 from tideover.rank.shared_words import NO_LIMIT, SETUP_STEP, WAVE_COUNT
+from tideover.rank.state_format import Array
 from tideover.rank.stepper import Stepper
 
 
@@ -33,6 +35,7 @@ class ProtectedJob(Job):
         self._bootstrap_log: BootstrapLog | None = None
         self._forwarder = Forwarder(link, stepper)
         self._shadow = Shadow(link, stepper)
+        self._pins = Pins(link, limit)
         # The limit stays at a cut until all ranks have captured, but does not bind one that has.
         self._passed_limit = NO_LIMIT
         self._has_reported_end = False
@@ -64,6 +67,9 @@ class ProtectedJob(Job):
             self._link.send(messages.Failed("error", message))
         os._exit(1)
 
+    def _prepare_pages(self, array: Array, step: int) -> None:
+        self._pins.discard(array, step)
+
     def _run_steps(
         self,
         advance: Callable[[State, int], object],
@@ -86,6 +92,7 @@ class ProtectedJob(Job):
             self.fail(error)
         self.has_returned = True
         forwarder.stop()
+        self._pins.unpin_all()
         stepper.release_program()
         self._link.endpoint.begin_step(stepper.step)
 
@@ -94,7 +101,8 @@ class ProtectedJob(Job):
             self._bootstrap_log.close()
         piece = self._stepper.create_piece(self._specification.launch_id)
         self._link.is_held = True
-        self._link.send(messages.SetupComplete(self._stepper.step, step_count, piece.byte_count))
+        piece_bytes = piece.byte_count + self._pins.padding_bytes
+        self._link.send(messages.SetupComplete(self._stepper.step, step_count, piece_bytes))
 
     def _pass_boundary(self, is_ended: Callable[[int], bool]) -> bool:
         """Serve the agent until the next step may start. Return whether the run has ended."""
@@ -142,7 +150,10 @@ class ProtectedJob(Job):
     ) -> None:
         link, step, start_time = self._link, self._stepper.step, time.monotonic()
         link.capture_request = None
-        piece = self._stepper.create_piece(request.checkpoint_id)
+        placements = self._pins.get_placements(request.buffer_id)
+        state = self._stepper.encode_state(placements)
+        piece = self._stepper.create_piece(request.checkpoint_id, state)
+        self._pins.seal(state.unused_placements)
         if piece.byte_count > request.capacity:
             link.send(messages.BufferTooSmall(request.checkpoint_id, piece.byte_count))
             return
@@ -161,6 +172,7 @@ class ProtectedJob(Job):
                 byte_count=piece.byte_count,
                 state_bytes=piece.state_bytes,
                 seconds=time.monotonic() - start_time,
+                padding_bytes=0 if placements else self._pins.padding_bytes,
             )
         )
         if request.is_hold:
@@ -180,6 +192,7 @@ class ProtectedJob(Job):
         link.load_request, link.is_held, link.held_capture_id = None, True, None
         self._passed_limit, self._has_reported_end = NO_LIMIT, False
         self._forwarder.stop()
+        self._pins.unpin_all()
         link.refuse_waves()
         link.endpoint.detach()
         try:

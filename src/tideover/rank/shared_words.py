@@ -16,6 +16,7 @@ IS_WAITING = 1
 IN_FLIGHT_BALANCE = 2
 STEP_NANOSECONDS = 3
 WAVE_COUNT = 4  # Written by the agent: the number of wave requests that it has sent.
+LEAD_STEPS = 5  # The whole steps before a cut in which the rank should have its capture request.
 
 _WORDS_PER_LINE = 8
 

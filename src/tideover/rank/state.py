@@ -23,7 +23,7 @@ from tideover.errors import ProgramError
 from tideover.rank import state_format as form
 from tideover.rank.state_comparison import find_difference
 from tideover.rank.state_decoder import StateDecoder
-from tideover.rank.state_encoder import Mode, StateEncoder
+from tideover.rank.state_encoder import Mode, Placements, StateEncoder
 from tideover.rank.state_memory import get_address, pack_block
 from tideover.rank.state_origins import StateOrigins
 
@@ -45,14 +45,22 @@ class EncodedState:
 
     Attributes:
         byte_count: The number of bytes that `write_to` writes.
+        unused_placements: Those that are no contiguous array of the state.
     """
 
-    def __init__(self, encoder: StateEncoder) -> None:
-        header, self._region_addresses, data_byte_count = encoder.create_header()
+    def __init__(self, encoder: StateEncoder, placements: Placements) -> None:
+        header, addresses, data_byte_count = encoder.create_header(placements)
         self._arrays = encoder.arrays  # keeps the addresses valid
-        self._regions = header.regions
-        self._header_bytes = form.encode_header(header, data_byte_count)
-        self.byte_count = len(self._header_bytes) + data_byte_count
+        self._prefix, self._header_bytes = form.encode_header(header, data_byte_count)
+        self.byte_count = form.DATA_START + data_byte_count + len(self._header_bytes)
+        self.unused_placements = dict(placements)
+        self._blocks = [
+            (block, address)
+            for region, address in zip(header.regions, addresses, strict=True)
+            for block in region.blocks
+            if block.shape
+            or self.unused_placements.pop((address + block.offset, block.byte_count), None) is None
+        ]
 
     def write_to(self, buffer: memoryview) -> None:
         """Overwrite the first `byte_count` bytes of `buffer`. Equal states give equal bytes."""
@@ -61,28 +69,26 @@ class EncodedState:
                 raise ValueError(
                     f"buffer has {len(output)} bytes, but {self.byte_count} are needed"
                 )
-            data_start = len(self._header_bytes)
-            output[:data_start] = self._header_bytes
-            data_address = get_address(np.frombuffer(output, np.uint8)) + data_start
-            for region, address in zip(self._regions, self._region_addresses, strict=True):
-                for block in region.blocks:
-                    pack_block(block, address, data_address)
-                    if padding_size := -block.byte_count % form.ALIGNMENT:
-                        end = data_start + block.data_offset + block.byte_count
-                        output[end : end + padding_size] = _PADDING[:padding_size]
+            output[: form.DATA_START] = self._prefix
+            output[self.byte_count - len(self._header_bytes) : self.byte_count] = self._header_bytes
+            data_address = get_address(np.frombuffer(output, np.uint8)) + form.DATA_START
+            for block, address in self._blocks:
+                pack_block(block, address, data_address)
+                if padding_size := -block.byte_count % form.ALIGNMENT:
+                    end = form.DATA_START + block.data_offset + block.byte_count
+                    output[end : end + padding_size] = _PADDING[:padding_size]
 
     def compute_digest(self) -> str:
-        """Hash the state where it is. Equal states give equal digests."""
+        """Hash a state that has no placements, where it is. Equal states give equal digests."""
         hasher = xxhash.xxh3_128(self._header_bytes)
-        for region, address in zip(self._regions, self._region_addresses, strict=True):
-            for block in region.blocks:
-                if block.shape:
-                    packed = np.empty(block.byte_count, np.uint8)
-                    pack_block(block, address, get_address(packed) - block.data_offset)
-                    hasher.update(packed.data)
-                else:
-                    view_type = ctypes.c_char * block.byte_count
-                    hasher.update(memoryview(view_type.from_address(address + block.offset)))
+        for block, address in self._blocks:
+            if block.shape:
+                packed = np.empty(block.byte_count, np.uint8)
+                pack_block(block, address, get_address(packed) - block.data_offset)
+                hasher.update(packed.data)
+            else:
+                view_type = ctypes.c_char * block.byte_count
+                hasher.update(memoryview(view_type.from_address(address + block.offset)))
         return hasher.hexdigest()
 
 
@@ -96,16 +102,20 @@ def record_origins(state: object, origins: StateOrigins) -> None:
     origins.release_unreferenced()
 
 
-def encode_state(state: object, origins: StateOrigins | None = None) -> EncodedState:
-    """Describe `state` without copying its arrays.
+def encode_state(
+    state: object, origins: StateOrigins | None = None, placements: Placements | None = None
+) -> EncodedState:
+    """Describe `state` without copying its arrays. `write_to` skips the range of `placements`.
 
     Raises:
         ProgramError: A value cannot be restored exactly. The message names its key path.
     """
     if origins is None:
-        return EncodedState(StateEncoder(state, StateOrigins(), Mode.ASSIGN_LABELS))
+        return EncodedState(
+            StateEncoder(state, StateOrigins(), Mode.ASSIGN_LABELS), placements or {}
+        )
     origins.release_unreferenced()
-    return EncodedState(StateEncoder(state, origins, Mode.LOOK_UP_LABELS))
+    return EncodedState(StateEncoder(state, origins, Mode.LOOK_UP_LABELS), placements or {})
 
 
 def restore_state(state: object, buffer: memoryview, origins: StateOrigins | None = None) -> None:

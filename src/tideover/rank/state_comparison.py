@@ -57,7 +57,11 @@ def _list_entries(buffer: memoryview) -> Iterator[_Entry]:
                 yield path, node, []
 
     yield from visit_node(header.root, [])
-    yield [], header, [data]  # anything that belongs to no single entry
+    # Anything that belongs to no single entry. Data offsets depend on which arrays were pinned.
+    for region in header.regions:
+        for block in region.blocks:
+            block.data_offset = 0
+    yield [], header, [part for parts in stored_bytes.values() for part in parts]
 
 
 def find_difference(buffer_a: memoryview, buffer_b: memoryview) -> str | None:

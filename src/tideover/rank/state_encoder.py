@@ -4,7 +4,7 @@ import enum
 import math
 import sys
 from collections import OrderedDict
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn, TypeAlias
 
 import msgspec
 import numpy as np
@@ -27,6 +27,9 @@ from tideover.rank.state_origins import StateOrigins
 
 _MAXIMUM_DEPTH = 64
 _BIT_GENERATOR_TYPES = {getattr(np.random, name) for name in form.BIT_GENERATOR_NAMES}
+
+Placements: TypeAlias = dict[tuple[int, int], int]
+"""The data offset of each (address, byte count) that is in the destination already."""
 
 
 class Mode(enum.Enum):
@@ -320,11 +323,12 @@ class StateEncoder:
         self.arrays.append(ArrayEntry(array, record, layout, base, path_hash))
         return reference
 
-    def create_header(self) -> tuple[form.Header, list[int], int]:
+    def create_header(self, placements: Placements) -> tuple[form.Header, list[int], int]:
         """Return the header, the address of each region, and the size of the data."""
         regions: list[form.Region] = []
         region_addresses = []
-        data_offset = 0
+        placed_ends = [offset + size for (_, size), offset in placements.items()]
+        data_offset = form.align_offset(max(placed_ends, default=0))
         for members, start, end in self._group_overlapping_arrays():
             bases = {}
             alignment = 1
@@ -353,8 +357,10 @@ class StateEncoder:
                     stored_end = -negated_end
                     run = stored_end - offset
                 size = run * math.prod(shape)
-                blocks.append(form.Block(index, offset, run, shape, strides, data_offset, size))
-                data_offset += form.align_offset(size)
+                position = None if shape else placements.get((start + offset, size))
+                if position is None:
+                    position, data_offset = data_offset, data_offset + form.align_offset(size)
+                blocks.append(form.Block(index, offset, run, shape, strides, position, size))
             regions.append(form.Region(end - start, start % alignment, [*bases.values()], blocks))
             region_addresses.append(start)
         dtypes = [description for _, description in self._dtypes.values()]

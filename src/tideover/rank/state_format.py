@@ -1,4 +1,4 @@
-"""The stored form of a state: a prefix, a typed MessagePack header, and raw array bytes.
+"""The stored form of a state: a prefix, raw array bytes, and a typed MessagePack header.
 
 The header holds a tree of values and three tables. An `ArrayRecord` is a view of a `Region`, which
 is a range of memory that no other region overlaps. A `Block` is a part of a region whose bytes are
@@ -14,6 +14,8 @@ import numpy as np
 from tideover.errors import CorruptDataError
 
 ALIGNMENT = 64
+# The data precedes the header, so that its position does not depend on the values in the header.
+DATA_START = 64
 NO_LABEL = 0
 NO_REGION = -1
 BIT_GENERATOR_NAMES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
@@ -226,11 +228,10 @@ def format_path(keys: list[Any]) -> str:
     return "state" + "".join(f"[{key!r}]" for key in keys)
 
 
-def encode_header(header: Header, data_byte_count: int) -> bytes:
-    """Return the prefix and the header, padded with zeros to the start of the data."""
+def encode_header(header: Header, data_byte_count: int) -> tuple[bytes, bytes]:
+    """Return what precedes the data, and what follows it."""
     body = msgspec.msgpack.encode(header)
-    unpadded = _PREFIX.pack(_MAGIC, len(body), data_byte_count) + body
-    return unpadded.ljust(align_offset(len(unpadded)), b"\0")
+    return _PREFIX.pack(_MAGIC, len(body), data_byte_count).ljust(DATA_START, b"\0"), body
 
 
 def decode_header(buffer: memoryview) -> tuple[Header, Array]:
@@ -241,16 +242,15 @@ def decode_header(buffer: memoryview) -> tuple[Header, Array]:
     magic, header_byte_count, data_byte_count = _PREFIX.unpack_from(buffer)
     if magic != _MAGIC:
         raise CorruptDataError(f"an encoded state starts with {_MAGIC!r}, not {magic!r}")
-    header_end = _PREFIX.size + header_byte_count
-    data_start = align_offset(header_end)
-    data_end = data_start + data_byte_count
-    if content.size < data_end:
-        raise CorruptDataError(f"the encoded state has {content.size} of its {data_end} bytes")
+    data_end = DATA_START + data_byte_count
+    header_end = data_end + header_byte_count
+    if content.size < header_end:
+        raise CorruptDataError(f"the encoded state has {content.size} of its {header_end} bytes")
     try:
-        header = msgspec.msgpack.decode(content[_PREFIX.size : header_end].data, type=Header)
+        header = msgspec.msgpack.decode(content[data_end:header_end].data, type=Header)
     except msgspec.DecodeError as error:
         raise CorruptDataError(f"the encoded state has an invalid header: {error}") from error
-    return header, content[data_start:data_end]
+    return header, content[DATA_START:data_end]
 
 
 def encode_dtype(dtype: np.dtype[Any]) -> Dtype:

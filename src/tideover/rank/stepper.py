@@ -22,6 +22,7 @@ from tideover.rank.state import (
     record_origins,
     restore_state,
 )
+from tideover.rank.state_encoder import Placements
 from tideover.rank.state_swaps import SwapCheck
 
 
@@ -62,7 +63,7 @@ class Stepper:
 
     def run_first_step(self) -> None:
         """Run step 0, which every process runs before it loads a piece."""
-        swap_check = SwapCheck(self._advance, self._state)
+        swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
         self.run_step()
         swap_check.verify()
         record_origins(self._state, self._origins)
@@ -85,13 +86,13 @@ class Stepper:
             mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
             self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
 
-    def encode_state(self) -> EncodedState:
+    def encode_state(self, placements: Placements | None = None) -> EncodedState:
         """Describe the state as it is now."""
-        return encode_state(self._state, self._origins)
+        return encode_state(self._state, self._origins, placements)
 
-    def create_piece(self, checkpoint_id: str) -> PieceWriter:
+    def create_piece(self, checkpoint_id: str, state: EncodedState | None = None) -> PieceWriter:
         """Describe the state, the output directory and the unfinished line."""
-        encoded_state = self.encode_state()
+        encoded_state = state or self.encode_state()
         self.output.check_open_files()
         return PieceWriter(
             self._get_label(checkpoint_id),
