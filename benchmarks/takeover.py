@@ -16,6 +16,8 @@ from tideover.protocol import history
 from tideover.units import parse_size
 
 RECLAIM_COUNT = 3
+# Always the same ranks move, so the others keep the timestamps of all steps.
+RECLAIM = {"kind": "reclaim", "selector": "rank_zero"}
 
 
 def measure_window_loss(run, start_time, end_time, quiet_seconds):
@@ -60,7 +62,7 @@ def main():
     node_bytes = 8 * (block_size + 2) ** 3 * options.ranks_per_node
     period = 3 + 2 * options.setup_seconds + 7 * options.transfer_seconds
     events = [
-        {"time_s": period * (index + 1), "kind": "reclaim", "notice_s": 10 * period}
+        {"time_s": period * (index + 1), **RECLAIM, "notice_s": 10 * period}
         for index in range(RECLAIM_COUNT)
     ]
     arguments = ["--block-size", block_size, "--output-interval", 0]

@@ -22,7 +22,9 @@ def start_model(job, *arguments, variant=""):
 
 
 def finish_and_compare(job, variant=""):
+    # The run must end beyond every step that was rolled back, whose lines are printed.
     step = job.wait_for_status(lambda status: status.state == "running").step
+    step = max([step, *(int(line.split()[3]) for line in job.launcher.stdout.splitlines())])
     job.wait_for_status(lambda status: status.state == "running" and status.step > step + 40)
     gated.open_gate(job)
     summary = job.finish()
