@@ -50,6 +50,7 @@ class Captures:
         self._words = words
         self._ranks = ranks
         self._flush_lines = flush_lines
+        self._has_second_buffers = False
         self._limit_set_at = 0.0
         self._decision_seconds = MIN_DECISION_SECONDS
         self._limit_id: str | None = None
@@ -183,6 +184,10 @@ class Captures:
         bundle = Bundle(key, buffers, [result.byte_count for result in results])
         context.cache.add_unhashed(bundle)
         context.tasks.start(context.cache.compute_digests(bundle))
+        if not (self._has_second_buffers or request.is_hold or first.is_final):
+            # The ranks would otherwise wait for this allocation at the next cut.
+            self._has_second_buffers = True
+            context.tasks.start(self._reserve_buffers())
         summary = CaptureSummary(
             checkpoint_id=request.checkpoint_id,
             step=first.step,
@@ -192,6 +197,10 @@ class Captures:
             pause_seconds=self.pause_seconds,
         )
         context.submit(events.CaptureDone(self._instance_id, summary))
+
+    async def _reserve_buffers(self) -> None:
+        byte_counts = [rank.piece_bytes for rank in self._ranks]
+        await run_in_thread(self._context.cache.pool.reserve, byte_counts)
 
     def _release(self, buffers: Iterable[Buffer]) -> None:
         for buffer in buffers:
