@@ -1,18 +1,26 @@
-"""Copies bundles between nodes: `sendfile` to `recv_into`, over several streams, in threads."""
+"""Copies bundles between nodes: `sendfile` to `recv_into`, over several streams, in threads.
+
+Each stream carries one share of the parts:
+
+1. Sender: the sizes of all pieces and the number of streams, or None if the bundle is missing.
+2. Receiver: the digests that the share's parts have in its base, an earlier bundle of the group.
+3. Sender: each part's digest, followed by its bytes unless the base has them. Then the entries.
+4. Receiver: whether the bytes matched.
+"""
 
 import asyncio
 import contextlib
 import os
 import socket
 import struct
-from collections.abc import Callable, Sequence
+import threading
+from collections.abc import Callable
 
 import msgspec
-import xxhash
 
 from tideover.errors import CorruptDataError
 from tideover.node.buffers import Buffer
-from tideover.node.bundles import split_indices
+from tideover.node.bundles import Bundle, Part, create_entries, split_parts
 from tideover.node.context import NodeContext
 from tideover.node.framing import (
     encode_frame,
@@ -25,22 +33,25 @@ from tideover.node.tasks import gather_all, run_in_thread
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import Source
 from tideover.store.checkpoints import PieceEntry
+from tideover.store.digests import PART_BYTES, PART_DIGEST_BYTES, compute_part_digest, get_part
 
 STREAM_COUNT = 4
-# Small enough that the receiver hashes each part while it is still in the CPU's cache.
-PART_BYTES = 512 << 10
 # The receiver may have to allocate its buffers before it reads.
 SENDER_TIMEOUTS = 12
 
-_sizes_decoder: msgspec.msgpack.Decoder[list[int] | None] = msgspec.msgpack.Decoder(
-    list[int] | None
-)
+_Layout = tuple[list[int], int]
+_layout_decoder: msgspec.msgpack.Decoder[_Layout | None] = msgspec.msgpack.Decoder(_Layout | None)
+_digests_decoder = msgspec.msgpack.Decoder(list[bytes])
 _entries_decoder = msgspec.msgpack.Decoder(list[PieceEntry])
 _verdict_decoder = msgspec.msgpack.Decoder(bool)
 
 
 class BundleMissingError(Exception):
     """The source does not hold the bundle."""
+
+
+class _BaseCorruptError(Exception):
+    """A part of the base no longer has its digest."""
 
 
 async def send_pieces(
@@ -53,18 +64,25 @@ async def send_pieces(
     bundle = context.cache.pin(request.key)
     if bundle.is_wave:
         context.cache.release(request.key)
-    shares = split_indices(bundle.byte_counts, STREAM_COUNT)
-    indices = [index for share in shares[request.share_index :][:1] for index in share]
+    stream_count = 1 if bundle.is_wave else STREAM_COUNT
+    shares = split_parts(bundle.byte_counts, stream_count)
+    parts = [part for share in shares[request.share_index :][:1] for part in share]
 
     def send_bytes() -> None:
-        connection.sendall(encode_frame(bundle.byte_counts))
-        for index in indices:
-            offset, end = 0, bundle.byte_counts[index]
+        connection.sendall(encode_frame((bundle.byte_counts, stream_count)))
+        base_digests = receive_frame_blocking(connection, _digests_decoder)
+        for part, base_digest in zip(parts, base_digests, strict=False):
+            digest = bundle.hash_part(part, bundle.part_digests)
+            if digest == base_digest:
+                connection.sendall(digest)
+                continue
+            offset = part[1] * PART_BYTES
+            end = min(offset + PART_BYTES, bundle.byte_counts[part[0]])
+            context.outbound.consume(end - offset)
+            connection.sendall(digest, socket.MSG_MORE)
+            descriptor = bundle.buffers[part[0]].descriptor
             while offset < end:
-                byte_count = min(PART_BYTES, end - offset)
-                context.outbound.consume(byte_count)
-                descriptor = bundle.buffers[index].descriptor
-                offset += os.sendfile(connection.fileno(), descriptor, offset, byte_count)
+                offset += os.sendfile(connection.fileno(), descriptor, offset, end - offset)
 
     def exchange_digests(entries: list[PieceEntry]) -> bool:
         connection.sendall(encode_frame(entries))
@@ -78,17 +96,24 @@ async def send_pieces(
 
 
 class PeerFetch:
-    """Fetches one bundle from one node.
+    """Fetches one bundle from one node. With `has_base`, unchanged parts are not transferred.
 
     Attributes:
         buffers: The buffers acquired so far, by piece index. The caller owns them.
+        part_digests: Those of the parts in the buffers.
+        reused_bytes: The bytes that came from the base and not over the link.
     """
 
-    def __init__(self, context: NodeContext, key: BundleKey, source: Source) -> None:
+    def __init__(
+        self, context: NodeContext, key: BundleKey, source: Source, *, has_base: bool = False
+    ) -> None:
         self.buffers: dict[int, Buffer] = {}
+        self.part_digests: dict[Part, bytes] = {}
+        self.reused_bytes = 0
         self._context = context
         self._key = key
         self._source = source
+        self._has_base = has_base
         self._connections: list[socket.socket] = []
         self._is_cancelled = False
 
@@ -101,57 +126,91 @@ class PeerFetch:
 
     async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces."""
-        try:
-            first, byte_counts = await self._open_stream(0)
-            shares = split_indices(byte_counts, STREAM_COUNT)
+        cache = self._context.cache
+        if self._has_base and (base := cache.pin_newest(self._key[1])):
+            with cache.unpinning(base):
+                try:
+                    return await self._fetch(base, verify_entries)
+                except _BaseCorruptError:
+                    cache.report_corruption(base)
+        return await self._fetch(None, verify_entries)
 
-            async def receive_share(share_index: int) -> list[PieceEntry]:
+    async def _fetch(
+        self, base: Bundle | None, verify_entries: Callable[[list[PieceEntry]], None]
+    ) -> list[PieceEntry]:
+        try:
+            first, (byte_counts, stream_count) = await self._open_stream(0)
+            shares = split_parts(byte_counts, stream_count)
+            locks = [threading.Lock() for _ in byte_counts]
+
+            def get_target(part: Part) -> memoryview:
+                index, byte_count = part[0], byte_counts[part[0]]
+                with locks[index]:
+                    if index not in self.buffers:
+                        self.buffers[index] = self._context.cache.pool.acquire(byte_count)
+                return get_part(self.buffers[index].view[:byte_count], part[1])
+
+            async def receive_share(share_index: int) -> tuple[list[PieceEntry], int]:
                 connection = (await self._open_stream(share_index))[0] if share_index else first
                 return await run_in_thread(
-                    self._receive, connection, shares[share_index], byte_counts
+                    self._receive, connection, shares[share_index], base, get_target
                 )
 
-            results: list[list[PieceEntry]] = await gather_all(
-                map(receive_share, range(len(shares)))
-            )
-            verify_entries(results[0])
-            return results[0]
-        finally:
+            results = await gather_all(map(receive_share, range(len(shares))))
+            self.reused_bytes = sum(byte_count for _, byte_count in results)
+            entries = create_entries(byte_counts, self.part_digests)
+            is_valid = entries == results[0][0]
             for connection in self._connections:
-                connection.close()
+                with contextlib.suppress(OSError):  # The sender may have stopped waiting.
+                    connection.sendall(encode_frame(is_valid or connection is not first))
+            if not is_valid:
+                raise CorruptDataError(f"the copy from {self._source.node_id} has a wrong digest")
+            verify_entries(entries)
+            return entries
+        finally:
+            while self._connections:
+                self._connections.pop().close()
 
-    async def _open_stream(self, share_index: int) -> tuple[socket.socket, list[int]]:
+    async def _open_stream(self, share_index: int) -> tuple[socket.socket, _Layout]:
         network, request = self._context.network, PiecesRequest(self._key, share_index)
         connection = await network.connect(self._source.node_id, self._source.address, request)
         self._connections.append(connection)
         if self._is_cancelled:
             raise ConnectionAbortedError("the fetch was cancelled")
         async with asyncio.timeout(network.timeout_seconds):
-            byte_counts = await receive_frame(connection, _sizes_decoder)
-        if byte_counts is None:
+            layout = await receive_frame(connection, _layout_decoder)
+        if layout is None:
             raise BundleMissingError(f"{self._source.node_id} does not hold it")
         _make_blocking(connection, network.timeout_seconds)
-        return connection, byte_counts
+        return connection, layout
 
     def _receive(
-        self, connection: socket.socket, indices: Sequence[int], byte_counts: list[int]
-    ) -> list[PieceEntry]:
-        digests = {}
-        for index in indices:
-            buffer = self.buffers[index] = self._context.cache.pool.acquire(byte_counts[index])
-            view, hasher = buffer.view[: byte_counts[index]], xxhash.xxh3_128()
-            for offset in range(0, len(view), PART_BYTES):
-                part = view[offset : offset + PART_BYTES]
-                self._context.inbound.consume(len(part))
-                receive_into_blocking(connection, part)
-                hasher.update(part)
-            digests[index] = hasher.hexdigest()
-        entries = receive_frame_blocking(connection, _entries_decoder)
-        is_valid = all(entries[index].digest == digest for index, digest in digests.items())
-        connection.sendall(encode_frame(is_valid))
-        if not is_valid:
-            raise CorruptDataError(f"the copy from {self._source.node_id} has a wrong digest")
-        return entries
+        self,
+        connection: socket.socket,
+        parts: list[Part],
+        base: Bundle | None,
+        get_target: Callable[[Part], memoryview],
+    ) -> tuple[list[PieceEntry], int]:
+        """Return the sender's entries, and the number of bytes taken from `base`."""
+        base_digests = [base.part_digests.get(part, b"") if base else b"" for part in parts]
+        connection.sendall(encode_frame(base_digests))
+        digest, reused_bytes = bytearray(PART_DIGEST_BYTES), 0
+        for part, base_digest in zip(parts, base_digests, strict=True):
+            target = get_target(part)
+            receive_into_blocking(connection, memoryview(digest))
+            if base is not None and digest == base_digest:
+                # A reused buffer may still have the part from an even earlier checkpoint.
+                if compute_part_digest(target) != digest:
+                    target[:] = base.get_part(part)
+                    if compute_part_digest(target) != digest:
+                        raise _BaseCorruptError
+                self.part_digests[part] = base_digest
+                reused_bytes += len(target)
+            else:
+                self._context.inbound.consume(len(target))
+                receive_into_blocking(connection, target)
+                self.part_digests[part] = compute_part_digest(target)
+        return receive_frame_blocking(connection, _entries_decoder), reused_bytes
 
 
 def _make_blocking(connection: socket.socket, timeout_seconds: float) -> None:

@@ -29,10 +29,9 @@ class RankRequest(Request, frozen=True):
 
 
 class PiecesRequest(Request, frozen=True):
-    """Asks for one of the shares into which `split_indices` divides a bundle.
+    """Asks for one of the shares into which `split_parts` divides a bundle.
 
-    Answered by the sizes of all pieces (None if the bundle is missing), the bytes of the share and
-    the entries of all pieces. The receiver then says whether the bytes matched.
+    `peer_transfer` describes what follows.
     """
 
     key: BundleKey

@@ -1,6 +1,7 @@
 """Executes the instructions that fetch and upload bundles."""
 
 import time
+from collections import deque
 
 from tideover.errors import CorruptDataError, StoreError
 from tideover.node.bundles import Bundle
@@ -14,28 +15,38 @@ from tideover.store.throttle import TokenBucket
 
 Fetch = PeerFetch | StoreFetch
 
+TRANSFER_SAMPLE_COUNT = 3
+
 
 class Transfers:
     """The running fetches and uploads.
 
     Attributes:
         flush_bucket: Paces everything that this node writes to the store in bulk.
-        transfer_seconds: How long the last copy of a checkpoint from a peer took.
-        fetched_byte_counts: The piece sizes of that copy.
+        fetched_byte_counts: The piece sizes of the last copy of a checkpoint from a peer.
     """
 
     def __init__(self, context: NodeContext) -> None:
         self.flush_bucket = TokenBucket(None)
-        self.transfer_seconds = 0.0
         self.fetched_byte_counts: list[int] = []
         self._context = context
+        self._transfer_samples: deque[float] = deque(maxlen=TRANSFER_SAMPLE_COUNT)
         self._fetches: dict[BundleKey, Fetch] = {}
         self._uploads: dict[BundleKey, Upload] = {}
+
+    @property
+    def transfer_seconds(self) -> float:
+        """The shortest of the recent times for a whole bundle from a peer, as a spare needs it."""
+        return min(self._transfer_samples, default=0.0)
 
     def start_fetch(self, instruction: instructions.StartFetch, *, is_bootstrap: bool) -> None:
         """Fetch in the background."""
         context, key, source = self._context, instruction.key, instruction.source
-        fetch = PeerFetch(context, key, source) if source else StoreFetch(context, key)
+        fetch = (
+            PeerFetch(context, key, source, has_base=not is_bootstrap)
+            if source
+            else StoreFetch(context, key)
+        )
         self._fetches[key] = fetch
         context.tasks.start(self._run_fetch(fetch, instruction, is_bootstrap))
 
@@ -83,10 +94,14 @@ class Transfers:
         if is_current and failure is None:
             byte_counts = [entry.byte_count for entry in entries]
             buffers = [fetch.buffers[index] for index in range(len(entries))]
-            context.cache.add_verified(Bundle(key, buffers, byte_counts), entries)
-            if instruction.source and not is_bootstrap:
-                self.transfer_seconds = time.monotonic() - start_time
+            bundle = Bundle(key, buffers, byte_counts)
+            if isinstance(fetch, PeerFetch) and not is_bootstrap:
+                bundle.part_digests = fetch.part_digests
                 self.fetched_byte_counts = byte_counts
+                sent_share = 1 - fetch.reused_bytes / sum(byte_counts)
+                if sent_share >= 0.5:  # Otherwise the time says little about the link.
+                    self._transfer_samples.append((time.monotonic() - start_time) / sent_share)
+            context.cache.add_verified(bundle, entries)
             return
         for buffer in fetch.buffers.values():
             context.cache.pool.release(buffer)

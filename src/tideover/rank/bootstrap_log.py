@@ -3,11 +3,10 @@
 import mmap
 import os
 
-import xxhash
-
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.replay import ReplayMismatchError
 from tideover.rank.messages import RankSpecification
+from tideover.store.digests import compute_piece_digest
 
 
 class LogReader:
@@ -40,7 +39,7 @@ class BootstrapLog:
             return
         log = memoryview(mmap.mmap(descriptor, specification.replay_bytes, prot=mmap.PROT_READ))
         os.close(descriptor)
-        digest = xxhash.xxh3_128_hexdigest(log)
+        digest = compute_piece_digest(log)
         if digest != specification.replay_digest or log[: len(label)] != label:
             raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
         self._reader = LogReader(log[len(label) :])

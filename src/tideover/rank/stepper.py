@@ -5,8 +5,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import xxhash
-
 from tideover.errors import CorruptDataError
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
@@ -24,6 +22,7 @@ from tideover.rank.state import (
 )
 from tideover.rank.state_encoder import Placements
 from tideover.rank.state_swaps import SwapCheck
+from tideover.store.digests import compute_piece_digest
 
 
 class Stepper:
@@ -105,7 +104,7 @@ class Stepper:
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
         """Verify a piece's digest and label."""
         buffer = buffer[: request.byte_count]
-        if xxhash.xxh3_128_hexdigest(buffer) != request.digest:
+        if compute_piece_digest(buffer) != request.digest:
             raise CorruptDataError(
                 f"the cached piece of rank {self.specification.rank} for checkpoint "
                 f"{request.checkpoint_id} does not match its digest"

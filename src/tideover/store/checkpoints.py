@@ -8,15 +8,20 @@ import xxhash
 from tideover.errors import CorruptDataError
 from tideover.protocol.identifiers import BundleKey, Epoch, parse_epoch
 from tideover.store.base import Store
-
-PART_BYTES = 1 << 20
+from tideover.store.digests import (
+    PART_BYTES,
+    combine_part_digests,
+    compute_part_digest,
+    count_parts,
+    get_part,
+)
 
 Pace = Callable[[int], None]
 """Called with a byte count before the bytes move. May sleep, or raise to cancel."""
 
 
 class PieceEntry(msgspec.Struct, frozen=True):
-    """The size and the xxh3-128 digest of one rank's piece."""
+    """The size and the digest of one rank's piece."""
 
     byte_count: int
     digest: str
@@ -41,13 +46,13 @@ class CheckpointStore:
         """Write a piece. Raise `CorruptDataError`, and write nothing, unless it has `digest`."""
 
         def iterate_parts() -> Iterator[memoryview]:
-            hasher = xxhash.xxh3_128()
-            for offset in range(0, len(data), PART_BYTES):
-                part = data[offset : offset + PART_BYTES]
+            part_digests = []
+            for part_index in range(count_parts(len(data))):
+                part = get_part(data, part_index)
                 pace(len(part))
-                hasher.update(part)
+                part_digests.append(compute_part_digest(part))
                 yield part
-            if hasher.hexdigest() != digest:
+            if combine_part_digests(part_digests) != digest:
                 raise CorruptDataError(f"piece {index} of {key} does not match its digest")
 
         self._store.put_stream(self._get_piece_key(key, index), iterate_parts())
@@ -71,18 +76,22 @@ class CheckpointStore:
         self, key: BundleKey, index: int, destination: memoryview, digest: str, pace: Pace
     ) -> None:
         """Fill `destination`. Raise `CorruptDataError` unless the piece has `digest`."""
-        piece_key, hasher, offset = self._get_piece_key(key, index), xxhash.xxh3_128(), 0
+        piece_key, offset = self._get_piece_key(key, index), 0
+        part_digests: list[bytes] = []
         try:
-            for part in self._store.get_stream(piece_key):
-                pace(len(part))
-                hasher.update(part)
-                end = offset + len(part)
-                if end <= len(destination):
-                    destination[offset:end] = part
-                offset = end
+            for data in self._store.get_stream(piece_key):
+                pace(len(data))
+                start, offset = offset, offset + len(data)
+                if offset > len(destination):
+                    continue
+                destination[start:offset] = data
+                is_complete = offset == len(destination)
+                part_count = count_parts(offset) if is_complete else offset // PART_BYTES
+                for part_index in range(len(part_digests), part_count):
+                    part_digests.append(compute_part_digest(get_part(destination, part_index)))
         except FileNotFoundError:
             raise CorruptDataError(f"{piece_key} is missing from the store") from None
-        if offset != len(destination) or hasher.hexdigest() != digest:
+        if offset != len(destination) or combine_part_digests(part_digests) != digest:
             raise CorruptDataError(
                 f"{piece_key} in the store does not match its digest ({offset} bytes, expected "
                 f"{len(destination)})"
