@@ -158,12 +158,12 @@ class Benchmark:
 
     def measure_store(self, capture):
         """Flush, then lose all nodes, so that the job restores from the store."""
-        seconds = self.options.transfer_seconds
+        seconds = self.options.snapshot_seconds
         rate = self.options.nodes * self.node_bytes / seconds
         options = ["--store-bandwidth", f"{rate:.0f}B/s", "--checkpoint-interval", "1s"]
         options += ["--store-interval", "1s", "--failure-timeout", "2s"]
-        kill = {"time_s": 3 + 2 * seconds, "kind": "kill", "selector": "all"}
-        run = self.run(capture, 300, *options, trace={"events": [kill]})
+        kill = {"time_s": 2 + 2.4 * seconds, "kind": "kill", "selector": "all"}
+        run = self.run(capture, round(100 * seconds), *options, trace={"events": [kill]})
         starts, ends = defaultdict(list), defaultdict(list)
         for entry in run.select(history.UploadStarted):
             starts[entry.checkpoint_id].append(entry.time)
@@ -199,7 +199,8 @@ def main():
     parser.add_argument("--piece-size", type=parse_size, default="128MiB")
     parser.add_argument("--steps", type=int, default=300, help="of the time row")
     parser.add_argument("--interval", type=float, default=1.2, help="seconds, of the time row")
-    parser.add_argument("--transfer-seconds", type=float, default=1.5, help="sets the caps")
+    parser.add_argument("--transfer-seconds", type=float, default=1.5, help="sets the link's cap")
+    parser.add_argument("--snapshot-seconds", type=float, default=4.3, help="sets the store's cap")
     options = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[-options.nodes * options.ranks_per_node :])

@@ -69,7 +69,9 @@ class Captures:
             step_seconds = max(words[STEP_NANOSECONDS] for words in ranks) / 1e9
             margin = 1 + (int(2 * self._decision_seconds / step_seconds) if step_seconds else 0)
             if step_seconds < MAX_LEAD_SECONDS:
-                margin += max(words[LEAD_STEPS] for words in ranks)
+                # A short step could start before the request arrives.
+                lead_factor = 2 if step_seconds < MAX_DECISION_SECONDS else 1
+                margin += lead_factor * max(words[LEAD_STEPS] for words in ranks)
             # A rank may still serve a cancelled request, and then passes a limit at that step.
             limit[0] = max(max(words[STEP] for words in ranks) + margin, self.requested_step + 1)
             fence_memory()
