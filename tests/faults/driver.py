@@ -4,6 +4,7 @@ import functools
 import json
 import math
 import tempfile
+import time
 from collections import Counter
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -19,6 +20,8 @@ FREQUENT_CHECKPOINTS = ("--checkpoint-interval=300ms", "--store-interval=1s")
 SHORT_TIMEOUT = "--failure-timeout=1s"
 # For tests that assert that no node is declared lost.
 LONG_TIMEOUT = f"--failure-timeout={2 * TIMEOUT_SECONDS}s"
+# The event log grows once a second, and reading it is not cheap.
+EVENT_POLL_SECONDS = 0.2
 FOREVER_SECONDS = 10 * TIMEOUT_SECONDS
 
 
@@ -74,7 +77,10 @@ class FaultDriver(JobDriver):
         def get_entries():
             assert self.launcher.process.poll() is None, self.launcher.stderr
             entries = list(filter(predicate, self.read_events(entry_type)))
-            return entries if len(entries) >= count else None
+            if len(entries) < count:
+                time.sleep(EVENT_POLL_SECONDS)
+                return None
+            return entries
 
         return wait_until(get_entries, f"{count} entries of {entry_type}")
 
