@@ -1,0 +1,112 @@
+"""Audit the promises P1 to P6 under faults. Exits with 1 on a violation.
+
+python -m benchmarks.promise_audit [--seed N] [OPTIONS OF TIDEOVER RUN]...
+"""
+
+import argparse
+import json
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from benchmarks.promise_audit import checks
+from benchmarks.promise_audit.faults import SIGNAL_FAULT_COUNT, create_trace, inject_signals
+from benchmarks.promise_audit.history import check_history
+from benchmarks.promise_audit.recording import Recording
+
+RANK_COUNT = 8
+STEP_SECONDS = 0.07
+MAX_PRINTED_VIOLATIONS = 10
+JOB_OPTIONS = [
+    *("--nodes", "4", "--ranks-per-node", "2", "--notice", "20s"),
+    *("--checkpoint-interval", "700ms", "--store-interval", "4s"),
+    *("--max-loss", f"{checks.MAX_LOSS_SECONDS}s"),
+]
+
+
+def record_job(
+    name: str, directory: Path, options: list[str], seed: int, step_count: int
+) -> Recording:
+    """Run the job `name` to its end."""
+    step_seconds = 0 if name == "reference" else STEP_SECONDS
+    recording = Recording(directory / name, options, seed, step_count, step_seconds)
+    try:
+        if name == "signals":
+            inject_signals(recording, seed)
+    except BaseException:
+        recording.launcher.kill()
+        raise
+    recording.finish()
+    return recording
+
+
+def print_result(name: str, violations: list[str], notes: list[str]) -> bool:
+    """Print one job's result, and return whether it passed."""
+    print(f"{name}: {len(violations)} violations; {'; '.join(notes)}")
+    for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+        print(f"  {violation}")
+    return not violations
+
+
+def audit_job(name: str, recording: Recording, reference: Recording) -> bool:
+    """Check one job with faults, and return whether it passed."""
+    restarts = checks.find_restarts(recording, RANK_COUNT)
+    notes = [
+        f"{len(recording.records)} reports",
+        f"{len({record['pid'] for record in recording.records})} rank processes",
+        f"restarts at steps {[step for _, step in restarts]}",
+    ]
+    violations = [
+        *checks.check_results(recording, reference),
+        *checks.check_restarts(recording, restarts),
+        *checks.check_signals(recording, restarts),
+        *check_history(recording.job_directory, notes),
+    ]
+    if name == "signals":
+        faults = [fault for fault in recording.faults if fault["end"] < float("inf")]
+        stalls = [round(fault["stall_seconds"], 2) for fault in faults if "stall_seconds" in fault]
+        notes.append(f"stalls on a notice {stalls} s")
+        if len(faults) < SIGNAL_FAULT_COUNT:
+            violations.append(f"incomplete: the job ended after {len(faults)} faults")
+    return print_result(name, violations, notes)
+
+
+def main() -> bool:
+    """Run the audit, and return whether it passed."""
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=1200)
+    parser.add_argument("--history", type=Path, help="only check the logs in this job directory")
+    arguments, run_options = parser.parse_known_args()
+    if arguments.history:
+        notes: list[str] = []
+        return print_result("history", list(check_history(arguments.history, notes)), notes)
+    directory = Path(tempfile.mkdtemp(prefix=f"promise-audit-{arguments.seed}-"))
+    print(f"The records are in {directory}", flush=True)
+    trace_path = directory / "trace.json"
+    trace_path.write_text(json.dumps(create_trace(arguments.seed)))
+    jobs = {
+        "reference": ["--nodes", "2", "--ranks-per-node", "4", "--spares", "0"],
+        "signals": [*JOB_OPTIONS, *run_options],
+        "trace": [*JOB_OPTIONS, "--pack-delay", "3s", "--faults", str(trace_path), *run_options],
+    }
+    with ThreadPoolExecutor() as executor:
+        futures = {
+            name: executor.submit(
+                record_job, name, directory, options, arguments.seed, arguments.steps
+            )
+            for name, options in jobs.items()
+        }
+    reference = futures.pop("reference").result()
+    if reference.launcher.returncode != 0:
+        return print_result("reference", ["the uninterrupted run failed"], [])
+    results = [
+        print_result("reference", list(checks.check_communication(reference, RANK_COUNT)), []),
+        *(audit_job(name, future.result(), reference) for name, future in futures.items()),
+    ]
+    return all(results)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

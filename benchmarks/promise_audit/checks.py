@@ -1,0 +1,138 @@
+"""Holds what the ranks reported, printed and wrote against the promises."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from benchmarks.promise_audit.history import get_subject, read_log
+from benchmarks.promise_audit.recording import Recording
+
+MAX_LOSS_SECONDS = 30
+_ORIGIN_FIELDS = ("pid", "node_pid", "time")
+
+
+def get_values(record: dict) -> dict:
+    """Return the fields of a report that must not depend on faults."""
+    return {name: value for name, value in record.items() if name not in _ORIGIN_FIELDS}
+
+
+def index_records(recording: Recording) -> dict[tuple, dict]:
+    """Return the reports by (kind, rank, step)."""
+    return {(item["kind"], item["rank"], item["step"]): item for item in recording.records}
+
+
+def check_communication(reference: Recording, rank_count: int) -> Iterator[str]:
+    """Each rank received what its neighbour sent, and the documented pairwise sum."""
+    records = index_records(reference)
+    for step in {step for _, _, step in records}:
+        reports = [records["end", rank, step] for rank in range(rank_count)]
+        sums = [report["operand"] for report in reports]
+        while len(sums) > 1:
+            sums = [sum(sums[index : index + 2]) for index in range(0, len(sums), 2)]
+        for rank, report in enumerate(reports):
+            if (report["received"], report["total"]) != (reports[rank - 1]["sent"], sums[0]):
+                yield f"P3: rank {rank} received wrong values in step {step}"
+
+
+def check_results(recording: Recording, reference: Recording) -> Iterator[str]:
+    """Every execution of every step, every file and every line equals the reference's."""
+    expected = index_records(reference)
+    for record in recording.records:
+        if get_values(record) != get_values(
+            expected[record["kind"], record["rank"], record["step"]]
+        ):
+            yield f"P3: a report differs from the uninterrupted run's: {record}"
+    if recording.launcher.returncode != 0:
+        yield f"P6: the launcher ended with code {recording.launcher.returncode}"
+        return
+    if missing_keys := expected.keys() - index_records(recording).keys():
+        yield f"P3: steps were never executed: {sorted(missing_keys)[:3]}"
+    files, expected_files = read_output(recording), read_output(reference)
+    for path in sorted(files.keys() | expected_files.keys()):
+        if files.get(path) != expected_files.get(path):
+            yield f"P3: output file {path} differs"
+    lines: set[str] = set()
+    for launch_index in range(1, recording.launch_count + 1):
+        counts = Counter(recording.read_lines(launch_index))
+        lines |= counts.keys()
+        yield from (f"lines: {line!r} is repeated" for line, count in counts.items() if count > 1)
+    expected_lines = set(reference.read_lines(1))
+    yield from (f"lines: {line!r} is missing" for line in sorted(expected_lines - lines))
+    yield from (f"lines: {line!r} is unexpected" for line in sorted(lines - expected_lines))
+
+
+def read_output(recording: Recording) -> dict[str, bytes]:
+    """Return the published files by relative path."""
+    root = recording.job_directory / "output"
+    paths = [path for path in root.rglob("*") if path.is_file()]
+    return {str(path.relative_to(root)): path.read_bytes() for path in paths}
+
+
+def find_restarts(recording: Recording, rank_count: int) -> list[tuple[float, int]]:
+    """Return (time, step) for each time that all ranks went on from a loaded state.
+
+    A rank that moves, or a shadow that replays steps, is no restart: the other ranks do not jump.
+    """
+    completed_steps, jumps, restarts = {}, defaultdict(dict), []
+    for record in recording.records:
+        pid, step = record["pid"], record["step"]
+        if record["kind"] == "end":
+            completed_steps[pid] = step
+        elif completed_steps.pop(pid, None) != step - 1 and step > 0:
+            jumps[step][record["rank"]] = record["time"]
+            if len(jumps[step]) == rank_count:
+                restarts.append((min(jumps.pop(step).values()), step))
+    return restarts
+
+
+def check_restarts(recording: Recording, restarts: list[tuple[float, int]]) -> Iterator[str]:
+    """The status reports only recorded commits, and no restart is below an unrevoked one."""
+    log = read_log(recording.job_directory)
+    steps = {kind: {0, 1} for kind in ("commit", "revoke")}
+    for record in log:
+        if record["kind"] in steps:
+            steps[record["kind"]].add(get_subject(record).get("step"))
+    for step in {status["committed_step"] for status in recording.statuses} - steps["commit"]:
+        yield f"P1: the status reported step {step} as committed, which no record names"
+    for time, step in restarts:
+        earlier = [status for status in recording.statuses if status["time"] < time]
+        if not earlier:
+            continue
+        committed_step, store_step = earlier[-1]["committed_step"], earlier[-1]["store_step"]
+        if step < store_step:
+            yield f"P2: restart at step {step}, below the store's step {store_step}"
+        if step < committed_step and not any(
+            revoked_step >= committed_step for revoked_step in steps["revoke"]
+        ):
+            yield f"P2: restart at step {step}, below the unrevoked step {committed_step}"
+
+
+def check_signals(recording: Recording, restarts: list[tuple[float, int]]) -> Iterator[str]:
+    """Check the cost of each isolated fault."""
+    for fault in recording.faults:
+        kind, start, end = fault["kind"], fault["start"], fault["end"]
+        before = [status for status in recording.statuses if status["time"] < start][-1]
+        steps = [step for time, step in restarts if start < time < end]
+        if end == float("inf"):
+            continue
+        if kind not in ("kill_pair", "kill_all") and any(
+            step < before["committed_step"] for step in steps
+        ):
+            yield f"P1: {kind} of one node lost committed step {before['committed_step']}"
+        records = [record for record in recording.records if start < record["time"] < end]
+        if kind.startswith("notice"):
+            stall_seconds = max(
+                second["time"] - first["time"] for first, second in pairwise(records)
+            )
+            fault["stall_seconds"] = stall_seconds
+            if steps or stall_seconds > MAX_LOSS_SECONDS:
+                yield f"P4: {kind} caused restarts at {steps} and a stall of {stall_seconds:.1f} s"
+        # With no commit left to restore, all ranks start again from set-up.
+        if kind == "kill_pair" and not before["store_step"]:
+            continue
+        old_records = {item["rank"]: item for item in recording.records if item["time"] < start}
+        for rank, record in {record["rank"]: record for record in records}.items():
+            old_record = old_records[rank]
+            is_survivor = old_record["node_pid"] not in fault["node_pids"]
+            if is_survivor and record["pid"] != old_record["pid"]:
+                yield f"P5: {kind} replaced the process of rank {rank} on a surviving node"
