@@ -48,6 +48,7 @@ None gave a wrong result. Seeds are those of the generator at the time.
 | 5611 | A commit was revoked although a healthy node held it. | The holder followed a deposed coordinator that could not reach the store. It had a leader, so it wrote no heartbeat and read no record. | Pings say that the store is unreachable. Agents then write heartbeats and read the log. |
 | 8543 | A commit was revoked right after a store outage, with all holders alive. | The wait for silent holders ran on the wall clock. No heartbeat can change during an outage, so the first read after it showed every holder as dead. The election had the same flaw. | Timers run on watched time: a gap between two reads counts as a third of the timeout at most. |
 | 948, 992 | A takeover during a store outage was followed by a rollback. | A new node read the old leader from the log, was refused there, and deposed the delegate, which had not recorded itself yet. The delegate then took each agent that left for a lost node and rolled the others back. | A node that never had a leader watches for half a timeout first. An agent that leaves tells the old coordinator who leads. |
+| 71010 | After a resume, a commit was revoked although a cut-off node held it. | Commits from before a stop skipped the wait for silent holders, even after new nodes had fetched them. | The shortcut ends once the commit has been available. |
 | (seen in a trace) | Each rollback was followed by a checkpoint of the step that it had just restored. | The timer ran through the recovery. | It restarts when the ranks resume. |
 
 The wait of a new node has a cost: a resume after the loss of all nodes, with no stop record, starts
@@ -62,7 +63,8 @@ All were false alarms.
 | 591 | A paused coordinator logged an append late. The successor's leader record, which proves it earlier, was not logged. |
 | 1291 | The estimated start of a stall hid an earlier loss, so a reclaim counted as single. |
 | 5269 | A late flush of another checkpoint of the same step looked like a newer commit. |
-| 777, 4843, 5539, 8217 | Without the last second of a destroyed node's log, an upper bound on a time was used as the time. Half of the seeds now check such a log too. |
+| 56195 | A node that led twice kept the members of its first term. |
+| 777, 4843, 5539, 8217, 16950, 73547, 87074 | Without the last second of a destroyed node's log, an upper bound on a time was used as the time. Half of the seeds now check such a log too. |
 
 ## Wrong guesses
 
@@ -102,3 +104,13 @@ invariants, and once with only the checker.
 - A loss after `job.run` has returned relaunches the ranks, even after a full notice.
 
 ## Results
+
+Measured with 16 processes on a shared, busy machine with 32 cores.
+
+| Code | Seeds | Failed | Time |
+|---|---|---|---|
+| a8494e7 | 0 to 99,999 | 5 (one protocol bug, four false alarms) | 566 s |
+| 82ac84f | 0 to 99,999 | 0 | 614 s |
+
+The second run repeats the seeds of the first, so it confirms the fixes and is no fresh sample. The
+rarest protocol bug took 71,010 seeds to appear, so rarer ones may remain.
