@@ -45,8 +45,10 @@ class RankLinks:
     def detach(self) -> None:
         """Close all connections, and open no more."""
         self.generation = None
-        for group in list(self._sockets):
-            self._close_group(group)
+        for connections in self._sockets.values():
+            for connection in connections:
+                connection.close()
+        self._sockets.clear()
 
     def apply_plan(self, plan: Plan) -> None:
         """Drop the connections to the groups that moved. The ranks hold while that happens."""
@@ -57,8 +59,12 @@ class RankLinks:
         pairs = enumerate(zip(previous.routes, plan.routes, strict=True))
         if moved_groups := tuple(group for group, (old, new) in pairs if old != new):
             self._broadcast(messages.DropConnections(moved_groups), [])
+            # The old instance would report a close as a failure until its node has this plan, and
+            # a node that does not get it within the failure timeout is lost.
+            loop, delay_seconds = asyncio.get_running_loop(), self._context.network.timeout_seconds
             for group in moved_groups:
-                self._close_group(group)
+                for connection in self._sockets.pop(group, ()):
+                    loop.call_later(delay_seconds, connection.close)
 
     def is_expected(self, request: RankRequest) -> bool:
         """Return whether the request fits this instance's generation and routes."""
@@ -123,7 +129,3 @@ class RankLinks:
         self._route_change_count += 1
         for rank in self._ranks:
             rank.send(message, descriptors)
-
-    def _close_group(self, group: int) -> None:
-        for connection in self._sockets.pop(group, ()):
-            connection.close()

@@ -1,0 +1,98 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulator drives the state machines, but not sockets, signals, shared memory or files. Those
+need faults on real processes, with tests that do not depend on the machine's speed.
+
+## Choices
+
+- **A job that outlasts its faults.** Ending the job on an external signal would make its last step
+  differ between a run and its replay. Instead `tests/faults/workload.py` has a fixed step count and
+  sleeps in each step until a file appears. Sleeping changes no result, so one uninterrupted run
+  (with another layout of ranks) is the reference for the result, every file and every printed line.
+- **Two failure timeouts.** A test that needs a node to be declared lost uses 1 or 2 s and asserts
+  nothing that a false alarm would change. A test that asserts "no step was repeated" uses a timeout
+  longer than the test's own. The long one found the stall below, which the short one hides.
+- **A full store** is `RLIMIT_FSIZE` on the file server, and a hanging one is SIGSTOP. Neither needs
+  privileges or a hook in the product.
+
+## Defects found
+
+| Defect | Found by | Fix |
+|---|---|---|
+| uvloop made the launcher's socket non-blocking, so every breakpoint crashed its agent. | First soak | Set it blocking after `add_reader`. |
+| A rank served a cancelled cut and then passed the next cut's limit: no commit ever again, and no message. | Takeover tests with the long timeout | Limits never repeat a requested step. That first fix was incomplete: 10 of 54 notices of a short endurance run still ended in a rollback. A rank now passes only the limit of the request that it served: 0 of 134. |
+| Agents of a discarded job wrote into the next job's event log, and `check` reported violations. | Discarded-job test | Their entries are stored under their job id. |
+| A truncated cache file gave the ranks SIGBUS, which was blamed on the program. | Cache test, in one of three runs | The agent checks sizes before use, and exits. |
+| A corrupt index reached the allocator before it was compared with the commit record, and a corrupt heartbeat crashed its readers. | Reading the code | Verify first; treat the hint as absent. |
+| Moving a packed group back could roll the job back, because the old instance's closed connections were attributed to its node. | Squeeze; packing test | Peers keep those connections open for one failure timeout. Naming the reporting instance in the message would be more direct. |
+
+The soak of 1,037 faults passed with the stall still present: in a dense trace the next fault ends
+a stall. Dense traces test safety, and sparse ones test progress. Both are needed.
+
+## Results
+
+All figures are measured, with `python -m benchmarks.soak`, on one 32-core machine that other work
+kept at a load of 25 to 70. Unless noted, a run matched the uninterrupted one and passed
+`tideover check`.
+
+**`faults`**: 8 nodes x 2 ranks, 2 spares, a failure timeout of 1 s, six faults every 4.5 s. A fault
+overlaps if it is injected during an earlier fault, notice or recovery. A skipped one selected no node,
+or its trigger never came.
+
+| Seed | Injected | Skipped | Overlapping | Seconds | Takeovers | Rollbacks | Relaunches | Revocations |
+|---|---|---|---|---|---|---|---|---|
+| 1, before the stall's fix | 1,037 | 65 | 76% | 859 | 134 | 157 | 1 | 25 |
+| 2, after it | 1,001 | 101 | 71% | 862 | 105 | 172 | 5 | 17 |
+
+Each kind was injected at least 46 times per run, and each trigger at least 53 times, except
+`final_output`, which occurs once per job and had 2 faults. Neither run had the last three fixes above.
+
+**`squeeze`**: 64 nodes x 4 ranks x 14 MB (3.6 GB), X = 60, a 2 s notice, 260 MB/s per link and
+830 MB/s to the store. The cores, not these caps, limited a checkpoint, which took 1 to 3 s.
+
+| Run | Takeovers | Rollbacks | Revocations | Repeated steps |
+|---|---|---|---|---|
+| 2 ranks per node, before the stall's fix | 15 | 1 | 0 | 10 |
+| 4 ranks per node; the cut after the notices missed the deadline | 7 | 2 | 0 | not recorded |
+| 4 ranks per node | 15 | 0 | 0 | 0 |
+
+The second run passed `tideover check`, but its results were not compared: its reference run put all
+256 ranks on one node, more than one message can pass descriptors for.
+
+**`endurance`**: 4 nodes x 2 ranks, 2,035 checkpoints, 134 takeovers and 66 rollbacks. Medians of the
+first and the last fifth, for a node that lived throughout and coordinated:
+
+| | First | Last |
+|---|---|---|
+| Agent: private memory, descriptors | 32.5 MB, 65 | 35.1 MB, 68 |
+| Its ranks | 65.7 MB, 38 | 65.7 MB, 40 |
+| Launcher | 42.1 MB, 19 | 42.3 MB, 19 |
+| Store: checkpoints | 4.03 MB | 4.05 MB |
+| Store: output, and its chunks and receipts | 15, 11 and 30 kB | 100, 72 and 279 kB |
+
+Descriptors are constant from the second fifth on. The agent's memory rises in steps of 1 MB when
+a malloc arena grows; over 150 s its allocated heap rose by 0.05 MB. tracemalloc attributes
+the rest mostly to the versions of output files (1 kB per second here). Receipts grow by about
+150 bytes per checkpoint that changes a file, and are never deleted.
+
+## Faults that users of other systems reported
+
+Paths are relative to `tests/`.
+
+| Kind | Tests |
+|---|---|
+| The commit is recorded before the data is safe, or long after | `faults/test_phases.py::test_fault_in_each_checkpoint_phase`; P1 of `tideover check` in every test |
+| A failed save is remembered | The same test, which needs a commit after a kill in a snapshot; `faults/test_store_faults.py::test_full_store_is_reported_and_loses_nothing` |
+| State changes while an asynchronous save reads it | `faults/test_pieces.py::test_copy_is_not_changed_by_the_steps_that_run_during_its_transfer` |
+| A background error is swallowed | `faults/test_store_faults.py::test_full_store_is_reported_and_loses_nothing` |
+| Cleanup deletes a copy that is still needed | `faults/test_capacity.py::test_squeeze_without_notices_revokes_and_resumes_from_the_store`; `faults/test_store_faults.py::test_losses_during_an_outage_and_a_slowdown` |
+| Recovery fails for node 0, before the first checkpoint, or the second time | `end_to_end/test_losses.py` |
+| One corrupt checkpoint crashes every restart | `faults/test_pieces.py::test_damaged_store_piece_falls_back_to_the_older_commit` |
+| A writer from the previous run is still active | `faults/test_isolation.py::test_nodes_of_a_discarded_job_do_not_disturb_its_successor` and `test_paused_node_wakes_after_it_was_replaced` |
+| Memory grows with each checkpoint | `faults/test_pieces.py::test_buffers_are_reused_across_checkpoints`; the endurance run |
+| A silent hang | `end_to_end/test_program_errors.py::test_rank_that_always_crashes_or_hangs_is_diagnosed` |
+| Output records repeat or averages change | `end_to_end/test_output.py`; every test in `faults/` |
+
+One-way partitions are injected only in the simulator, and ambiguous replies only there and in `store/`.
