@@ -131,6 +131,11 @@ class JobDriver:
     def read_events(self, entry_type=object):
         return [entry for entry in read_events(self.store) if isinstance(entry, entry_type)]
 
+    def find_file_server(self):
+        """Return the process that `--store-bandwidth` starts."""
+        children = psutil.Process(self.launcher.process.pid).children()
+        return next(item for item in children if "tideover.cluster.store_process" in item.cmdline())
+
     def read_summary(self):
         return json.loads(self.summary_path.read_text())
 

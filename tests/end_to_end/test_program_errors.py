@@ -57,6 +57,19 @@ FAULTY_STEPS = {
         "if step == 0: scratch = open(job.output_directory / f'open_{rank}.txt', 'w')",
         ["open_", ".txt"],
     ),
+    "output path in the state": (
+        "state['frames'] = str(job.output_directory / 'frames')",
+        ["the state holds a path below job.output_directory"],
+    ),
+    "output path in a message": (
+        "comm.bcast(job.output_directory)",
+        ["a message in set-up or step 0 holds a path below job.output_directory"],
+    ),
+    "open log renamed": (
+        "path = job.output_directory / f'{rank}.log'; step == 0 and (scratch := open(path, 'a')); "
+        "step == 5 and path.rename(path.with_suffix('.old'))",
+        [".log' was renamed", "while it was open"],
+    ),
     "one path on two ranks": ("(job.output_directory / 'same.txt').touch()", ["same.txt"]),
 }
 FAULTY_PROGRAMS = {

@@ -9,8 +9,6 @@ from collections import Counter
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-import psutil
-
 from tests.end_to_end.harness import TIMEOUT_SECONDS, JobDriver, read_files, wait_until
 from tideover.protocol import history
 
@@ -95,11 +93,6 @@ class FaultDriver(JobDriver):
             lambda status: status.state == "running" and getattr(status, field) > step,
             f"a {level} commit above step {step}",
         )
-
-    def find_file_server(self):
-        """Return the process that `--store-bandwidth` starts."""
-        children = psutil.Process(self.launcher.process.pid).children()
-        return next(item for item in children if "tideover.cluster.store_process" in item.cmdline())
 
     def release(self):
         """Let the remaining steps run without sleeping."""

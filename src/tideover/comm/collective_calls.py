@@ -54,7 +54,8 @@ class CollectiveCalls(PointToPoint):
         view, datatype = parse_buffer(buf, is_receiver)
         if self._collectives.begin(_create_buffer_signature("Bcast", root, view, datatype)):
             self._collectives.broadcast(view, root)
-        self._collectives.finish_buffers([view] if is_receiver else [])
+        # The root's buffer is logged too, so that its replacement agrees with the other ranks.
+        self._collectives.finish_buffers([] if view.readonly else [view])
 
     def bcast(self, obj: Any = None, root: int = 0) -> Any:
         payload = encode_object(obj) if self._is_root(root) else None

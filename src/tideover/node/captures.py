@@ -94,6 +94,12 @@ class Captures:
             rank.send(messages.CancelCapture(self._limit_id or ""))
         self._limit_id = None
 
+    def is_due(self, rank: RankProcess) -> bool:
+        """Return whether the rank is at the cut and has yet to capture."""
+        request = self._request
+        is_requested = request is not None and (request.checkpoint_id, rank.index) in self._lent
+        return request is not None and is_requested and rank.words[STEP] >= request.step
+
     def release_lent_buffers(self) -> None:
         """Take the buffers back after all ranks have exited."""
         self._release(self._lent.values())

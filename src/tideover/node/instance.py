@@ -29,6 +29,7 @@ from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress, Route
 from tideover.rank import messages
+from tideover.rank.output_path import get_directory_name
 from tideover.rank.piece import PieceLabel, PieceWriter
 from tideover.rank.shared_words import (
     IN_FLIGHT_BALANCE,
@@ -134,7 +135,9 @@ class Instance:
         return Progress(
             instance_id=self.instance_id,
             step=min(rank.words[STEP] for rank in self.ranks),
-            busy_ranks=tuple(rank.rank for rank in self.ranks if rank.is_busy),
+            busy_ranks=tuple(
+                rank.rank for rank in self.ranks if rank.is_busy or self._is_overdue(rank)
+            ),
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             in_flight_balance=sum(rank.words[IN_FLIGHT_BALANCE] for rank in self.ranks),
         )
@@ -166,6 +169,10 @@ class Instance:
                     return read_section(self._context, bundle, rank.index)
         return None
 
+    def _is_overdue(self, rank: RankProcess) -> bool:
+        """A rank that owes an answer is not waiting, whatever it said before it froze."""
+        return rank.is_loading or self.captures.is_due(rank)
+
     def _spawn_ranks(self, fork_server: ForkServer, words_descriptor: int) -> None:
         context = self._context
         parameters = context.settings.parameters
@@ -185,7 +192,7 @@ class Instance:
                 rank=rank,
                 rank_count=parameters.group_count * parameters.group_size,
                 group_size=parameters.group_size,
-                output_directory=str(self._directory / f"rank-{rank}"),
+                output_directory=str(self._directory / get_directory_name(context.job_id, rank)),
                 staging_directory=str(self._staging_directory),
                 replay_bytes=entry.byte_count if entry else None,
                 replay_digest=entry.digest if entry else None,
@@ -223,6 +230,7 @@ class Instance:
             request = messages.LoadRequest(
                 checkpoint_id, buffer.buffer_id, buffer.capacity, entry.byte_count, entry.digest
             )
+            rank.is_loading = True
             rank.send(request, [buffer.descriptor])
 
     def _stop(self) -> None:
@@ -289,7 +297,7 @@ class Instance:
             case messages.ChunksMissing():
                 self._context.tasks.start(self._stage_chunks(rank, message.references))
             case messages.Loaded() | messages.LoadRefused():
-                rank.blocked_call = None
+                rank.blocked_call, rank.is_loading = None, False
                 self._load_results[rank.index] = message
                 if len(self._load_results) == len(self.ranks):
                     self._finish_load()
@@ -372,6 +380,7 @@ class Instance:
             )
 
     async def _stage_chunks(self, rank: RankProcess, references: list[ChunkReference]) -> None:
+        was_loading, rank.is_loading = rank.is_loading, False  # It waits for the store.
         try:
             await stage_for_rank(
                 self._context, rank.rank, references, self._staging_directory, self._get_source()
@@ -379,6 +388,7 @@ class Instance:
             rank.send(messages.ChunksStaged(None))
         except CorruptDataError as error:
             rank.send(messages.ChunksStaged(str(error)))
+        rank.is_loading |= was_loading
 
     async def _capture_output(self, request: instructions.Capture) -> None:
         """Capture the output directories of the exited ranks, as pieces without state."""

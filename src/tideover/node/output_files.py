@@ -11,7 +11,8 @@ from tideover.errors import CorruptDataError
 from tideover.node.bundles import Bundle
 from tideover.node.context import NodeContext
 from tideover.node.requests import ChunkRequest, ManifestRequest
-from tideover.output.chunks import stage_chunks
+from tideover.node.tasks import run_in_thread
+from tideover.output.chunks import run_in_threads, stage_chunks, write_staged_chunk
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection
 from tideover.output.publisher import Publisher
 from tideover.protocol import events
@@ -86,6 +87,27 @@ class Publications:
         self._context.outbound.consume(byte_count)
 
 
+class ChunkSource:
+    """Fetches one rank's output chunks, in any thread, from the node that runs the rank now."""
+
+    def __init__(self, context: NodeContext, rank: int, route: Route | None) -> None:
+        self._context = context
+        self._rank = rank
+        self._route = route
+        self._loop = asyncio.get_running_loop()
+
+    def fetch(self, reference: ChunkReference) -> bytes | None:
+        """Return None if that node lacks the chunk or has failed to answer."""
+        if route := self._route:
+            self._context.inbound.consume(reference.size)
+            request, network = ChunkRequest(self._rank, reference), self._context.network
+            call = network.call(route.node_id, route.address, request, _chunk_decoder)
+            with contextlib.suppress(OSError):
+                return asyncio.run_coroutine_threadsafe(call, self._loop).result()
+            self._route = None
+        return None
+
+
 async def stage_for_rank(
     context: NodeContext,
     rank: int,
@@ -94,32 +116,29 @@ async def stage_for_rank(
     source: Route | None,
 ) -> None:
     """Stage chunks from the node that runs the rank now, if there is one, else from the store."""
-    loop = asyncio.get_running_loop()
-
-    def fetch_from_peer(reference: ChunkReference) -> bytes | None:
-        nonlocal source
-        if route := source:
-            context.inbound.consume(reference.size)
-            request = ChunkRequest(rank, reference)
-            call = context.network.call(route.node_id, route.address, request, _chunk_decoder)
-            with contextlib.suppress(OSError):
-                return asyncio.run_coroutine_threadsafe(call, loop).result()
-            source = None
-        return None
-
+    fetch = ChunkSource(context, rank, source).fetch
     await context.call_store(
-        stage_chunks, list(references), staging_directory, context.store, fetch_from_peer
+        stage_chunks, list(references), staging_directory, context.store, fetch
     )
 
 
 async def prefetch_for_rank(
     context: NodeContext, rank: int, staging_directory: Path, source: Route
 ) -> None:
-    """Stage a rank's earlier output while it still runs, so that its move need not wait for it."""
-    # Whatever is not staged here is fetched, and its absence reported, when the piece is loaded.
-    with contextlib.suppress(OSError, CorruptDataError):
+    """Stage a rank's earlier output while it still runs, so that its move need not wait for it.
+
+    The store is not asked: a chunk that the rank no longer has is of no use to its next piece.
+    """
+    chunk_source = ChunkSource(context, rank, source)
+
+    def stage(reference: ChunkReference) -> None:
+        if (data := chunk_source.fetch(reference)) is not None:
+            write_staged_chunk(staging_directory, reference.digest, data)
+
+    # Whatever is not staged here, or is corrupt, is fetched when the piece is loaded.
+    with contextlib.suppress(OSError):
         references = await context.network.call(
             source.node_id, source.address, ManifestRequest(rank), _references_decoder
         )
         if references:
-            await stage_for_rank(context, rank, references, staging_directory, source)
+            await run_in_thread(run_in_threads, stage, references)

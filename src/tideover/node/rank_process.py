@@ -42,7 +42,7 @@ class RankProcess:
         self.piece_bytes = 0
         self.stored_digests: set[str] = set()
         self.blocked_call: str | None = None
-        self.has_exited = False
+        self.is_loading = self.has_exited = False
         self.lines = LineFollower(lambda: words[STEP])
         self._fork_server = fork_server
         self._handle_exit = handle_exit

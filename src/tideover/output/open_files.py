@@ -46,6 +46,7 @@ class OpenFileTracker:
         self._root = root
         self._prefix = f"{root}/"
         self._known_files: set[WritableFile] = set()
+        self._log_paths: dict[tuple[int, int], str] = {}
         self._streams: list[weakref.ref[Any]] = []
         self._compressed_descriptors: set[int | None] = set()
 
@@ -66,7 +67,15 @@ class OpenFileTracker:
 
     def check_files(self) -> None:
         """Flush the logs. Raise `ProgramError` for a file that a rollback could not restore."""
+        previous_paths, self._log_paths = self._log_paths, {}
         for file in self.flush_files():
+            self._log_paths[file.descriptor, file.inode] = file.path
+            previous_path = previous_paths.get((file.descriptor, file.inode), file.path)
+            if previous_path != file.path and not file.is_deleted:
+                raise ProgramError(
+                    f"output file {previous_path!r} was renamed to {file.path!r} while it was "
+                    "open; another process of this rank would still write to the old name"
+                )
             if file.is_deleted:
                 if file.is_append:
                     raise ProgramError(

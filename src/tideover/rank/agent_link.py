@@ -13,6 +13,7 @@ from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
 from tideover.rank.channel import receive_message, send_message
 from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING
+from tideover.rank.standard_output import StepMarker
 
 # A rank alternates between two buffers, and uses a third while a flush pins one.
 MAX_MAPPED_BUFFERS = 4
@@ -38,6 +39,7 @@ class AgentLink:
         connection: socket.socket,
         words: memoryview,
         output: OutputDirectory,
+        marker: StepMarker,
     ) -> None:
         self.control_descriptor = connection.fileno()
         self.capture_request: tuple[messages.CaptureRequest, memoryview] | None = None
@@ -54,6 +56,7 @@ class AgentLink:
         self._connection = connection
         self.words = words
         self._output = output
+        self._marker = marker
         self._mappings: dict[int, memoryview] = {}
         self._route_change_count = 0
         self.endpoint = Endpoint(
@@ -143,6 +146,7 @@ class AgentLink:
 
     def _interrupt_step(self) -> None:
         if self.load_request is not None and self.is_in_step:
+            self._marker.mute()
             raise Rollback
 
     def _cancel_capture(self, checkpoint_id: str) -> None:

@@ -8,6 +8,10 @@ import xxhash
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.replay import ReplayMismatchError
 from tideover.rank.messages import RankSpecification
+from tideover.rank.output_path import reject_output_path
+
+# Larger messages are fields, not paths.
+MAX_SEARCHED_BYTES = 1 << 20
 
 
 class LogReader:
@@ -31,6 +35,7 @@ class BootstrapLog:
         self, specification: RankSpecification, descriptor: int, endpoint: Endpoint
     ) -> None:
         self._endpoint = endpoint
+        self._job_id = specification.job_id
         self._file = None
         label = f"{specification.job_id} {specification.launch_id} {specification.rank}\n".encode()
         if specification.replay_bytes is None:
@@ -62,4 +67,6 @@ class BootstrapLog:
 
     def _write(self, data: bytes | bytearray | memoryview) -> None:
         if self._file is not None:
+            if len(data) <= MAX_SEARCHED_BYTES:
+                reject_output_path(data, self._job_id, "a message in set-up or step 0")
             self._file.write(data)

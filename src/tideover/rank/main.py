@@ -46,8 +46,9 @@ def run_rank(
     os.close(words_descriptor)
     output = OutputDirectory(Path(specification.output_directory))
     rank_words = words.ranks[specification.rank % specification.group_size]
-    link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output)
-    stepper = Stepper(specification, link, output, StepMarker(stdout_descriptor))
+    marker = StepMarker(stdout_descriptor)
+    link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output, marker)
+    stepper = Stepper(specification, link, output, marker)
     job = ProtectedJob(link, stepper, words.limit)
     set_current_job(job)
     atexit.register(_flush_sends, link)

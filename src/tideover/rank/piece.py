@@ -30,6 +30,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     label: PieceLabel
     step: int
     partial_line: bytes
+    global_generators: str
     output_bytes: int
     state_bytes: int
 
@@ -55,9 +56,12 @@ class PieceWriter:
         output: Section,
         state: Section | None = None,
         partial_line: bytes = b"",
+        global_generators: str = "",
     ) -> None:
         self.state_bytes = state.byte_count if state else 0
-        header = PieceHeader(label, step, partial_line, output.byte_count, self.state_bytes)
+        header = PieceHeader(
+            label, step, partial_line, global_generators, output.byte_count, self.state_bytes
+        )
         encoded = msgspec.msgpack.encode(header)
         prefix = _PREFIX.pack(_MAGIC, len(encoded)) + encoded
         self._prefix = prefix.ljust(_align(len(prefix)), b"\0")

@@ -54,9 +54,16 @@ class StepMarker:
             self.partial_line = (self.partial_line + text).rpartition(b"\n")[2]
             self._marked_size = size + os.write(self._descriptor, _MARKER % (b"end", step))
 
+    def mute(self) -> None:
+        """Discard what is printed while an interrupted step unwinds: its repeat prints it."""
+        self._flush()
+        with open(os.devnull, "wb") as null_file:
+            os.dup2(null_file.fileno(), STDOUT_DESCRIPTOR)
+
     def abort_step(self, step: int) -> None:
         """End an interrupted step, and discard its unfinished line."""
         self._flush()
+        os.dup2(self._descriptor, STDOUT_DESCRIPTOR)
         os.write(self._descriptor, _MARKER % (b"abort", step))
         self._marked_size = os.lseek(self._descriptor, 0, os.SEEK_END)
         self.partial_line = b""

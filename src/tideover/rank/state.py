@@ -54,6 +54,11 @@ class EncodedState:
         self._header_bytes = form.encode_header(header, data_byte_count)
         self.byte_count = len(self._header_bytes) + data_byte_count
 
+    @property
+    def header(self) -> bytes:
+        """Everything but the arrays' contents."""
+        return self._header_bytes
+
     def write_to(self, buffer: memoryview) -> None:
         """Overwrite the first `byte_count` bytes of `buffer`. Equal states give equal bytes."""
         with memoryview(buffer).cast("B") as output:

@@ -12,6 +12,8 @@ from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
+from tideover.rank.global_generators import restore_global_generators, save_global_generators
+from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import SETUP_STEP, STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
@@ -92,6 +94,7 @@ class Stepper:
     def create_piece(self, checkpoint_id: str) -> PieceWriter:
         """Describe the state, the output directory and the unfinished line."""
         encoded_state = self.encode_state()
+        reject_output_path(encoded_state.header, self.specification.job_id, "the state")
         self.output.check_open_files()
         return PieceWriter(
             self._get_label(checkpoint_id),
@@ -99,6 +102,7 @@ class Stepper:
             self.output.snapshot(),
             encoded_state,
             self.marker.partial_line,
+            save_global_generators(),
         )
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
@@ -116,6 +120,7 @@ class Stepper:
         self.marker.abort_step(self.step)
         self._restore_output(OutputSection(piece.output))
         restore_state(self._state, piece.state, self._origins)
+        restore_global_generators(piece.header.global_generators)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
 

@@ -1,0 +1,25 @@
+"""Keeps the path of an output directory out of everything that outlives the rank's process.
+
+The path differs in every process of a rank. One that came back from a checkpoint or a bootstrap log
+would send files to a directory that nobody publishes.
+"""
+
+from tideover.errors import ProgramError
+
+
+def get_directory_name(job_id: str, rank: int) -> str:
+    """Return the last component of a rank's output directory."""
+    return f"{_get_marker(job_id)}{rank}"
+
+
+def reject_output_path(data: bytes | bytearray | memoryview, job_id: str, holder: str) -> None:
+    """Raise `ProgramError` if `data` names the output directory of any rank."""
+    if _get_marker(job_id).encode() in bytes(data):
+        raise ProgramError(
+            f"{holder} holds a path below job.output_directory, which differs between ranks and "
+            "changes when a rank moves; keep or send the path relative to job.output_directory"
+        )
+
+
+def _get_marker(job_id: str) -> str:
+    return f"output-{job_id[:12]}-"
