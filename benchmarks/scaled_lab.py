@@ -19,10 +19,13 @@ class ScaledLab:
     node_count: int = 4
     ranks_per_node: int = 4
     time_scale: float = 60.0
+    # For functional runs: smaller pieces with the same transfer times, and a sleep in each step.
+    piece_bytes: int | None = None
+    sleep_seconds: float = 0.0
 
     @property
     def block_size(self):
-        return compute_block_size(PIECE_BYTES / self.time_scale)
+        return compute_block_size(self.piece_bytes or PIECE_BYTES / self.time_scale)
 
     @property
     def node_bytes(self):
@@ -49,10 +52,14 @@ class ScaledLab:
         return [
             *("--block-size", self.block_size, "--steps", step_count, "--output-interval", 0),
             *("--setup-seconds", SETUP_SECONDS / self.time_scale),
+            *("--step-seconds", self.sleep_seconds),
         ]
 
-    def create_trace(self, reclaim_count, unwarned_count, seed):
-        """Return a Poisson trace, given its number of events. An unwarned loss is silent."""
+    def create_trace(self, reclaim_count, unwarned_count, seed, period_count=1):
+        """Return a Poisson trace, given its number of events. An unwarned loss is silent.
+
+        The events repeat `period_count` times, so that a slow run does not outlast the faults.
+        """
         generator = random.Random(seed)
         duration = reclaim_count * SECONDS_PER_RECLAIM
         # The last twentieth is free of events, so that a faster run does not skip one.
@@ -62,13 +69,17 @@ class ScaledLab:
         return {
             "node_count": self.node_count,
             "failure_domain_count": 2,
-            "duration_s": duration,
+            "duration_s": duration * period_count,
             "seed": seed,
             "boot_delays_s": [
                 MEDIAN_BOOT_SECONDS * generator.lognormvariate(0, 0.3) for _ in range(reclaim_count)
             ],
             "events": [
-                {"time_s": time, **({"kind": "kill"} if index in unwarned else warned_event)}
+                {
+                    "time_s": time + period * duration,
+                    **({"kind": "kill"} if index in unwarned else warned_event),
+                }
+                for period in range(period_count)
                 for index, time in enumerate(times)
             ],
         }
