@@ -16,7 +16,7 @@ import numpy as np
 from tideover.protocol import history
 
 # A step in several windows belongs to the one whose kind is first here.
-WINDOW_KINDS = ("fault", "move", "checkpoint", "rehearsal", "flush")
+WINDOW_KINDS = ("fault", "move", "rehearsal", "checkpoint", "flush")
 CAUSE_BY_KIND = {
     "fault": "takeovers",
     "move": "takeovers",

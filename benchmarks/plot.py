@@ -9,7 +9,6 @@ import statistics
 from pathlib import Path
 
 import matplotlib.pyplot as plt
-from matplotlib.ticker import PercentFormatter
 
 TARGET_PERCENT = 2.0
 # A second panel enlarges the designs below this loss, if another design is above it.
@@ -67,8 +66,8 @@ def draw_panel(axes, results_by_design):
         range(len(results_by_design)), [DESIGN_LABELS[key] for key in results_by_design]
     )
     axes.set_ylim(len(results_by_design) - 0.5, -0.5)
-    axes.set_xlim(right=1.25 * limit)
-    axes.xaxis.set_major_formatter(PercentFormatter())
+    axes.set_xlim(right=1.35 * limit)
+    axes.xaxis.set_major_formatter("{x:g}%")
     axes.tick_params(axis="y", length=0)
     axes.spines[["top", "right"]].set_visible(False)
 

@@ -15,6 +15,7 @@ import json
 import os
 import statistics
 import time
+from collections import Counter
 from pathlib import Path
 from unittest import mock
 
@@ -156,7 +157,8 @@ def create_result(lab, timed, reference):
             }
             for loss in account.losses
         ],
-        "counts": {name: run.summary[f"{name}_count"] for name in COUNT_NAMES},
+        "counts": {name: run.summary[f"{name}_count"] for name in COUNT_NAMES}
+        | Counter(f"{entry.method}_takeover" for entry in run.select(history.TakeoverFinished)),
         "setup_seconds": [
             entry.seconds for entry in run.select(history.SetupFinished) if entry.group == 0
         ],
