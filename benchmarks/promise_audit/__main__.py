@@ -7,6 +7,7 @@ import argparse
 import json
 import sys
 import tempfile
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,7 +18,9 @@ from benchmarks.promise_audit.recording import Recording
 
 RANK_COUNT = 8
 STEP_SECONDS = 0.07
-MAX_PRINTED_VIOLATIONS = 10
+# Violations whose texts start alike form a category.
+CATEGORY_LENGTH = 10
+MAX_PRINTED_PER_CATEGORY = 3
 JOB_OPTIONS = [
     *("--nodes", "4", "--ranks-per-node", "2", "--notice", "20s"),
     *("--checkpoint-interval", "700ms", "--store-interval", "4s"),
@@ -44,8 +47,12 @@ def record_job(
 def print_result(name: str, violations: list[str], notes: list[str]) -> bool:
     """Print one job's result, and return whether it passed."""
     print(f"{name}: {len(violations)} violations; {'; '.join(notes)}")
-    for violation in violations[:MAX_PRINTED_VIOLATIONS]:
-        print(f"  {violation}")
+    counts: Counter[str] = Counter()
+    for violation in violations:
+        category = violation[:CATEGORY_LENGTH]
+        counts[category] += 1
+        if counts[category] <= MAX_PRINTED_PER_CATEGORY:
+            print(f"  {violation}")
     return not violations
 
 

@@ -73,15 +73,16 @@ def find_restarts(recording: Recording, rank_count: int) -> list[tuple[float, in
 
     A rank that moves, or a shadow that replays steps, is no restart: the other ranks do not jump.
     """
-    completed_steps, jumps, restarts = {}, defaultdict(dict), []
+    completed_steps, jumps, restarts = {}, defaultdict(set), []
     for record in recording.records:
         pid, step = record["pid"], record["step"]
         if record["kind"] == "end":
             completed_steps[pid] = step
         elif completed_steps.pop(pid, None) != step - 1 and step > 0:
-            jumps[step][record["rank"]] = record["time"]
+            jumps[step].add(record["rank"])
             if len(jumps[step]) == rank_count:
-                restarts.append((min(jumps.pop(step).values()), step))
+                restarts.append((record["time"], step))
+                del jumps[step]
     return restarts
 
 

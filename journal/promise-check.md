@@ -1,0 +1,79 @@
+# Independent check of the promises
+
+## Problem
+
+The history checker and the fault tests were written with the runtime and share its assumptions. This
+check was written without its code, and takes the user's view. All figures are measured.
+
+## Promises, and the evidence for each
+
+| Promise | Evidence |
+|---|---|
+| P1: saved means two nodes or the store, and one record | Each committed step that `status` shows is in the log. The holders' own entries show two copies with the record's digest when the append starts. The loss of one node loses no committed step. |
+| P2: a restart uses the newest commit and mixes nothing | No restart that the ranks report is below an unrevoked committed step or the store's step. Loaded digests match the record. The log has no gap and no falling ballot. |
+| P3: bit-identical state and files | Each execution of each step, repeated ones too, has the state, aliasing and messages of an uninterrupted run with another rank layout. The files are equal. |
+| P4: a single notice loses at most `--max-loss` | No restart, and the longest gap between the ranks' reports. |
+| P5: survivors keep running | The ranks' process ids before and after each isolated fault. |
+| P6: no special node | Exit code 0 after faults on the coordinator, and after the loss of all nodes and the launcher. |
+| A reduction follows one pairwise tree | Recomputed from the ranks' operands. |
+| A printed line appears whole and once | Counted per launcher. |
+| A warned takeover never waits for the store; a hung rank ends in a diagnosis | Separate small programs, below. |
+
+## Method
+
+```sh
+python -m benchmarks.promise_audit --seed 1 [OPTIONS OF TIDEOVER RUN]   # about 3 minutes
+python -m benchmarks.promise_audit --history STORE/JOB                  # only the logs of any job
+```
+
+Eight ranks run 1,200 steps; two have 200 times the state and 10 times the step time. They use
+reductions, a scan, sub-communicators, a generator, aliased arrays, and appended, overwritten, renamed
+and removed files, and report each step over loopback TCP. One job gets 16 isolated faults by direct
+signals (8 for seeds 1 and 2). Another gets a random trace of 19 overlapping events, not all of which fire.
+
+To show that the audit can fail, one copy of the runtime was broken in four ways: commit on one copy, a
+changed value after a restore, a stray byte in a restored file, and no line filter. Each was reported.
+
+## Result
+
+| Run | Step reports | Result |
+|---|---|---|
+| Seed 1 | 39,285 | No violation |
+| Seed 2 | 39,934 | Survivors were relaunched once; see 9 |
+| Seed 3, `--replicas 3` | 41,190 | No violation |
+| Seed 4, `--cache-memory 2MB --link-bandwidth 20MB/s` | 41,147 | No violation |
+| Seed 5 | 41,424 | No violation |
+| The [run on separate machines](separate-machines.md), logs only | | No violation; 702 of 704 committed bundles verified, and 2 had a truncated event log |
+
+The ranks' reports stopped for at most 0.11 s on a notice. On separate machines, the three moves held the
+job for 0.20 to 0.22 s, the six rollbacks used the newest commit, and nothing was revoked or relaunched.
+
+## Violations
+
+Random faults found no wrong result. Reading the code did, at the boundary between the runtime and the
+program. Each case below was then reproduced with two ranks and at most two faults. The list describes the
+code as it was when checked; the audit's workload does not cover cases 1 to 7.
+
+| | Case | Effect | Cause |
+|---|---|---|---|
+| 1 | A path below `job.output_directory` is kept in the state, or broadcast in set-up | 162 and 83 of 240 files after one takeover, with exit code 0 | The directory's path changes with each move |
+| 2 | The root draws a random value in set-up and shares it with `Bcast` | After the root moves it has another value than the other ranks, with exit code 0 | The replay neither restores nor compares sent bytes, and only steps had to be deterministic |
+| 3 | A step uses NumPy's global generator | Another result after a rollback, with exit code 0 | Outside the contract, but not detected |
+| 4 | A rank freezes inside a communication call | The job stays in "recovering" | Only computing ranks count as hung, and a load has no timeout |
+| 5 | A notice during a store outage, in a program that overwrites a file | No takeover until the store returns; no step is lost | The prefetch of output falls back to the store, and set-up waits for it |
+| 6 | A `finally` block prints while a rollback interrupts the step | One line lost and one repeated | The extra line takes the index of a real one |
+| 7 | A log that is open in append mode is renamed | The job fails after a takeover, and only then | The replacement's set-up opens the old name |
+| 8 | The coordinator wakes from a long pause | It reports live nodes as lost, and needless nodes start | It reads its closed connections before the log |
+| 9 | A node and its replica are lost before the first flush | All ranks are relaunched at step 0 | By design, but missing from the limits of P5. The audit now allows it. |
+
+## Wrong guesses
+
+String hashes that differ between nodes, SIGTERM to a node's whole process group, a notice to every node at
+once, read-only output files, a working directory inside the output directory, a file replaced by a
+directory, and an unfinished line across a rollback: all of these worked.
+
+The audit itself first dated a rollback by an earlier takeover at the same step, and blamed the notice.
+
+## Not covered
+
+Live takeover, S3, more than 8 ranks, corrupt pieces, and P4 at the real notice and state size.
