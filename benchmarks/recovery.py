@@ -1,0 +1,152 @@
+"""Time from the kill of a node to the next finished step, over one copy of the state.
+
+    python -m benchmarks.recovery [--nodes 4] [--ranks-per-node 2] [--piece-size 128MiB] [--silent]
+
+A spare is ready at each kill. Kills alternate between the coordinator's node and a random one. The
+unit is the time that all ranks need, together, to copy their state once into pre-faulted memory.
+"""
+
+import argparse
+import multiprocessing
+import os
+import statistics
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.runs import check_digest, compute_block_size, run_under_tideover
+from tideover.protocol import history
+from tideover.units import parse_size
+
+PROGRAM_DIRECTORY = Path(__file__).with_name("programs")
+COPY_COUNT = 9
+
+
+def _copy_repeatedly(byte_count, barrier, results):
+    source, target = np.ones(byte_count, np.uint8), np.ones(byte_count, np.uint8)
+    durations = []
+    for _ in range(COPY_COUNT):
+        barrier.wait()
+        start_time = time.monotonic()
+        np.copyto(target, source)
+        durations.append(time.monotonic() - start_time)
+    results.put(durations)
+
+
+def measure_copy_seconds(rank_count, byte_count):
+    """Return the median, over the repetitions, of the slowest process's time for one copy."""
+    barrier, results = multiprocessing.Barrier(rank_count), multiprocessing.Queue()
+    processes = [
+        multiprocessing.Process(target=_copy_repeatedly, args=(byte_count, barrier, results))
+        for _ in range(rank_count)
+    ]
+    for process in processes:
+        process.start()
+    durations = [results.get() for _ in processes]
+    for process in processes:
+        process.join()
+    return float(np.median(np.max(durations, axis=0)))
+
+
+def describe_recovery(run, kill, rank_times):
+    """Return the kind of the killed node, and the seconds from the kill to each milestone."""
+    finished = next(item for item in run.select(history.RecoveryFinished) if item.time > kill.time)
+    entries = [item for item in run.events if kill.time <= item.time <= finished.time]
+
+    def list_times(entry_type):
+        return [item.time for item in entries if isinstance(item, entry_type)]
+
+    started = next(item for item in entries if isinstance(item, history.InstanceStarted))
+    fetch_times = [
+        item.time
+        for item in entries
+        if isinstance(item, history.BundleHeld)
+        and (item.node_id, item.group) == (started.node_id, started.group)
+    ]
+    # A rank that a later kill replaced has no times from before that kill.
+    later_times = [times[times > finished.time] for times in rank_times if times[0] < finished.time]
+    milestones = {
+        "detected": min(list_times(history.RecoveryStarted)),
+        "ranks forked": started.time,
+        "pieces fetched": max(fetch_times, default=started.time),
+        "set-up replayed": max(list_times(history.SetupFinished)),
+        "all loaded": max(list_times(history.Loaded)),
+        "resumed": finished.time,
+        "next step": max(times[0] for times in later_times),
+    }
+    leaders = [item for item in run.select(history.CoordinatorStarted) if item.time < kill.time]
+    kind = "coordinator" if leaders[-1].node_id == kill.member_id else "plain node"
+    return kind, {name: value - kill.time for name, value in milestones.items()}
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--ranks-per-node", type=int, default=2)
+    parser.add_argument("--piece-size", type=parse_size, default="128MiB")
+    parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--kills", type=int, default=6)
+    parser.add_argument("--period", type=float, default=3.0, help="seconds between two kills")
+    parser.add_argument("--silent", action="store_true", help="connections time out, not reset")
+    parser.add_argument("--failure-timeout", type=float, default=5.0)
+    parser.add_argument("--no-check", dest="check", action="store_false", help="of the digest")
+    parser.add_argument("--events", action="store_true", help="print each recovery's event log")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_options()
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
+    os.environ["PYTHONPATH"] = f"{PROGRAM_DIRECTORY}:{os.environ.get('PYTHONPATH', '')}".rstrip(":")
+    layout, block_size = (
+        (options.nodes, options.ranks_per_node),
+        compute_block_size(options.piece_size),
+    )
+    arguments = ["--block-size", block_size, "--output-interval", 0]
+    calibration = run_under_tideover(*layout, ["--spares", 0], [*arguments, "--steps", 20])
+    arguments += ["--steps", round((options.kills + 1) * options.period / calibration.step_seconds)]
+    period = options.period + options.silent * 2 * options.failure_timeout
+    events = [
+        {
+            "time_s": options.period + index * period,
+            "kind": "kill",
+            "is_silent": options.silent,
+            "selector": "coordinator" if index % 3 == 1 else "random",
+        }
+        for index in range(options.kills)
+    ]
+    run_options = ["--checkpoint-interval", f"{options.period / 2}s", "--store-interval", "1h"]
+    run_options += ["--failure-timeout", f"{options.failure_timeout}s"]
+    copy_seconds = measure_copy_seconds(layout[0] * layout[1], options.piece_size)
+    with tempfile.TemporaryDirectory() as directory:
+        os.environ["STEP_TIMES_DIRECTORY"] = directory
+        run = run_under_tideover(
+            *layout, run_options, arguments, {"events": events}, "timed_stencil"
+        )
+        rank_times = [np.load(path) for path in Path(directory).iterdir()]
+    if options.check:
+        check_digest(run, run_under_tideover(*layout, ["--spares", 0], arguments))
+
+    recoveries = defaultdict(list)
+    for kill in run.select(history.NodeKilled)[: options.kills]:
+        kind, milestones = describe_recovery(run, kill, rank_times)
+        recoveries[kind].append(milestones)
+        for item in run.events if options.events else ():
+            if 0 <= item.time - kill.time <= milestones["next step"]:
+                print(f"{1000 * (item.time - kill.time):8.1f} {item}")
+    print(f"one copy {1000 * copy_seconds:.1f} ms, step {1000 * run.step_seconds:.1f} ms")
+    for kind, items in sorted(recoveries.items()):
+        medians = {name: statistics.median(item[name] for item in items) for name in items[0]}
+        ratios = [item["next step"] / copy_seconds for item in items]
+        print(f"{kind}, ms: " + ", ".join(f"{key} {1000 * medians[key]:.0f}" for key in medians))
+        print(
+            f"{kind}: kill to next step / one copy: {statistics.median(ratios):.1f} "
+            f"({min(ratios):.1f} to {max(ratios):.1f}, {len(ratios)} kills)"
+        )
+
+
+if __name__ == "__main__":
+    main()
