@@ -51,7 +51,7 @@ def measure_copy_seconds(rank_count, byte_count):
     return float(np.median(np.max(durations, axis=0)))
 
 
-def describe_recovery(run, kill, rank_times):
+def describe_recovery(run, kill, process_times):
     """Return the kind of the killed node, and the seconds from the kill to each milestone."""
     finished = next(item for item in run.select(history.RecoveryFinished) if item.time > kill.time)
     entries = [item for item in run.events if kill.time <= item.time <= finished.time]
@@ -66,8 +66,10 @@ def describe_recovery(run, kill, rank_times):
         if isinstance(item, history.BundleHeld)
         and (item.node_id, item.group) == (started.node_id, started.group)
     ]
-    # A rank that a later kill replaced has no times from before that kill.
-    later_times = [times[times > finished.time] for times in rank_times if times[0] < finished.time]
+    # The processes that took part had finished step 0 by then.
+    later_times = [
+        times[times > finished.time] for times in process_times if 0 < times[0] < finished.time
+    ]
     milestones = {
         "detected": min(list_times(history.RecoveryStarted)),
         "ranks forked": started.time,
@@ -75,7 +77,7 @@ def describe_recovery(run, kill, rank_times):
         "set-up replayed": max(list_times(history.SetupFinished)),
         "all loaded": max(list_times(history.Loaded)),
         "resumed": finished.time,
-        "next step": max(times[0] for times in later_times),
+        "next step": max(times[0] for times in later_times if len(times)),
     }
     leaders = [item for item in run.select(history.CoordinatorStarted) if item.time < kill.time]
     kind = "coordinator" if leaders[-1].node_id == kill.member_id else "plain node"
@@ -126,13 +128,17 @@ def main():
         run = run_under_tideover(
             *layout, run_options, arguments, {"events": events}, "timed_stencil"
         )
-        rank_times = [np.load(path) for path in Path(directory).iterdir()]
+        process_times = [np.fromfile(path) for path in Path(directory).iterdir()]
     if options.check:
         check_digest(run, run_under_tideover(*layout, ["--spares", 0], arguments))
 
     recoveries = defaultdict(list)
+    last_step_time = np.nanmax(run.step_end_times)
     for kill in run.select(history.NodeKilled)[: options.kills]:
-        kind, milestones = describe_recovery(run, kill, rank_times)
+        if kill.time > last_step_time:
+            print(f"{kill.member_id} was killed after the last step, and is not counted")
+            continue
+        kind, milestones = describe_recovery(run, kill, process_times)
         recoveries[kind].append(milestones)
         for item in run.events if options.events else ():
             if 0 <= item.time - kill.time <= milestones["next step"]:
