@@ -8,7 +8,9 @@ import signal
 import socket
 import sys
 import time
+from types import ModuleType
 
+import numpy as np
 import uvloop
 
 from tideover.errors import StoreError, TideoverError
@@ -47,7 +49,17 @@ def preload_modules(program: Program) -> None:
     for package in FORK_SAFE_PACKAGES:
         if package in packages:
             with contextlib.suppress(ImportError):  # The ranks report it with a traceback.
-                importlib.import_module(package)
+                module = importlib.import_module(package)
+                if package == "numba":
+                    _initialize_numba(module)
+
+
+def _initialize_numba(numba: ModuleType) -> None:
+    """Load numba's registries and runtime, which otherwise delays each rank's first call by 0.5 s.
+
+    Only parallel functions start numba's threads.
+    """
+    numba.njit(lambda array: array[0])(np.zeros(1))
 
 
 def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
