@@ -16,6 +16,7 @@ import msgspec
 
 from tideover.node.channel import AsyncChannel
 from tideover.node.program import Program
+from tideover.node.rank_signals import discard_stop_signals, ignore_stop_signals
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
@@ -38,11 +39,17 @@ class _Exited(msgspec.Struct):
     exit_code: int
 
 
-def start_fork_server(program: Program) -> socket.socket:
-    """Fork the server and return the agent's end of its channel. Call before any thread starts."""
+def start_fork_server(program: Program, *, has_own_group: bool) -> socket.socket:
+    """Fork the server and return the agent's end of its channel. Call before any thread starts.
+
+    With `has_own_group`, a signal to the agent's process group, such as a terminal's Ctrl-C, does
+    not reach the ranks' child processes.
+    """
     agent_end, server_end = create_socket_pair()
     if os.fork() == 0:
         try:
+            if has_own_group:
+                os.setpgid(0, 0)
             _serve(server_end, program)
         except BaseException:
             traceback.print_exc()
@@ -119,6 +126,7 @@ def _serve(connection: socket.socket, program: Program) -> NoReturn:
             os.close(wakeup_reader)
             os.close(wakeup_writer)
             _die_with_parent()
+            discard_stop_signals()
             run_rank(
                 message.specification,
                 descriptors,
@@ -132,8 +140,7 @@ def _detach_from_agent(connection: socket.socket) -> None:
     """Drop the agent's descriptors, signal handling and clean-up, which a rank must not run."""
     _die_with_parent()
     signal.set_wakeup_fd(-1)
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, signal.SIG_IGN)
+    ignore_stop_signals()
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
     # The numbers stay taken, since objects of the agent still believe that they own them.
     null_descriptor = os.open(os.devnull, os.O_RDWR)

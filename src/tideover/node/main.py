@@ -71,7 +71,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     try:
         if supervisor is None:
             preload_modules(settings.program)
-        fork_connection = start_fork_server(settings.program)
+        fork_connection = start_fork_server(settings.program, has_own_group=supervisor is None)
         store, job = _join_job(settings, is_supervised=supervisor is not None)
 
         async def serve() -> Outcome | None:
