@@ -337,7 +337,10 @@ class Instance:
             bundle = Bundle((self._launch_id, self.group), buffers, sizes)
             context.cache.add_unhashed(bundle)
             context.tasks.start(context.cache.compute_digests(bundle))
-        await run_in_thread(context.cache.pool.reserve, [rank.piece_bytes for rank in self.ranks])
+        # The whole job waits for a routed replacement, whose pieces have their buffers already.
+        if not self._is_replay or self._get_source():
+            piece_byte_counts = [rank.piece_bytes for rank in self.ranks]
+            await run_in_thread(context.cache.pool.reserve, piece_byte_counts)
         await self._prefetch
         self.captures.is_held = True
         self.setup_seconds = time.monotonic() - self._started_at
