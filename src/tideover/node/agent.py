@@ -156,6 +156,7 @@ class Agent:
                 self._record(item)
             else:
                 self._execute(item)
+        self._ranks.reserve_buffers(self._node.agent.directive.spare_group_bytes)
 
     def _execute(self, instruction: instructions.Instruction) -> None:
         context, transfers = self._context, self._transfers

@@ -22,6 +22,8 @@ from tideover.rank.main import STACK_DUMP_SIGNAL
 PLAN_TIMEOUTS = 4
 STEP_ENTRY_SECONDS = 1.0
 MAX_STALL_WARNING_SECONDS = 120.0
+# A spare allocates the bundle that it will load, and the one that it will capture next.
+SPARE_BUNDLE_COUNT = 2
 
 
 class RankSupervisor:
@@ -41,6 +43,20 @@ class RankSupervisor:
         self._changed = asyncio.Event()
         self._step_entry = (-1, 0.0)
         self._stalled_since: dict[tuple[str, int], float | None] = {}
+        self._has_reserved = False
+
+    def reserve_buffers(self, group_bytes: int) -> None:
+        """Allocate a spare's buffers in the background, once, for pieces of equal size."""
+        if self._has_reserved or not group_bytes:
+            return
+        self._has_reserved = True
+        pool, parameters = self._context.cache.pool, self._context.settings.parameters
+        # Uneven pieces may fit none of them, and must not spill to disk because of that.
+        bundle_count = 2 * parameters.replica_count + SPARE_BUNDLE_COUNT
+        if bundle_count * group_bytes <= pool.memory_budget_bytes:
+            piece_count = SPARE_BUNDLE_COUNT * parameters.group_size
+            byte_counts = [group_bytes // parameters.group_size] * piece_count
+            self._context.tasks.start(self._reserve(byte_counts))
 
     def apply_plan(self, plan: Plan) -> None:
         """Use new routes."""
@@ -113,6 +129,9 @@ class RankSupervisor:
             directory = found[1].output_directory
             answer = await run_in_thread(read_local_chunk, directory, request.reference)
         await self._context.network.reply(connection, answer)
+
+    async def _reserve(self, byte_counts: list[int]) -> None:
+        await run_in_thread(self._context.cache.pool.reserve, byte_counts)
 
     def _find_rank(self, rank: int) -> tuple[Instance, RankProcess] | None:
         group, index = divmod(rank, self._context.settings.parameters.group_size)

@@ -115,6 +115,7 @@ class Directive(Message, frozen=True):
         final_publications: Bundles of the recorded output commit to publish.
         may_return: The last step is committed, so `job.run` returns.
         is_dismissed: Nothing depends on this departing node any more.
+        spare_group_bytes: For a spare, the size of the bundle that it may have to load; else 0.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -128,6 +129,7 @@ class Directive(Message, frozen=True):
     may_return: bool = False
     is_dismissed: bool = False
     outcome: Outcome | None = None
+    spare_group_bytes: int = 0
 
 
 class CaptureSummary(Value, frozen=True):

@@ -474,6 +474,8 @@ class Coordinator:
             orders[route.node_id].append(order)
         cut, retained_ids = self._checkpoints.get_cut(), self._list_retained_ids()
         newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
+        is_stepping = plan.header.state == "running" and self._checkpoints.hold is None
+        group_bytes = newest.largest_group_bytes if newest and is_stepping else 0
         for node_id, member in context.members.by_node.items():
             uploads = tuple(transfers.uploads.get(node_id, ()))
             is_needed = node_id in orders or node_id in transfers.needed_ids
@@ -488,6 +490,7 @@ class Coordinator:
                 final_publications=tuple(transfers.publications.get(node_id, ())),
                 may_return=self._recovery.is_returning,
                 is_dismissed=not (member.is_safe or is_needed or node_id == self.leader.node_id),
+                spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
             )
             is_plan_new = member.sent_plan_epoch != plan.header.epoch
             if is_plan_new:
