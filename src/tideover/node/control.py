@@ -74,10 +74,14 @@ class ControlConnections:
             connection.queued_frames = []
 
     async def _connect(self, connection_id: str, leader: Leader) -> None:
+        request = (leader.node_id, leader.address, ControlRequest())
         try:
-            connection = await self._network.connect(
-                leader.node_id, leader.address, ControlRequest()
-            )
+            try:
+                connection = await self._network.connect(*request)
+            except ConnectionResetError:
+                # The listener of a killed agent can outlive its connections, and then resets those
+                # in its queue. Only a refusal shows that the agent is gone.
+                connection = await self._network.connect(*request)
         except OSError as error:
             if self._connections.pop(connection_id, None):
                 is_refused = isinstance(error, ConnectionRefusedError)
