@@ -8,7 +8,9 @@ import signal
 import socket
 import sys
 import time
+from types import ModuleType
 
+import numpy as np
 import uvloop
 
 from tideover.errors import StoreError, TideoverError
@@ -47,7 +49,17 @@ def preload_modules(program: Program) -> None:
     for package in FORK_SAFE_PACKAGES:
         if package in packages:
             with contextlib.suppress(ImportError):  # The ranks report it with a traceback.
-                importlib.import_module(package)
+                module = importlib.import_module(package)
+                if package == "numba":
+                    _initialize_numba(module)
+
+
+def _initialize_numba(numba: ModuleType) -> None:
+    """Load numba's registries and runtime, which otherwise delays each rank's first call by 0.5 s.
+
+    Only parallel functions start numba's threads.
+    """
+    numba.njit(lambda array: array[0])(np.zeros(1))
 
 
 def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
@@ -59,7 +71,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     try:
         if supervisor is None:
             preload_modules(settings.program)
-        fork_connection = start_fork_server(settings.program)
+        fork_connection = start_fork_server(settings.program, has_own_group=supervisor is None)
         store, job = _join_job(settings, is_supervised=supervisor is not None)
 
         async def serve() -> Outcome | None:
