@@ -15,6 +15,7 @@ import statistics
 import threading
 import time
 from collections import defaultdict
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -56,17 +57,24 @@ def measure_unit(rank_count, byte_count):
     return np.max([results.get() for _ in range(rank_count)], axis=0)
 
 
+def read_memory(pid):
+    """Return the PSS without the pages of files on disk, which the kernel can reclaim."""
+    lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    names = ("Pss_Anon:", "Pss_Shmem:")
+    return sum(int(line.split()[1]) << 10 for line in lines if line.startswith(names))
+
+
 @contextlib.contextmanager
 def sample_peak_memory():
-    """Yield a dict that gets the peak PSS of each descendant process group, that is, node."""
+    """Yield a dict that gets the peak memory of each descendant process group, that is, node."""
     peaks, is_done = defaultdict(int), threading.Event()
 
     def sample():
         while not is_done.wait(0.25):
             totals = defaultdict(int)
             for process in psutil.Process().children(recursive=True):
-                with contextlib.suppress(psutil.Error, ProcessLookupError):
-                    totals[os.getpgid(process.pid)] += process.memory_full_info().pss
+                with contextlib.suppress(OSError):
+                    totals[os.getpgid(process.pid)] += read_memory(process.pid)
             for group, total in totals.items():
                 peaks[group] = max(peaks[group], total)
 

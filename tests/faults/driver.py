@@ -4,11 +4,10 @@ import functools
 import json
 import math
 import tempfile
+import time
 from collections import Counter
 from dataclasses import asdict, dataclass
 from pathlib import Path
-
-import psutil
 
 from tests.end_to_end.harness import TIMEOUT_SECONDS, JobDriver, read_files, wait_until
 from tideover.protocol import history
@@ -19,6 +18,8 @@ FREQUENT_CHECKPOINTS = ("--checkpoint-interval=300ms", "--store-interval=1s")
 SHORT_TIMEOUT = "--failure-timeout=1s"
 # For tests that assert that no node is declared lost.
 LONG_TIMEOUT = f"--failure-timeout={2 * TIMEOUT_SECONDS}s"
+# The event log grows once a second, and reading it is not cheap.
+EVENT_POLL_SECONDS = 0.2
 FOREVER_SECONDS = 10 * TIMEOUT_SECONDS
 
 
@@ -74,7 +75,10 @@ class FaultDriver(JobDriver):
         def get_entries():
             assert self.launcher.process.poll() is None, self.launcher.stderr
             entries = list(filter(predicate, self.read_events(entry_type)))
-            return entries if len(entries) >= count else None
+            if len(entries) < count:
+                time.sleep(EVENT_POLL_SECONDS)
+                return None
+            return entries
 
         return wait_until(get_entries, f"{count} entries of {entry_type}")
 
@@ -89,11 +93,6 @@ class FaultDriver(JobDriver):
             lambda status: status.state == "running" and getattr(status, field) > step,
             f"a {level} commit above step {step}",
         )
-
-    def find_file_server(self):
-        """Return the process that `--store-bandwidth` starts."""
-        children = psutil.Process(self.launcher.process.pid).children()
-        return next(item for item in children if "tideover.cluster.store_process" in item.cmdline())
 
     def release(self):
         """Let the remaining steps run without sleeping."""

@@ -31,6 +31,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     label: PieceLabel
     step: int
     partial_line: bytes
+    global_generators: str
     output_bytes: int
     state_bytes: int
 
@@ -56,9 +57,12 @@ class PieceWriter:
         output: Section,
         state: Section | None = None,
         partial_line: bytes = b"",
+        global_generators: str = "",
     ) -> None:
         self.state_bytes = state.byte_count if state else 0
-        header = PieceHeader(label, step, partial_line, output.byte_count, self.state_bytes)
+        header = PieceHeader(
+            label, step, partial_line, global_generators, output.byte_count, self.state_bytes
+        )
         encoded = msgspec.msgpack.encode(header)
         self._trailer = encoded + _SUFFIX.pack(_MAGIC, len(encoded))
         self._output, self._state = output, state

@@ -62,6 +62,11 @@ class EncodedState:
             or self.unused_placements.pop((address + block.offset, block.byte_count), None) is None
         ]
 
+    @property
+    def header(self) -> bytes:
+        """Everything but the arrays' contents."""
+        return self._header_bytes
+
     def write_to(self, buffer: memoryview) -> None:
         """Overwrite the first `byte_count` bytes of `buffer`. Equal states give equal bytes."""
         with memoryview(buffer).cast("B") as output:
