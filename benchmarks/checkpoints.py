@@ -21,7 +21,6 @@ import numpy as np
 import psutil
 
 from benchmarks.runs import check_digest, compute_block_size, run_under_tideover
-from benchmarks.takeover import measure_window_loss
 from tideover.protocol import history
 from tideover.units import parse_size
 
@@ -55,6 +54,15 @@ def measure_unit(rank_count, byte_count):
     for _ in range(rank_count):
         multiprocessing.Process(target=time_copies, args=(byte_count, barrier, results)).start()
     return np.max([results.get() for _ in range(rank_count)], axis=0)
+
+
+def measure_window_loss(run, start_time, end_time, quiet_seconds):
+    """Return how much longer the steps between the two times took than those around them."""
+    times = run.step_end_times
+    durations = np.diff(times)
+    is_inside = (times[1:] > start_time) & (times[:-1] < end_time)
+    is_near = (times[1:] > start_time - quiet_seconds) & (times[:-1] < end_time + quiet_seconds)
+    return float(np.sum(durations[is_inside] - np.mean(durations[is_near & ~is_inside])))
 
 
 def read_memory(pid):
