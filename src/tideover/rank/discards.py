@@ -15,6 +15,8 @@ from tideover.rank.state_format import DATA_START, Array
 MIN_PINNED_BYTES = 4 << 20
 FULLY_CHECKED_STEP_COUNT = 2
 SAMPLE_COUNT = 64
+_SAMPLE_SHIFT = 7919  # A prime, so that the steps cover all items in turn.
+_CHUNK_WORDS = 1 << 16  # Bounds the comparison's temporary array.
 # Quiet NaNs, whose payloads survive arithmetic. They therefore also reveal `array += x`.
 _MARKER_32 = np.uint32(0x7FD1DE0B)
 _MARKER_64 = np.uint64(0x7FFD15CA_4DED71DE)
@@ -62,10 +64,12 @@ class OverwriteCheck:
         content = array.ravel("K").view(np.uint8)
         words = content[: content.size - content.size % marker.itemsize].view(marker.dtype)
         stride = 1 if is_full else words.size // SAMPLE_COUNT | 1
-        indices = range(step * 7919 % stride, words.size, stride)
-        sample = words[indices.start :: stride]
-        sample.fill(marker)
-        self._marked.append((array, sample, indices, marker))
+        all_indices = range(step * _SAMPLE_SHIFT % stride, words.size, stride)
+        for start in range(0, len(all_indices), _CHUNK_WORDS):
+            indices = all_indices[start : start + _CHUNK_WORDS]
+            sample = words[indices.start : indices.stop : stride]
+            sample.fill(marker)
+            self._marked.append((array, sample, indices, marker))
 
     def verify(self) -> None:
         """Raise `ProgramError` if a marker is left."""
