@@ -26,9 +26,9 @@ def test_each_cause_gets_its_own_seconds():
         history.StepReached("i", 0, 5, step_seconds=1, time=6),
         history.Captured("i", 0, "first", 10, is_hold=False, pause_seconds=0.5, time=11.5),
         history.Captured("i", 0, "hold", 20, is_hold=True, pause_seconds=0.5, time=22),
-        create_resumed(24.5, 1, "hold", 20),
+        msgspec.structs.replace(create_resumed(24.5, 1, "hold", 20), instance_id="standby"),
         # Seven steps are lost, and 4 s of the 10 s until the next step are a wait for a node.
-        history.CapacityChanged(is_waiting=True, time=33),
+        history.CapacityChanged(is_waiting=True, waited_seconds=1, time=34),
         history.CapacityChanged(is_waiting=False, time=37),
         history.Loaded("i", 0, "hold", 20, "digest", interrupted_step=27, time=40),
         create_resumed(41.5, 2, "hold", 20),
@@ -56,6 +56,12 @@ def test_warned_reclaim_is_a_takeover():
     summary = summarize_faults(Fault(3, "reclaim", "node-1", duration=12))
     assert (summary.takeover_count, summary.rollback_count) == (1, 0)
     assert summary.lost_seconds.takeovers > 0 == summary.lost_seconds.recomputation
+
+
+def test_hold_of_the_rehearsal_counts_under_checkpoints():
+    summary, baseline = summarize_faults(), summarize_faults(spare_count=0)
+    assert (summary.interruptions, summary.lost_seconds.takeovers) == ((), 0)
+    assert summary.lost_seconds.checkpoints > baseline.lost_seconds.checkpoints
 
 
 def test_sudden_loss_is_a_rollback():

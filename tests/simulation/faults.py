@@ -67,7 +67,12 @@ class FaultInjector:
             return [other for other in hosts if other.id in holder_ids] or [host]
         preferred_ids = {
             "coordinator": (self._coordinator_id,),
-            "follower": [h.id for h in hosts if h.instances and h.id != self._coordinator_id],
+            "follower": [
+                host.id
+                for host in hosts
+                if host.id != self._coordinator_id
+                and any(instance.generation for instance in host.instances.values())
+            ],
             "source": self._source_ids,
             "target": self._target_ids,
         }.get(selector, (selector,))
@@ -181,6 +186,36 @@ class FaultInjector:
     def _inject_replay_mismatch(self, hosts, duration):
         self._world.pending_mismatch_count += 1
         self._inject_reclaim(hosts, duration)
+
+    def _inject_divergence(self, hosts, duration):
+        self._world.pending_divergence_count += 1
+        self._world.invariants.expected_errors.append("injected divergence")
+        self._inject_reclaim(hosts, duration)
+
+    def _inject_broken_stream(self, hosts, duration):
+        self._inject_reclaim(hosts, duration)
+        self._disturb_next_streams(lambda stream: stream.send("broken"))
+
+    def _inject_stalled_stream(self, hosts, duration):
+        self._inject_reclaim(hosts, duration)
+        self._disturb_next_streams(lambda stream: setattr(stream, "is_stalled", True))
+
+    def _inject_missed_capture(self, hosts, duration):
+        if instance := self._select_instance(hosts[0]):
+            instance.misses_next_capture = True
+
+    def _inject_coordinator_link_failure(self, hosts, duration):
+        link = (hosts[0].id, self._coordinator_id)
+        self._block([link, link[::-1]], duration)
+
+    def _disturb_next_streams(self, disturb, remaining_count=40):
+        world = self._world
+        instances = [item for host in world.get_live_hosts() for item in host.instances.values()]
+        streams = [item.stream for item in instances if item.stream and item.stream.is_open]
+        for stream in streams:
+            world.call_later(world.random.random() ** 2, disturb, stream)
+        if remaining_count and not streams:
+            world.call_later(0.1, self._disturb_next_streams, disturb, remaining_count - 1)
 
     def _inject_no_capacity(self, hosts, duration):
         self._world.no_capacity_until = self._world.now + duration

@@ -209,6 +209,12 @@ class Host:
                 instance.cancel_cut()
             case instructions.Load():
                 instance.load(order.checkpoint_id)
+            case instructions.StartShadow():
+                instance.start_shadow(order)
+            case instructions.FinishShadow():
+                instance.shadow.finish()
+            case instructions.StopShadow():
+                instance.stop_shadow()
             case instructions.Resume():
                 instance.resume(order.generation)
             case instructions.ReturnFromRun():
@@ -318,6 +324,9 @@ _HANDLERS = {
     instructions.Capture: Host._command_instance,
     instructions.CancelCut: Host._command_instance,
     instructions.Load: Host._command_instance,
+    instructions.StartShadow: Host._command_instance,
+    instructions.FinishShadow: Host._command_instance,
+    instructions.StopShadow: Host._command_instance,
     instructions.Resume: Host._command_instance,
     instructions.ReturnFromRun: Host._command_instance,
     instructions.StartFetch: Host._start_fetch,

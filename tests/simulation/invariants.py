@@ -96,6 +96,7 @@ class Invariants:
         )
 
     def check_resume(self, instance, generation):
+        require(instance.position, f"P2: {instance.id} resumes with the state of no checkpoint")
         step = self._steps.setdefault((generation, instance.position), instance.step)
         require(step == instance.step, f"P2: {instance.position} resumes at different steps")
         is_first = (generation, instance.group) not in self._steps

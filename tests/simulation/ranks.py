@@ -5,6 +5,7 @@ generation changes every later state. One more exchange follows `job.run`.
 """
 
 from tests.simulation.invariants import require
+from tests.simulation.shadows import Shadow
 from tests.simulation.workload import Bundle, compute_expected_states, compute_next_state
 from tideover.protocol import events, history
 from tideover.protocol.messages import CaptureSummary, Failure, LinkFailure, Progress
@@ -31,6 +32,9 @@ class Instance:
         self.has_returned = False
         self.is_hung = False
         self.next_send_defect = None
+        self.misses_next_capture = False
+        self.shadow = self.stream = self.diverged_id = None
+        self._held_capture_id = None
         self._peers = {}
         self._inbox = {}
         self._balances = {}
@@ -55,13 +59,15 @@ class Instance:
             f"{self.id} has passed step {order.step} of the cut {order.checkpoint_id}",
         )
         self._capture, self._limit = order, None
+        if self.misses_next_capture and self.step < order.step < self._world.scenario.step_count:
+            self.misses_next_capture, self._capture = False, None
         if self.phase in ("boundary", "end", "exited", "held"):
             self._reach_boundary()
 
     def cancel_cut(self):
         self._capture = self._limit = None
         if self._is_held_by_cut:
-            self._is_held_by_cut = False
+            self._is_held_by_cut, self._held_capture_id = False, None
             self.phase = "boundary"
         if self.phase == "boundary":
             self._reach_boundary()
@@ -73,7 +79,8 @@ class Instance:
         require(key in self._host.cache, f"{self.id} must load {key}, which is not cached")
         self._interruption_count += 1
         self._detach()
-        self.phase, self.position = "load", None
+        self._end_stream("broken")
+        self.phase, self.position, self._held_capture_id = "load", None, None
         self._capture = self._limit = None
         self._is_held_by_cut = self._has_reported_end = False
         self._call_later(
@@ -87,7 +94,23 @@ class Instance:
         require(self.phase == "held", f"{self.id} must resume in the phase {self.phase}")
         self._world.invariants.check_resume(self, generation)
         self.generation, self.phase, self._is_held_by_cut = generation, "boundary", False
+        self._held_capture_id = None
         self._reach_boundary()
+
+    def start_shadow(self, order):
+        require(self.phase == "held", f"{self.id} must shadow in the phase {self.phase}")
+        self.shadow = Shadow(self._host, self, order)
+
+    def stop_shadow(self):
+        if self.shadow:
+            self.shadow.cancel()
+        self.shadow = None
+
+    def start_wave(self, stream):
+        self._end_stream("broken")
+        self.stream = stream
+        if self.phase in ("boundary", "held", "end"):
+            self._capture_wave()
 
     def return_from_run(self):
         require(self.phase == "end", f"{self.id} must return in the phase {self.phase}")
@@ -99,15 +122,22 @@ class Instance:
         """The agent keeps the ranks' connections open."""
         self._host.deliver(events.InstanceFailed(self.id, Failure(kind, f"injected {kind}")))
         self.is_alive = False
+        self.stop_shadow()
 
     def stop(self, is_silent=False):
         if not is_silent:
             self._detach()
+            self._end_stream("broken")
+        self.stop_shadow()
         self.is_alive = False
 
     def apply_plan(self, plan):
         if self.generation != plan.header.generation:
             self._detach()
+        for peer in list(self._peers):
+            route = plan.routes[peer.group]
+            if route is None or route.instance_id != peer.id:
+                self._close_connection(peer)
 
     def get_progress(self):
         first_rank = self.group * self._world.parameters.group_size
@@ -128,16 +158,41 @@ class Instance:
             callback(*arguments)
 
     def _detach(self):
-        peers, self._peers, self.generation = self._peers, {}, None
-        for peer, generation in peers.items():
-            if self._world.network.can_send(self._host.id, peer._host.id):
-                peer._report_link_failure(self._host.id, generation, self.id)
+        self.generation = None
+        for peer in list(self._peers):
+            self._close_connection(peer)
+
+    def _close_connection(self, peer):
+        generation = self._peers.pop(peer)
+        if self._world.network.can_send(self._host.id, peer._host.id):
+            peer._report_link_failure(self._host.id, generation, self.id)
+
+    def _end_stream(self, kind):
+        if self.stream:
+            self.stream.send(kind)
+        self.stream = None
+
+    def _capture_wave(self):
+        """Ranks whose steps cannot be replayed give their state only at a hold."""
+        if self.stream is None or self.stream.is_captured:
+            return
+        if self._world.scenario.write_probability == 1 and self._held_capture_id is None:
+            self._end_stream("end")
+            return
+        self.stream.is_captured = True
+        self._forward("piece", self.step, self.state)
+        if self._held_capture_id:
+            self._forward("digest", self._held_capture_id, self.state)
+
+    def _forward(self, kind, *payload):
+        if self.stream and self.stream.is_captured:
+            self.stream.send(kind, *payload)
 
     def _report(self, event):
         self._call_later(0.0, self._host.deliver, event)
 
     def _report_link_failure(self, node_id, generation, instance_id):
-        event = events.LinkFailed(LinkFailure(node_id, generation, instance_id))
+        event = events.LinkFailed(LinkFailure(node_id, generation, instance_id, self.id))
         self._call_later(self._world.network.draw_delay(), self._host.deliver, event)
 
     def _replay(self):
@@ -165,11 +220,15 @@ class Instance:
         if is_corrupt:
             self._host.deliver(events.LoadFailed(self.id, "bundle", "injected corruption"))
             return
-        interrupted_step = self.step
+        if bundle.checkpoint_id == self.diverged_id and bundle.state != self.state:
+            self.fail("divergence")
+            return
+        interrupted_step, self.diverged_id = self.step, None
         self.position, self.step, self.state = bundle.checkpoint_id, bundle.step, bundle.state
         self._host.deliver(events.LoadDone(self.id, bundle.step, interrupted_step))
 
     def _reach_boundary(self):
+        self._capture_wave()
         is_at_end = self.step == self._world.scenario.step_count
         if self._capture and (self.step == self._capture.step or is_at_end):
             self._take_capture(is_at_end)
@@ -191,6 +250,8 @@ class Instance:
         if order.is_hold and self.phase != "exited":
             self._is_held_by_cut = self._is_held_by_cut or self.phase != "held"
             self.phase, self.position = "held", order.checkpoint_id
+            self._held_capture_id = order.checkpoint_id
+            self._forward("digest", order.checkpoint_id, self.state)
         self._call_later(seconds, self._host.finish_capture, self, summary, bundle)
         self._reach_boundary()
 
@@ -253,6 +314,10 @@ class Instance:
             self._host.deliver(events.InstanceExited(self.id))
             return
         self.step, self.state = self.step + 1, compute_next_state(self.group, states)
+        if self.stream and self.stream.is_captured:
+            if self._world.random.random() < self._world.scenario.write_probability:
+                self._end_stream("end")
+            self._forward("step", states)
         if self.group == 0:
             seconds = self._world.scenario.step_seconds
             self._host.record(history.StepReached(self.id, 0, self.step, seconds))

@@ -38,6 +38,10 @@ FAULT_KINDS = (
     "agent_error",
     "lost_message",
     "deadlock",
+    "divergence",
+    "broken_stream",
+    "stalled_stream",
+    "missed_capture",
 )
 
 
@@ -58,7 +62,11 @@ class Fault:
 
 @dataclass(frozen=True, kw_only=True)
 class Scenario:
-    """Fault times count from the first step. The summary must have 0 for `forbidden_counts`."""
+    """Fault times count from the first step. The summary must have 0 for `forbidden_counts`.
+
+    A step writes a file, which ends its shadow, with `write_probability`. A shadow's step takes
+    `replay_time_factor` times as long as its primary's.
+    """
 
     seed: int = 0
     group_count: int = 3
@@ -71,6 +79,8 @@ class Scenario:
     transfer_seconds: float = 0.2
     upload_seconds: float = 0.4
     boot_seconds: float = 1.0
+    write_probability: float = 0.0
+    replay_time_factor: float = 0.7
     message_delay_seconds: float = 0.01
     store_latency_seconds: float = 0.03
     poll_seconds: float = 0.45
@@ -128,7 +138,10 @@ def generate_scenario(seed):
         poll_seconds=choose([0.12] + [0.45] * 9),
         clock_offset_seconds=choose([0.0, 0.05]),
         free_memory_bytes=choose([0, 0, 10**9]),
+        write_probability=choose([0.0, 0.0, 0.0, 0.3, 1.0]),
+        replay_time_factor=choose([0.3, 0.7, 1.0, 2.0]),
         settings={
+            "takeover_method": choose(["auto", "live", "live", "copy"]),
             "replica_count": choose([2, 2, 3]),
             "checkpoint_interval_seconds": choose([None, 1.0, 3.0]),
             "store_interval_seconds": choose([None, 2.0, 6.0]),
@@ -186,7 +199,7 @@ def _generate_full_notices(generator, group_count, spare_count):
         return max(1, spare_count), [outage, reclaim]
     if mix == "single":
         trigger = choose([None, "snapshot", "commit", "store_flush"])
-        kind = choose(["reclaim", "reclaim", "false_notice"])
+        kind = choose(["reclaim", "reclaim", "false_notice", "broken_stream", "stalled_stream"])
         return spare_count, [Fault(time, kind, choose(SELECTORS), notice_seconds, trigger)]
     selectors = SELECTORS + WIDE_SELECTORS
     return spare_count, [

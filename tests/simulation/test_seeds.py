@@ -1,5 +1,6 @@
 """A quick, fixed set of random scenarios. `python -m tests.simulation` runs larger ranges."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -49,7 +50,7 @@ def test_trace_is_the_same_in_every_process():
         return subprocess.run(
             [sys.executable, "-m", "tests.simulation", "--trace", "163"],
             cwd=Path(__file__).parents[2],
-            env={"PYTHONHASHSEED": hash_seed},
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
             capture_output=True,
             check=True,
         ).stdout

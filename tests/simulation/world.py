@@ -27,6 +27,7 @@ class World(Scheduler):
         self.hosts = {}
         self.crash_count = 0
         self.pending_mismatch_count = 0
+        self.pending_divergence_count = 0
         self.no_capacity_until = 0.0
         self._trace = trace
         self._booting_count = 0

@@ -19,6 +19,7 @@ from tideover.protocol.history import (
     JobEnded,
     Loaded,
     NodeStarted,
+    NoticeReceived,
     Resumed,
     StepReached,
 )
@@ -97,8 +98,7 @@ def compute_losses(index: EventIndex) -> Losses:
     for start, end in _find_capacity_waits(index, resume_times):
         capacity_seconds += counted.add(start, end)
         capacity.add(start, end)
-    interruptions = _find_interruptions(index, resumptions, counted, capacity)
-    checkpoint_seconds = 0.0
+    interruptions, checkpoint_seconds = _find_interruptions(index, resumptions, counted, capacity)
     for captures in group_by(index.select(Captured), lambda entry: entry.checkpoint_id).values():
         slowest = max(captures, key=lambda entry: entry.pause_seconds)
         checkpoint_seconds += counted.add(slowest.time - slowest.pause_seconds, slowest.time)
@@ -133,7 +133,7 @@ def _find_capacity_waits(index: EventIndex, resume_times: list[float]) -> list[I
     # A coordinator that is lost during a wait never records its end.
     end_times = sorted(resume_times + [entry.time for entry in changes if not entry.is_waiting])
     waits = [
-        (entry.time, _find_next(end_times, entry.time, last_time))
+        (entry.time - entry.waited_seconds, _find_next(end_times, entry.time, last_time))
         for entry in changes
         if entry.is_waiting
     ]
@@ -147,7 +147,13 @@ def _find_capacity_waits(index: EventIndex, resume_times: list[float]) -> list[I
 
 def _find_interruptions(
     index: EventIndex, resumptions: list[list[Resumed]], counted: IntervalSet, capacity: IntervalSet
-) -> list[Interruption]:
+) -> tuple[list[Interruption], float]:
+    """Also return the seconds of the holds that concern no move or notice, as a rehearsal's."""
+    hold_seconds = 0.0
+    captured = {(entry.checkpoint_id, entry.instance_id) for entry in index.select(Captured)}
+    notices = IntervalSet()
+    for notice in index.select(NoticeReceived):
+        notices.add(notice.time, notice.time + notice.notice_seconds)
     position_times: dict[str, float] = {}
     for capture in index.select(Captured):
         position_times.setdefault(capture.checkpoint_id, capture.time - capture.pause_seconds)
@@ -159,9 +165,12 @@ def _find_interruptions(
     previous_time = -math.inf
     for resumption in resumptions:
         first, resume_time = resumption[0], resumption[-1].time
-        if generations:
-            start = position_times.get(first.position, resumptions[0][0].time)
-            is_takeover = first.generation in generations
+        start = position_times.get(first.position, resumptions[0][0].time)
+        is_takeover = first.generation in generations
+        has_moved = any((item.position, item.instance_id) not in captured for item in resumption)
+        if is_takeover and not has_moved and not notices.get_overlap(start, resume_time):
+            hold_seconds += counted.add(start, resume_time)
+        elif generations:
             low = bisect.bisect(reached_steps, (previous_time, math.inf))
             high = bisect.bisect(reached_steps, (first.time, math.inf))
             reached_step = max((step for _, step in reached_steps[low:high]), default=0)
@@ -184,7 +193,7 @@ def _find_interruptions(
         generations.add(first.generation)
         position_times[first.position] = resume_time
         previous_time = first.time - 1e-6
-    return interruptions
+    return interruptions, hold_seconds
 
 
 def _list_reached_steps(index: EventIndex) -> list[tuple[float, int]]:

@@ -201,7 +201,7 @@ def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[s
     for entry in evidence.entries:
         match entry:
             case CoordinatorStarted(ballot=(term, delegation_count)):
-                # Nobody records the loss of a coordinator, but an election follows it.
+                # An election shows the loss of a coordinator, even if its entry is missing.
                 is_reclaimed = coordinator_id in warned_ids and (
                     evidence.lifetimes.get(coordinator_id, (0, 0))[1] < entry.time
                 )

@@ -14,6 +14,7 @@ from tideover.protocol.history import (
     Resumed,
     SetupFinished,
     Synchronized,
+    TakeoverFinished,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
 from tideover.protocol.records import Commit
@@ -42,6 +43,7 @@ def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
             start_id = None if start_positions[0] in launch_ids else start_positions[0]
             _check_start_position(evidence, generation, start_id, verdict)
     _check_loads(evidence, copies, verdict)
+    _check_live_switches(evidence, verdict)
     revocation_count = check_revocations(evidence, copies, verdict)
     verdict.examined = (
         f"{len(generations)} generations, {len(evidence.select(Loaded))} loads and "
@@ -157,6 +159,42 @@ def _check_loads(evidence: Evidence, copies: Copies, verdict: Verdict) -> None:
             verdict.violations.append(
                 f"{subject} with step {load.step} and digest {load.digest}; expected step {step} "
                 f"and digest {digest}"
+            )
+
+
+def _check_live_switches(evidence: Evidence, verdict: Verdict) -> None:
+    """A shadow takes over with the digest that its primary had at the same hold and step."""
+    holds = {
+        (entry.checkpoint_id, entry.group): entry
+        for entry in evidence.select(Captured)
+        if entry.is_hold
+    }
+    synchronizations = evidence.select(Synchronized)
+    for entry in synchronizations:
+        subject = f"group {entry.group} on {entry.node_id} was synchronised at step {entry.step}"
+        capture = holds.get((entry.checkpoint_id, entry.group))
+        if capture is not None and capture.step != entry.step:
+            verdict.violations.append(f"{subject}, but its primary held at step {capture.step}")
+    for switch in evidence.select(TakeoverFinished):
+        if switch.method != "live":
+            continue
+        subject = f"group {switch.group} switched to {switch.target_id} at step {switch.step}"
+        hold_ids = {
+            entry.checkpoint_id
+            for entry in synchronizations
+            if (entry.node_id, entry.group, entry.step)
+            == (switch.target_id, switch.group, switch.step)
+        }
+        captures = [holds.get((hold_id, switch.group)) for hold_id in hold_ids]
+        if not hold_ids:
+            verdict.add_finding(
+                f"{subject} without a synchronisation at that step",
+                is_certain=evidence.is_logged_until(switch.target_id, switch.time),
+            )
+        elif not any(item and item.node_id == switch.source_id for item in captures):
+            verdict.add_finding(
+                f"{subject}, but {switch.source_id} did not capture the synchronised hold",
+                is_certain=evidence.is_logged_until(switch.source_id, switch.time),
             )
 
 

@@ -59,12 +59,9 @@ class RankLinks:
         pairs = enumerate(zip(previous.routes, plan.routes, strict=True))
         if moved_groups := tuple(group for group, (old, new) in pairs if old != new):
             self._broadcast(messages.DropConnections(moved_groups), [])
-            # The old instance would report a close as a failure until its node has this plan, and
-            # a node that does not get it within the failure timeout is lost.
-            loop, delay_seconds = asyncio.get_running_loop(), self._context.network.timeout_seconds
             for group in moved_groups:
                 for connection in self._sockets.pop(group, ()):
-                    loop.call_later(delay_seconds, connection.close)
+                    connection.close()
 
     def is_expected(self, request: RankRequest) -> bool:
         """Return whether the request fits this instance's generation and routes."""
@@ -119,7 +116,9 @@ class RankLinks:
 
     def _report_failure(self, route: Route) -> None:
         if self.generation is not None:
-            failure = LinkFailure(route.node_id, self.generation, route.instance_id)
+            failure = LinkFailure(
+                route.node_id, self.generation, route.instance_id, self._instance_id
+            )
             self._context.submit(events.LinkFailed(failure))
 
     def _get_route(self, rank: int) -> Route | None:

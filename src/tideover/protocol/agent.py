@@ -15,6 +15,7 @@ from tideover.protocol.messages import (
     Report,
 )
 from tideover.protocol.parameters import Parameters
+from tideover.protocol.store_probe import StoreProbe
 
 
 class AgentState:
@@ -28,6 +29,7 @@ class AgentState:
         self.plan = Plan(PlanHeader(), (None,) * parameters.group_count)
         self.directive = Directive()
         self.cache = CacheState(output, parameters.heartbeat_seconds)
+        self.store_probe = StoreProbe(parameters.failure_timeout_seconds, output)
         self.link_failures: list[LinkFailure] = []
         self.deadline: float | None = None
         self._node_id = node_id
@@ -89,6 +91,7 @@ class AgentState:
                 self.deadline = self._notice_seconds = None
                 self._output.append(history.NoticeExpired())
         self._reconcile(now)
+        self.store_probe.poll(now, is_writing=self.cache.is_writing_to_store)
 
     def get_state(self) -> NodeState:
         """Return the part of the report that changes only on an event."""
@@ -104,6 +107,7 @@ class AgentState:
             notice_seconds=self._notice_seconds,
             is_stop_requested=self._is_stop_requested,
             error=self._error,
+            is_store_unreachable=self.store_probe.is_unreachable,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:

@@ -29,6 +29,11 @@ class CacheState:
         self._upload_rate: float | None = None
         self._published_early: set[BundleKey] = set()
 
+    @property
+    def is_writing_to_store(self) -> bool:
+        """Whether an upload or a publication is under way."""
+        return bool(self._uploading or self.publishing)
+
     def expect(self, key: BundleKey) -> None:
         """Note that this node's ranks are about to produce the bundle."""
         self.release(key)

@@ -15,6 +15,8 @@ from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Leader, Outcome, Record
 
 SURVEY_ID = "election"
+# After this many failure timeouts without its live coordinator, a node exits to be replaced.
+EXCLUSION_TIMEOUTS = 20
 
 
 class Election:
@@ -25,6 +27,7 @@ class Election:
         heard_at: When the leader last sent a message, or became known.
         is_leader_without_store: The leader's last heartbeat said that it cannot read the log.
         outcome: Set when the log says that this run of the job has ended.
+        is_excluded: A live leader has long been unreachable, and needs nothing from this node.
     """
 
     def __init__(
@@ -38,6 +41,7 @@ class Election:
         self.heard_at = -math.inf
         self.is_leader_without_store = False
         self.outcome: Outcome | None = None
+        self.is_excluded = False
         self._node = node
         self._parameters = parameters
         self._start_index = start_index
@@ -128,6 +132,14 @@ class Election:
                 Leader(ballot, self._node.node_id, self._node.address)
             )
             self._output.append(instructions.Append(self._campaign))
+        elif (
+            self._get_watched_seconds()
+            > EXCLUSION_TIMEOUTS * self._parameters.failure_timeout_seconds
+        ):
+            self.is_excluded = self.leader is not None and any(
+                heartbeat.node_id == self.leader.node_id and heartbeat.is_self_sufficient
+                for heartbeat in self._heartbeats.list_alive()
+            )
 
     def handle_slot(self, record: Record, now: float) -> bool:
         """Return whether `record` makes this node the leader."""

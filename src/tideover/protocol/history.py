@@ -227,9 +227,13 @@ class RecoveryFinished(Entry, frozen=True):
 
 
 class CapacityChanged(Entry, frozen=True):
-    """The job stands still for lack of nodes, or no longer does."""
+    """The job stands still for lack of nodes, or no longer does.
+
+    A wait began `waited_seconds` before its entry.
+    """
 
     is_waiting: bool
+    waited_seconds: float = 0.0
 
 
 class JobEnded(Entry, frozen=True):

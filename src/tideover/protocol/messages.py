@@ -228,6 +228,7 @@ class NodeState(Value, frozen=True):
         unusable_ids: Checkpoints that refer to output data of which no valid copy is left.
         notice_seconds: The length of the notice that this node received.
         error: A failure on this node that must stop the job.
+        is_store_unreachable: Another holder should do this node's uploads and publications.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -240,6 +241,7 @@ class NodeState(Value, frozen=True):
     notice_seconds: float | None = None
     is_stop_requested: bool = False
     error: str | None = None
+    is_store_unreachable: bool = False
 
 
 class Report(Message, frozen=True):
@@ -260,11 +262,12 @@ class Hello(Message, frozen=True):
 
 
 class LinkFailure(Message, frozen=True):
-    """A connection to another node failed. A rank's connection names the peer's instance."""
+    """A connection to another node failed. A rank's connection names the instances at its ends."""
 
     peer_node_id: str
     generation: Epoch | None = None
     peer_instance_id: str | None = None
+    instance_id: str | None = None
 
 
 class Ping(Message, frozen=True):
@@ -318,6 +321,7 @@ class StoreHeartbeat(msgspec.Struct, frozen=True):
     Attributes:
         member_count: The size of the writer's connected group if it coordinates, else None.
         is_cut_off: The writer has been without a coordinator for a whole failure timeout.
+        is_self_sufficient: The writer coordinates, and its commits need no copy on a non-member.
     """
 
     node_id: str
@@ -325,3 +329,4 @@ class StoreHeartbeat(msgspec.Struct, frozen=True):
     member_count: int | None
     is_cut_off: bool
     bundles: tuple[BundleKey, ...]
+    is_self_sufficient: bool = False

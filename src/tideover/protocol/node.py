@@ -23,6 +23,7 @@ from tideover.protocol.messages import (
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Leader, Outcome, Record
 from tideover.protocol.status import JobStatus
+from tideover.protocol.store_probe import PROBE_ID
 
 # The two ends of the agent's connection to a coordinator on its own node have these prefixes.
 _LOCAL_PEERS = {"self-out": "self-in", "self-in": "self-out"}
@@ -82,6 +83,8 @@ class Node:
                     self.coordinator.handle(event, now)
             case events.Surveyed() if event.survey_id == SURVEY_ID:
                 self.election.handle_survey(event, now)
+            case events.Surveyed() if event.survey_id == PROBE_ID:
+                self.agent.store_probe.note_answer()
             case events.Surveyed() if self.coordinator:
                 self.coordinator.handle(event, now)
             case events.SlotFilled(record=record):
@@ -121,6 +124,10 @@ class Node:
             self._write_heartbeat(now)
         if outcome is not None or self.agent.directive.is_dismissed:
             self._exit_when_idle(outcome, now)
+        elif self.election.is_excluded:
+            message = "exiting to be replaced, since the coordinator has long been unreachable"
+            self._output.append(history.Problem(message=message))
+            self._exit("unreachable", None)
 
     def _advance_coordinator(self, now: float) -> None:
         coordinator, ballot = self.coordinator, self.election.ballot
@@ -164,6 +171,7 @@ class Node:
             tail,
             delegation,
             expected_ids=expected_ids if owner_ids else None,
+            failed_leader=failed_leader,
             are_holders_gone=base is not None
             and base.outcome is not None
             and base.index + 1 == tail.index,
@@ -262,6 +270,7 @@ class Node:
                 member_count=self.coordinator.member_count if self.coordinator else None,
                 is_cut_off=self.coordinator is None and self.election.is_cut_off(now),
                 bundles=tuple(key for key, digest in self.agent.cache.digests.items() if digest),
+                is_self_sufficient=bool(self.coordinator and self.coordinator.is_self_sufficient()),
             )
             self._output.append(instructions.WriteHeartbeat(heartbeat))
 
@@ -272,8 +281,10 @@ class Node:
         is_busy = has_members or bool(self.agent.cache.publishing)
         if is_busy and now - self._ending_since < self._parameters.failure_timeout_seconds:
             return
+        self._exit(outcome.state if outcome else "dismissed", outcome)
+
+    def _exit(self, reason: str, outcome: Outcome | None) -> None:
         self._has_exited = True
-        reason = outcome.state if outcome else "dismissed"
         self._output += [history.NodeExited(reason=reason), instructions.Exit(outcome)]
 
     def _detect_pause(self, now: float) -> None:

@@ -30,3 +30,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     def heartbeat_seconds(self) -> float:
         """The period of heartbeats, and the delay before a failed operation is retried."""
         return min(0.5, self.failure_timeout_seconds / 6)
+
+    @property
+    def reconnection_seconds(self) -> float:
+        """The time in which a live agent finds a coordinator that has started or woken."""
+        return 2 * self.heartbeat_seconds

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from tideover.protocol import history, intervals
 from tideover.protocol.coordinator.context import Context
-from tideover.protocol.messages import CaptureSummary, Cut, Hold, InstanceReport
+from tideover.protocol.messages import CaptureSummary, Cut, Hold, InstanceReport, Progress
 from tideover.protocol.records import Commit, Outcome
 
 
@@ -17,6 +17,7 @@ class Attempt:
         is_hold: Ranks stay at the cut after they capture, so that they can be moved.
         is_output: Captures the output directories after all ranks have exited.
         is_saved: Every bundle was on enough safe nodes, or in the store, at the last look.
+        missed_since: Since when a group has been past the cut without a capture.
     """
 
     checkpoint_id: str
@@ -28,6 +29,7 @@ class Attempt:
     digests: dict[int, str] = field(default_factory=dict)
     is_captured: bool = False
     is_saved: bool = False
+    missed_since: float | None = None
 
 
 class Checkpoints:
@@ -139,6 +141,30 @@ class Checkpoints:
                         attempt.digests[group] = digest
             if not context.is_available(key, attempt.digests.get(group)):
                 self._abort()
+
+    def restart_if_missed(self, samples: list[Progress | None]) -> None:
+        """Abort a cut that ranks passed without a capture. `samples` is indexed by group."""
+        attempt, context = self.attempt, self._context
+        if attempt is None or attempt.step is None or attempt.is_captured or attempt.is_output:
+            return
+        # A rank that is blocked in a call has begun its step.
+        groups = [
+            group
+            for group, sample in enumerate(samples)
+            if sample
+            and group not in attempt.summaries
+            and sample.step + bool(sample.blocked_calls) > attempt.step
+        ]
+        if not groups:
+            attempt.missed_since = None
+        elif attempt.missed_since is None:
+            attempt.missed_since = context.now
+        elif context.now - attempt.missed_since > context.parameters.failure_timeout_seconds:
+            context.report_problem(
+                f"restarting the checkpoint of step {attempt.step}: group {groups[0]} passed that "
+                "step without a capture"
+            )
+            self._abort()
 
     def commit(self) -> None:
         """Append the record of a saved attempt as soon as the log is free."""

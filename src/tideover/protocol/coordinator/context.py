@@ -23,6 +23,7 @@ class Context:
         costs: The highest costs that the members measured.
         outcome: How the job is going to end, once that is decided.
         surveyed_since: When the last completed survey of all heartbeats was issued.
+        woke_at: When this process last continued after a suspension.
     """
 
     def __init__(
@@ -40,6 +41,7 @@ class Context:
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count
         self.surveyed_since = -math.inf
+        self.woke_at = self._log_read_since = -math.inf
         self.unusable_ids: set[str] = set()
         self._time_origin = now - tail.observed_seconds
         self._counter = 0
@@ -65,6 +67,14 @@ class Context:
         """Whether a survey has had no answer for a whole failure timeout."""
         timeout = self.parameters.failure_timeout_seconds
         return self._survey is not None and self.now - self._survey_issued_at > timeout
+
+    @property
+    def is_waking(self) -> bool:
+        """Whether absent members may have followed a successor, or be about to reconnect."""
+        parameters, seconds = self.parameters, self.now - self.woke_at
+        if self._log_read_since < self.woke_at:
+            return seconds < 2 * parameters.failure_timeout_seconds
+        return seconds < parameters.reconnection_seconds
 
     def create_epoch(self) -> Epoch:
         """Return an epoch above all earlier ones."""
@@ -134,7 +144,8 @@ class Context:
         parameters = self.parameters
         is_full = self._needs_full_survey
         period = parameters.heartbeat_seconds if is_full else parameters.failure_timeout_seconds / 2
-        if self._survey is None and self.now - self._survey_issued_at >= period:
+        is_due = self.now - self._survey_issued_at >= period or self._log_read_since < self.woke_at
+        if self._survey is None and is_due:
             self._survey = instructions.Survey(
                 self.create_id(), None if is_full else (), tuple(checkpoint_ids) if is_full else ()
             )
@@ -149,4 +160,4 @@ class Context:
             self.surveyed_since = self._survey_issued_at
             self.heartbeats.observe(event.heartbeats, self.now)
             self._stored.update(event.stored)
-        self._survey = None
+        self._survey, self._log_read_since = None, self._survey_issued_at

@@ -5,11 +5,11 @@ interrupted at any point. Its work is proportional to the number of nodes.
 """
 
 import math
-from collections import defaultdict
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.directives import Directives
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
@@ -17,14 +17,13 @@ from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.status import create_status
 from tideover.protocol.coordinator.takeovers import Takeovers
+from tideover.protocol.coordinator.transfer_orders import TransferOrders
 from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.coordinator.watchdog import Watchdog
 from tideover.protocol.instructions import Disconnect, Output, Send
 from tideover.protocol.messages import (
     Delegation,
-    Directive,
     Hello,
-    InstanceOrder,
     LinkFailure,
     Ping,
     Redirect,
@@ -53,6 +52,7 @@ class Coordinator:
         delegation: Delegation | None,
         *,
         expected_ids: set[str] | None,
+        failed_leader: Leader | None,
         are_holders_gone: bool,
         output: Output,
         now: float,
@@ -67,19 +67,23 @@ class Coordinator:
         self._recovery = Recovery(context, self._map, self._checkpoints, self._restore_point)
         self._takeovers = Takeovers(context, self._map, self._checkpoints)
         self._transfers = Transfers(context, self._map, self._takeovers.is_urgent)
+        parts = (context, self._map, self._checkpoints, self._takeovers, self._transfers)
+        self._orders = TransferOrders(*parts)
+        self._directives = Directives(*parts)
         self._flush = Flush(context)
         self._watchdog = Watchdog(
             context, self._map, self._checkpoints, self._recovery, self._takeovers
         )
         self._expected_ids = expected_ids
+        self._failed_leader = None if are_holders_gone else failed_leader
         self._may_have_ranks = tail.index > 1 and not are_holders_gone and delegation is None
         self._started_at = self._log_idle_at = now
         self._has_adopted = False
         self._is_dirty = True
         self._reconciled_at = self._pinged_at = -math.inf
-        self._published_ids: dict[str, set[int]] = {}
         self._kept_in_store: tuple[str, ...] | None = None
         self._is_waiting = False
+        self._waiting_since: float | None = None
         self._has_ended = False
         output.append(history.CoordinatorStarted(ballot=leader.ballot))
         if delegation and delegation.pending:
@@ -91,6 +95,16 @@ class Coordinator:
     def member_count(self) -> int:
         """The number of connected nodes, this one included."""
         return len(self._context.members.by_node)
+
+    def is_self_sufficient(self) -> bool:
+        """Return whether each needed bundle is in the store or on two members."""
+        context = self._context
+        return self._has_adopted and all(
+            context.is_stored((commit.checkpoint_id, group))
+            or len(context.members.list_holders((commit.checkpoint_id, group), digest)) >= 2
+            for commit in context.log.list_cached_commits()
+            for group, digest in enumerate(commit.digests)
+        )
 
     def get_status(self, now: float) -> JobStatus:
         """Return a snapshot of the job."""
@@ -127,7 +141,8 @@ class Coordinator:
                 if event.connection_id in members and self._is_supervising():
                     self._watchdog.handle_link_failure(members[event.connection_id], failure)
             case events.Disconnected() if event.connection_id in members:
-                self._remove_member(members[event.connection_id], "its connection was closed")
+                members[event.connection_id].is_closed = True
+                self._remove_if_lost(members[event.connection_id])
             case events.SlotFilled(record=record) | events.Surveyed(tail=record):
                 if isinstance(event, events.Surveyed):
                     context.handle_survey(event)
@@ -137,6 +152,7 @@ class Coordinator:
 
     def note_pause(self, now: float) -> None:
         """This process was suspended, so the members' silence means nothing."""
+        self._context.woke_at = now
         for member in self._context.members.by_node.values():
             member.heard_at = now
         self._watchdog.note_pause()
@@ -155,11 +171,8 @@ class Coordinator:
         if self.has_resigned or not (self._is_dirty or now - self._reconciled_at >= period / 8):
             return
         self._is_dirty, self._reconciled_at = False, now
-        timeout = context.parameters.failure_timeout_seconds
         for member in list(context.members.by_node.values()):
-            if now - member.heard_at > timeout:
-                context.output.append(Disconnect(member.connection_id))
-                self._remove_member(member, f"it has been silent for {timeout:g} s")
+            self._remove_if_lost(member)
         if now - self._pinged_at >= period:
             self._pinged_at = now
             ping = Ping(context.is_store_unreachable)
@@ -170,7 +183,10 @@ class Coordinator:
             if context.log.tail.leader != self.leader and context.log.tail.outcome is None:
                 context.append(context.log.tail.with_leader(self.leader))
         if context.log.tail.outcome is not None:
-            self._announce_outcome(context.log.tail.outcome)
+            if not self._has_ended:
+                self._has_ended = True
+                context.output.append(history.JobEnded(outcome=context.log.tail.outcome))
+            self._directives.send_outcome(context.log.tail.outcome)
         elif self._adopt() and not self._delegate():
             self._reconcile()
         context.poll_survey(self._list_retained_ids())
@@ -190,11 +206,14 @@ class Coordinator:
             # Idle nodes can be the first to find this leader while ranks run on other nodes.
             if not instances and self._may_have_ranks:
                 waited_seconds = context.now - self._started_at
-                is_complete &= waited_seconds > 2 * context.parameters.heartbeat_seconds
+                is_complete &= waited_seconds > context.parameters.reconnection_seconds
         is_overdue = context.now - self._started_at > context.parameters.failure_timeout_seconds
         if self.leader.node_id not in members or not (is_complete or is_overdue):
             return False
         self._has_adopted = True
+        if self._failed_leader and self._failed_leader.node_id not in members:
+            reason = "it stopped answering as the coordinator"
+            context.output.append(history.NodeLost(self._failed_leader.node_id, reason))
         self._recovery.adopt()
         context.request_full_survey()
         if not self._recovery.is_first_start:
@@ -235,7 +254,7 @@ class Coordinator:
         for member in context.members.by_node.values():
             if member.state.error is not None:
                 context.end_job(Outcome("failed", member.state.error))
-        output_commit = self._get_publishable_output()
+        output_commit = self._orders.get_publishable_output()
         checkpoints.collect(self._map.list_instances())
         if output_commit is not None and self._map.header.state != "waiting":
             checkpoints.cancel_output()
@@ -249,20 +268,20 @@ class Coordinator:
             checkpoints.release_ranks()
 
         self._transfers.start_round()
-        self._order_loads()
-        self._order_protection()
+        self._orders.order_loads()
+        self._orders.order_protection()
         checkpoints.commit()
         if output_commit is not None:
-            self._order_publication(output_commit)
+            self._orders.order_publication(output_commit)
         newest = context.log.tail.newest_commit
         self._flush.advance(
             is_paused=self._is_waiting and checkpoints.attempt is None,
             is_last=context.outcome is not None or (newest is not None and newest.is_final),
         )
-        self._order_uploads()
+        self._orders.order_uploads(self._flush)
         self._collect_garbage()
         self._record_outcome()
-        self._send_directives()
+        self._directives.send(self._list_retained_ids(), may_return=self._recovery.is_returning)
 
     def _advance_ranks(self) -> None:
         context, takeovers, recovery = self._context, self._takeovers, self._recovery
@@ -291,12 +310,23 @@ class Coordinator:
             takeovers.shadows.advance(None)
             if self._map.header.state == "launching" and recovery.is_first_start:
                 takeovers.is_rehearsal_due = context.parameters.takeover_method != "copy"
-        is_waiting = takeovers.paused_since is not None or (
+        self._record_capacity()
+
+    def _record_capacity(self) -> None:
+        """Record a wait for nodes, but not before the spares have found this coordinator."""
+        context, recovery = self._context, self._recovery
+        is_waiting = self._takeovers.paused_since is not None or (
             recovery.waiting_since is not None and not recovery.is_first_start
         )
-        if is_waiting != self._is_waiting:
-            self._is_waiting = is_waiting
-            context.output.append(history.CapacityChanged(is_waiting=is_waiting))
+        if not is_waiting:
+            self._waiting_since = None
+        elif self._waiting_since is None:
+            self._waiting_since = context.now
+        is_settled = context.now - self._started_at > context.parameters.reconnection_seconds
+        if is_settled and is_waiting != self._is_waiting:
+            self._is_waiting, since = is_waiting, self._waiting_since
+            waited_seconds = 0.0 if since is None else context.now - since
+            context.output.append(history.CapacityChanged(is_waiting, waited_seconds))
 
     def _schedule_checkpoints(self) -> None:
         context, checkpoints, takeovers = self._context, self._checkpoints, self._takeovers
@@ -351,92 +381,6 @@ class Coordinator:
         if self._is_stop_requested() and (not is_stepping or self._checkpoints.get_captured_hold()):
             self._context.end_job(Outcome("stopped"))
 
-    def _order_loads(self) -> None:
-        """Have each node fetch what its instances still have to replay or load."""
-        context, header = self._context, self._map.header
-        for group, route in self._map.list_all_routes() if context.outcome is None else ():
-            instance = context.members.get_instance(route)
-            if header.state != "launching" and (instance is None or instance.phase == "pending"):
-                self._transfers.fetch(route.node_id, (header.launch_id or "", group), None)
-            position, digest = self._get_position(group, route.instance_id)
-            if header.state == "launching" and (commit := context.log.tail.newest_commit):
-                position, digest = commit.checkpoint_id, commit.digests[group]
-            elif instance is not None and (
-                instance.position == position or instance.generation == header.generation
-            ):
-                continue
-            if position is not None and not self._get_shadow_id(route.instance_id):
-                self._transfers.fetch(route.node_id, (position, group), digest)
-
-    def _order_protection(self) -> None:
-        context, transfers, attempt = self._context, self._transfers, self._checkpoints.attempt
-        launch_id = self._map.header.launch_id
-        is_bootstrap_saved = True
-        for group in context.groups if launch_id and context.outcome is None else ():
-            key = (launch_id or "", group)
-            if context.is_available(key, None) and self._map.header.state != "launching":
-                is_bootstrap_saved &= transfers.protect(key, None)
-
-        # A commit that is about to be superseded is copied only where it is in danger.
-        is_restoring = self._is_restoring() and all(self._map.plan.routes)
-        is_lazy = is_restoring or bool(self._map.standbys) or bool(attempt and not attempt.is_saved)
-        for commit in context.log.list_cached_commits():
-            for group, digest in enumerate(commit.digests):
-                transfers.protect((commit.checkpoint_id, group), digest, is_lazy=is_lazy)
-
-        if attempt is None:
-            return
-        # While ranks wait for a standby to load, its transfer has the links to itself.
-        moving_groups = self._takeovers.list_ready_groups() if attempt.is_hold else []
-        is_saved = attempt.is_captured and (is_bootstrap_saved or attempt.is_output)
-        for group in attempt.summaries:
-            owner = self._map.get_owner(group)
-            is_deferred = moving_groups and (group in moving_groups or (owner and owner.is_safe))
-            if is_deferred and attempt is self._checkpoints.hold and context.outcome is None:
-                is_saved = False
-                transfers.needed_ids.update(
-                    member.node_id
-                    for member in context.members.get_copies((attempt.checkpoint_id, group))
-                )
-            else:
-                key = (attempt.checkpoint_id, group)
-                is_saved &= transfers.protect(key, attempt.digests.get(group))
-        attempt.is_saved = is_saved and len(attempt.digests) == len(context.groups)
-
-    def _order_uploads(self) -> None:
-        context, launch_id = self._context, self._map.header.launch_id
-        bundles = self._flush.list_bundles()
-        if self._flush.commit not in context.log.list_cached_commits():
-            for key, digest in bundles:
-                self._transfers.protect(key, digest)
-        if launch_id and self._map.header.state == "running" and context.outcome is None:
-            bundles += [((launch_id, group), None) for group in context.groups]
-        self._transfers.upload_in_background(bundles)
-
-    def _get_publishable_output(self) -> Commit | None:
-        """Return the recorded output commit if every group of it is published or held."""
-        context = self._context
-        commit, pending = context.log.tail.output, context.log.pending
-        if commit is None or (pending is not None and pending.output != commit):
-            return None
-        checkpoint_id = commit.checkpoint_id
-        published = self._published_ids.setdefault(checkpoint_id, set())
-        for member in context.members.by_node.values():
-            published.update(key[1] for key in member.state.published if key[0] == checkpoint_id)
-        is_publishable = all(
-            group in published or context.members.list_holders((checkpoint_id, group), digest)
-            for group, digest in enumerate(commit.digests)
-        )
-        return commit if is_publishable else None
-
-    def _order_publication(self, commit: Commit) -> None:
-        published = self._published_ids[commit.checkpoint_id]
-        for group, digest in enumerate(commit.digests):
-            if group not in published:
-                self._transfers.publish((commit.checkpoint_id, group), digest)
-        if len(published) == len(commit.digests):
-            self._context.end_job(Outcome("finished"))
-
     def _record_outcome(self) -> None:
         """Append the outcome after everything that was captured is in the store."""
         context = self._context
@@ -464,66 +408,6 @@ class Coordinator:
             self._kept_in_store = marker
             context.output.append(instructions.CollectGarbage(kept_ids, context.create_epoch()))
 
-    def _send_directives(self) -> None:
-        context, transfers, plan = self._context, self._transfers, self._map.plan
-        orders: dict[str, list[InstanceOrder]] = defaultdict(list)
-        for group, route in self._map.list_all_routes() if context.outcome is None else ():
-            position, digest = self._get_position(group, route.instance_id)
-            shadow_id = self._get_shadow_id(route.instance_id)
-            order = InstanceOrder(route.instance_id, group, position, digest, shadow_id)
-            orders[route.node_id].append(order)
-        cut, retained_ids = self._checkpoints.get_cut(), self._list_retained_ids()
-        newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
-        for node_id, member in context.members.by_node.items():
-            uploads = tuple(transfers.uploads.get(node_id, ()))
-            is_needed = node_id in orders or node_id in transfers.needed_ids
-            directive = Directive(
-                instances=tuple(orders.get(node_id, ())),
-                cut=cut if node_id in orders else None,
-                fetches=tuple(transfers.fetches.get(node_id, {}).values()),
-                uploads=uploads,
-                upload_bytes_per_second=upload_rate if uploads else None,
-                retained_ids=retained_ids,
-                committed_id=newest.checkpoint_id if newest else None,
-                final_publications=tuple(transfers.publications.get(node_id, ())),
-                may_return=self._recovery.is_returning,
-                is_dismissed=not (member.is_safe or is_needed or node_id == self.leader.node_id),
-            )
-            is_plan_new = member.sent_plan_epoch != plan.header.epoch
-            if is_plan_new:
-                member.sent_plan_epoch = plan.header.epoch
-                context.output.append(Send(member.connection_id, plan))
-            if is_plan_new or directive != member.sent_directive:
-                member.sent_directive = directive
-                context.output.append(Send(member.connection_id, directive))
-
-    def _announce_outcome(self, outcome: Outcome) -> None:
-        context = self._context
-        if not self._has_ended:
-            self._has_ended = True
-            context.output.append(history.JobEnded(outcome=outcome))
-        directive = Directive(outcome=outcome)
-        for member in context.members.by_node.values():
-            if member.sent_directive != directive:
-                member.sent_directive = directive
-                context.output.append(Send(member.connection_id, directive))
-
-    def _get_position(self, group: int, instance_id: str) -> tuple[str | None, str | None]:
-        """Return the checkpoint that an instance outside the generation loads, and its digest."""
-        standby, hold = self._map.standbys.get(group), self._checkpoints.hold
-        if standby is not None and standby.instance_id == instance_id:
-            is_ready = self._takeovers.shadows.is_ready(group)
-            if hold is None or group not in hold.summaries or not is_ready:
-                return None, None
-            return hold.checkpoint_id, hold.digests.get(group)
-        position, commit = self._map.header.position, self._context.log.tail.newest_commit
-        if commit is not None and commit.checkpoint_id == position:
-            return position, commit.digests[group]
-        return position, None
-
-    def _get_shadow_id(self, instance_id: str) -> str | None:
-        return self._takeovers.shadows.get_shadow_id(instance_id)
-
     def _list_retained_ids(self) -> tuple[str, ...]:
         log, checkpoints = self._context.log, self._checkpoints
         subjects = (
@@ -535,6 +419,17 @@ class Coordinator:
         )
         checkpoint_ids = [subject.checkpoint_id for subject in subjects if subject is not None]
         return tuple(sorted(filter(None, {*checkpoint_ids, self._map.header.launch_id})))
+
+    def _remove_if_lost(self, member: Member) -> None:
+        context, timeout = self._context, self._context.parameters.failure_timeout_seconds
+        is_silent = context.now - member.heard_at > timeout
+        if not (member.is_closed or is_silent) or context.is_waking:
+            return
+        if member.is_closed:
+            self._remove_member(member, "its connection was closed")
+        else:
+            context.output.append(Disconnect(member.connection_id))
+            self._remove_member(member, f"it has been silent for {timeout:g} s")
 
     def _remove_member(self, member: Member, reason: str) -> None:
         context = self._context

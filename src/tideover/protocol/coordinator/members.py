@@ -23,6 +23,7 @@ class Member:
     Attributes:
         deadline: When the node will be reclaimed, on the coordinator's clock.
         is_quarantined: Its links keep failing. It loses its ranks and is dismissed.
+        is_closed: Its connection closed while the coordinator was waking from a suspension.
     """
 
     node: NodeDescription
@@ -35,6 +36,7 @@ class Member:
     deadline: float | None = None
     noticed_at: float = 0.0
     is_quarantined: bool = False
+    is_closed: bool = False
     sent_directive: Directive | None = None
     sent_plan_epoch: Epoch | None = None
 

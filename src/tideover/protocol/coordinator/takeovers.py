@@ -9,7 +9,7 @@ from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.shadows import Shadows
-from tideover.protocol.messages import Route
+from tideover.protocol.messages import InstanceOrder, Route
 from tideover.protocol.records import Outcome
 
 # The last safe moment leaves this many commit latencies, and this share of the notice.
@@ -48,6 +48,19 @@ class Takeovers:
     def list_ready_groups(self) -> list[int]:
         """Return the groups whose standby needs the job to hold."""
         return [group for group in self._map.standbys if self.shadows.is_ready(group)]
+
+    def create_order(self, group: int, route: Route) -> InstanceOrder:
+        """Return an instance's order, with the checkpoint that it loads outside the generation."""
+        hold, commit = self._checkpoints.hold, self._context.log.tail.newest_commit
+        position = digest = None
+        if self._map.standbys.get(group) != route:
+            position = self._map.header.position
+            if commit is not None and commit.checkpoint_id == position:
+                digest = commit.digests[group]
+        elif hold is not None and group in hold.summaries and self.shadows.is_ready(group):
+            position, digest = hold.checkpoint_id, hold.digests.get(group)
+        shadow_id = self.shadows.get_shadow_id(route.instance_id)
+        return InstanceOrder(route.instance_id, group, position, digest, shadow_id)
 
     def must_pause(self) -> bool:
         """Return whether a node is about to go with ranks on it."""

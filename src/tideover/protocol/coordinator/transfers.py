@@ -18,7 +18,7 @@ class Transfers:
     """Collects the orders of one reconciliation round.
 
     A copy, upload or publication that is under way keeps its node in later rounds, so a change
-    in the membership aborts none of them.
+    in the membership aborts none of them. Only a node that cannot reach the store is replaced.
 
     Attributes:
         needed_ids: Nodes that an unfinished transfer or an unprotected bundle depends on.
@@ -130,6 +130,7 @@ class Transfers:
         worker = min(
             holders,
             key=lambda member: (
+                member.state.is_store_unreachable,
                 member.node_id != previous_id,
                 not member.is_safe,
                 member is not owner,

@@ -55,6 +55,8 @@ class Watchdog:
         self._check_broken_links()
         self._check_failures()
         self._check_hangs()
+        samples = map(self._context.members.get_progress, self._map.plan.routes)
+        self._checkpoints.restart_if_missed(list(samples))
         self._check_deadlock()
 
     def handle_link_failure(self, member: Member, failure: LinkFailure) -> None:
@@ -65,7 +67,8 @@ class Watchdog:
             return
         if failure.generation is not None:
             routed_ids = {route.instance_id for route in self._map.plan.routes if route}
-            is_owner = any(instance_id in routed_ids for instance_id in member.instances)
+            reporter_ids = [failure.instance_id] if failure.instance_id else member.instances
+            is_owner = not routed_ids.isdisjoint(reporter_ids)
             is_current = failure.generation == header.generation and is_owner
             if not is_current or failure.peer_instance_id not in routed_ids:
                 return

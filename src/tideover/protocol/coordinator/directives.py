@@ -1,0 +1,69 @@
+"""Sends each member its desired state when that changes."""
+
+from collections import defaultdict
+
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.coordinator.takeovers import Takeovers
+from tideover.protocol.coordinator.transfers import Transfers
+from tideover.protocol.instructions import Send
+from tideover.protocol.messages import Directive, InstanceOrder
+from tideover.protocol.records import Outcome
+
+
+class Directives:
+    """Derives the directives from the plan, the cut and the transfers of a round."""
+
+    def __init__(
+        self,
+        context: Context,
+        rank_map: RankMap,
+        checkpoints: Checkpoints,
+        takeovers: Takeovers,
+        transfers: Transfers,
+    ) -> None:
+        self._context = context
+        self._map = rank_map
+        self._checkpoints = checkpoints
+        self._takeovers = takeovers
+        self._transfers = transfers
+
+    def send(self, retained_ids: tuple[str, ...], *, may_return: bool) -> None:
+        """Send the plan and the directive to each member that lacks them."""
+        context, transfers, plan = self._context, self._transfers, self._map.plan
+        orders: dict[str, list[InstanceOrder]] = defaultdict(list)
+        for group, route in self._map.list_all_routes() if context.outcome is None else ():
+            orders[route.node_id].append(self._takeovers.create_order(group, route))
+        cut, leader_id = self._checkpoints.get_cut(), context.leader.node_id
+        newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
+        for node_id, member in context.members.by_node.items():
+            uploads = tuple(transfers.uploads.get(node_id, ()))
+            is_needed = node_id in orders or node_id in transfers.needed_ids
+            directive = Directive(
+                instances=tuple(orders.get(node_id, ())),
+                cut=cut if node_id in orders else None,
+                fetches=tuple(transfers.fetches.get(node_id, {}).values()),
+                uploads=uploads,
+                upload_bytes_per_second=upload_rate if uploads else None,
+                retained_ids=retained_ids,
+                committed_id=newest.checkpoint_id if newest else None,
+                final_publications=tuple(transfers.publications.get(node_id, ())),
+                may_return=may_return,
+                is_dismissed=not (member.is_safe or is_needed or node_id == leader_id),
+            )
+            is_plan_new = member.sent_plan_epoch != plan.header.epoch
+            if is_plan_new:
+                member.sent_plan_epoch = plan.header.epoch
+                context.output.append(Send(member.connection_id, plan))
+            if is_plan_new or directive != member.sent_directive:
+                member.sent_directive = directive
+                context.output.append(Send(member.connection_id, directive))
+
+    def send_outcome(self, outcome: Outcome) -> None:
+        """Tell every member that the job has ended."""
+        directive = Directive(outcome=outcome)
+        for member in self._context.members.by_node.values():
+            if member.sent_directive != directive:
+                member.sent_directive = directive
+                self._context.output.append(Send(member.connection_id, directive))

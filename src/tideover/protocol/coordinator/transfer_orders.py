@@ -1,0 +1,118 @@
+"""Decides which bundles must be fetched, copied, uploaded and published in a round."""
+
+from tideover.protocol.coordinator.checkpoints import Checkpoints
+from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.flush import Flush
+from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.coordinator.takeovers import Takeovers
+from tideover.protocol.coordinator.transfers import Transfers
+from tideover.protocol.records import Commit, Outcome
+
+
+class TransferOrders:
+    """Names the bundles. `Transfers` chooses the nodes."""
+
+    def __init__(
+        self,
+        context: Context,
+        rank_map: RankMap,
+        checkpoints: Checkpoints,
+        takeovers: Takeovers,
+        transfers: Transfers,
+    ) -> None:
+        self._context = context
+        self._map = rank_map
+        self._checkpoints = checkpoints
+        self._takeovers = takeovers
+        self._transfers = transfers
+        self._published_ids: dict[str, set[int]] = {}
+
+    def order_loads(self) -> None:
+        """Have each node fetch what its instances still have to replay or load."""
+        context, header = self._context, self._map.header
+        for group, route in self._map.list_all_routes() if context.outcome is None else ():
+            instance = context.members.get_instance(route)
+            if header.state != "launching" and (instance is None or instance.phase == "pending"):
+                self._transfers.fetch(route.node_id, (header.launch_id or "", group), None)
+            order = self._takeovers.create_order(group, route)
+            position, digest = order.position, order.digest
+            if header.state == "launching" and (commit := context.log.tail.newest_commit):
+                position, digest = commit.checkpoint_id, commit.digests[group]
+            elif instance is not None and (
+                instance.position == position or instance.generation == header.generation
+            ):
+                continue
+            if position is not None and order.shadow_id is None:
+                self._transfers.fetch(route.node_id, (position, group), digest)
+
+    def order_protection(self) -> None:
+        """Copy the bootstrap logs, the commits and the attempt; note whether that is saved."""
+        context, transfers, attempt = self._context, self._transfers, self._checkpoints.attempt
+        launch_id = self._map.header.launch_id
+        is_bootstrap_saved = True
+        for group in context.groups if launch_id and context.outcome is None else ():
+            key = (launch_id or "", group)
+            if context.is_available(key, None) and self._map.header.state != "launching":
+                is_bootstrap_saved &= transfers.protect(key, None)
+
+        # A commit that is about to be superseded is copied only where it is in danger.
+        is_restoring = self._map.header.state == "restoring" and all(self._map.plan.routes)
+        is_lazy = is_restoring or bool(self._map.standbys) or bool(attempt and not attempt.is_saved)
+        for commit in context.log.list_cached_commits():
+            for group, digest in enumerate(commit.digests):
+                transfers.protect((commit.checkpoint_id, group), digest, is_lazy=is_lazy)
+
+        if attempt is None:
+            return
+        # While ranks wait for a standby to load, its transfer has the links to itself.
+        moving_groups = self._takeovers.list_ready_groups() if attempt.is_hold else []
+        is_saved = attempt.is_captured and (is_bootstrap_saved or attempt.is_output)
+        for group in attempt.summaries:
+            owner = self._map.get_owner(group)
+            is_deferred = moving_groups and (group in moving_groups or (owner and owner.is_safe))
+            if is_deferred and attempt is self._checkpoints.hold and context.outcome is None:
+                is_saved = False
+                transfers.needed_ids.update(
+                    member.node_id
+                    for member in context.members.get_copies((attempt.checkpoint_id, group))
+                )
+            else:
+                key = (attempt.checkpoint_id, group)
+                is_saved &= transfers.protect(key, attempt.digests.get(group))
+        attempt.is_saved = is_saved and len(attempt.digests) == len(context.groups)
+
+    def order_uploads(self, flush: Flush) -> None:
+        """Upload the bundles of the flush, and the bootstrap logs."""
+        context, launch_id = self._context, self._map.header.launch_id
+        bundles = flush.list_bundles()
+        if flush.commit not in context.log.list_cached_commits():
+            for key, digest in bundles:
+                self._transfers.protect(key, digest)
+        if launch_id and self._map.header.state == "running" and context.outcome is None:
+            bundles += [((launch_id, group), None) for group in context.groups]
+        self._transfers.upload_in_background(bundles)
+
+    def get_publishable_output(self) -> Commit | None:
+        """Return the recorded output commit if every group of it is published or held."""
+        context = self._context
+        commit, pending = context.log.tail.output, context.log.pending
+        if commit is None or (pending is not None and pending.output != commit):
+            return None
+        checkpoint_id = commit.checkpoint_id
+        published = self._published_ids.setdefault(checkpoint_id, set())
+        for member in context.members.by_node.values():
+            published.update(key[1] for key in member.state.published if key[0] == checkpoint_id)
+        is_publishable = all(
+            group in published or context.members.list_holders((checkpoint_id, group), digest)
+            for group, digest in enumerate(commit.digests)
+        )
+        return commit if is_publishable else None
+
+    def order_publication(self, commit: Commit) -> None:
+        """Publish the output commit, and finish the job when all of it is published."""
+        published = self._published_ids[commit.checkpoint_id]
+        for group, digest in enumerate(commit.digests):
+            if group not in published:
+                self._transfers.publish((commit.checkpoint_id, group), digest)
+        if len(published) == len(commit.digests):
+            self._context.end_job(Outcome("finished"))
