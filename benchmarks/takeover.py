@@ -2,8 +2,8 @@
 
     python -m benchmarks.takeover [--ranks-per-node 8] [--piece-size 14MB] [--transfer-seconds 2.5]
 
-The loss covers the whole time from the notice until the source has gone; see `accounting.py`. On one
-machine the shadows compete with the job for cores and memory bandwidth, which they do not on a
+The loss covers the whole time from the notice until the source has gone; see `accounting.py`. On
+one machine the shadows compete with the job for cores and memory bandwidth, which they do not on a
 cluster. `--step-seconds` makes the steps sleep, which takes that out.
 """
 
