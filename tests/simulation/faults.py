@@ -218,8 +218,11 @@ class FaultInjector:
             world.call_later(0.1, self._disturb_next_streams, disturb, remaining_count - 1)
 
     def _inject_no_capacity(self, hosts, duration):
-        self._world.no_capacity_until = self._world.now + duration
+        self._inject_capacity_outage(hosts, duration)
         self._inject_reclaim(hosts, duration / 2)
+
+    def _inject_capacity_outage(self, hosts, duration):
+        self._world.no_capacity_until = self._world.now + duration
 
     def _inject_stop(self, hosts, duration):
         for host in hosts:

@@ -137,3 +137,16 @@ def relaunch_on_notice(monkeypatch):
 def never_checkpoint_again(monkeypatch):
     """Ignore the bound on lost work."""
     monkeypatch.setattr(Checkpoints, "get_interval", lambda self: 1e9)
+
+
+def switch_on_stale_synchronization(monkeypatch):
+    """Let a synchronisation at an earlier hold pass for one at the current hold."""
+    follow_shadow_order = InstanceState._follow_shadow_order
+
+    def follow_without_check(self, order, plan):
+        shadow = self.report.shadow
+        if shadow and shadow.checkpoint_id and order.position:
+            self._update(shadow=replace(shadow, checkpoint_id=order.position))
+        follow_shadow_order(self, order, plan)
+
+    monkeypatch.setattr(InstanceState, "_follow_shadow_order", follow_without_check)

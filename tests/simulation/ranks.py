@@ -59,7 +59,8 @@ class Instance:
             f"{self.id} has passed step {order.step} of the cut {order.checkpoint_id}",
         )
         self._capture, self._limit = order, None
-        if self.misses_next_capture and self.step < order.step < self._world.scenario.step_count:
+        can_pass = self.phase != "held" and order.step < self._world.scenario.step_count
+        if self.misses_next_capture and can_pass:
             self.misses_next_capture, self._capture = False, None
         if self.phase in ("boundary", "end", "exited", "held"):
             self._reach_boundary()

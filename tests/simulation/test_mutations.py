@@ -21,7 +21,17 @@ SHORT_NOTICE = Scenario(
     settings={"max_loss_seconds": 6.0},
     faults=(Fault(12, "reclaim", "node-1", 0.01),),
 )
+# The second shadow reaches the first one's hold only after that has been released.
+LAGGING_SHADOW = Scenario(
+    seed=5,
+    spare_count=2,
+    step_count=40,
+    transfer_seconds=1,
+    settings={"takeover_method": "live"},
+    faults=(Fault(5, "reclaim", "node-1", 20), Fault(7.5, "reclaim", "node-2", 20)),
+)
 CASES = [
+    (mutations.switch_on_stale_synchronization, LAGGING_SHADOW, "P2"),
     (mutations.commit_on_one_copy, SUDDEN_LOSS, "P1"),
     (mutations.release_early, SUDDEN_LOSS, "P1"),
     (mutations.skip_epoch_check, SUDDEN_LOSS, "P2"),
@@ -37,7 +47,9 @@ for_each_case = pytest.mark.parametrize(
 )
 
 
-@pytest.mark.parametrize("scenario", [SUDDEN_LOSS, LOSS_DURING_COPY, FULL_NOTICE, SHORT_NOTICE])
+@pytest.mark.parametrize(
+    "scenario", [SUDDEN_LOSS, LOSS_DURING_COPY, FULL_NOTICE, SHORT_NOTICE, LAGGING_SHADOW]
+)
 def test_scenario_keeps_every_promise_without_a_defect(scenario):
     assert {verdict.status for verdict in check_world(run_scenario(scenario))} == {"kept"}
 

@@ -39,8 +39,11 @@ def test_delegate_without_a_plan_adopts_the_running_ranks():
 
 def test_hold_survives_a_delegation_just_before_the_deadline():
     worlds = run_seeds(
+        # The first replacement arrives between the last safe moment and the deadline.
+        Fault(1.9, "capacity_outage", duration=11),
         Fault(2, "reclaim", "all", 12),
-        boot_seconds=11,
+        boot_seconds=0.3,
+        settings={"takeover_method": "copy"},
         step_count=50,
         forbidden_counts=LOSS_COUNTS,
     )
@@ -157,6 +160,73 @@ def test_lost_message_ends_in_a_rollback():
 def test_deadlock_ends_in_a_diagnosis():
     for world in run_seeds(Fault(2, "deadlock", "follower")):
         assert "allreduce" in select_entries(world, history.JobEnded)[0].outcome.message
+
+
+def test_waking_coordinator_reports_no_loss_after_it_is_deposed():
+    for world in run_seeds(Fault(4, "pause", "coordinator", 12), step_count=60):
+        paused_id = select_entries(world, history.CoordinatorStarted)[0].node_id
+        losses = select_entries(world, history.NodeLost)
+        assert [entry.member_id for entry in losses] == [paused_id]
+
+
+def test_new_coordinator_reports_its_predecessor_and_no_wait_for_the_spare():
+    for world in run_seeds(Fault(5, "kill", "coordinator"), boot_seconds=20, seed_count=12):
+        (killed,) = select_entries(world, history.NodeKilled)
+        losses = select_entries(world, history.NodeLost)
+        assert [entry.member_id for entry in losses] == [killed.member_id]
+        assert not select_entries(world, history.CapacityChanged)
+
+
+def test_wait_under_a_new_coordinator_is_counted_from_its_start():
+    for world in run_seeds(Fault(5, "kill", "coordinator"), spare_count=0, boot_seconds=20):
+        wait, end = select_entries(world, history.CapacityChanged)
+        start_time = select_entries(world, history.RecoveryStarted)[0].time
+        assert wait.time - wait.waited_seconds == pytest.approx(start_time)
+        capacity_seconds = summarize(world.entries, "finished").lost_seconds.capacity
+        assert capacity_seconds == pytest.approx(end.time - start_time)
+
+
+@pytest.mark.parametrize("trigger", [None, "takeover"])
+def test_cut_that_ranks_pass_without_a_capture_is_restarted(trigger):
+    worlds = run_seeds(
+        Fault(4, "missed_capture", "follower", trigger=trigger),
+        *[Fault(5, "reclaim", "follower", 20)] * bool(trigger),
+        step_count=60,
+        settings={"checkpoint_interval_seconds": 20.0 if trigger else 2.0},
+        forbidden_counts=LOSS_COUNTS,
+    )
+    for world in worlds:
+        (problem,) = select_entries(world, history.Problem)
+        assert problem.message.startswith("restarting the checkpoint")
+
+
+@pytest.mark.parametrize("group_count", [2, 3])
+def test_node_that_never_reaches_the_coordinator_again_is_replaced(group_count):
+    fault = Fault(4, "coordinator_link_failure", "follower", 1000)
+    for world in run_seeds(fault, group_count=group_count, spare_count=0, seed_count=3):
+        reasons = [entry.reason for entry in select_entries(world, history.NodeExited)]
+        assert reasons.count("unreachable") == 1
+        assert world.now < 120
+
+
+def test_cut_off_nodes_stay_while_they_have_the_only_copies():
+    worlds = run_seeds(
+        Fault(5, "isolation", "node_and_replica", 100),
+        group_count=4,
+        settings={"store_interval_seconds": 1000},
+        forbidden_counts=("revocation_count",),
+        seed_count=3,
+    )
+    for world in worlds:
+        assert world.now > 100
+        assert {entry.reason for entry in select_entries(world, history.NodeExited)} == {"finished"}
+
+
+def test_uploads_and_publications_leave_a_node_without_the_store():
+    for world in run_seeds(Fault(1, "store_partition", "follower", 1000), step_count=70):
+        commits = [record.newest_store_commit for record in world.store.records]
+        assert any(commit and 1 < commit.step < 70 for commit in commits)
+        assert world.now < 100
 
 
 def test_state_stays_bounded_over_many_checkpoints_and_replacements():

@@ -290,7 +290,12 @@ class Node:
     def _detect_pause(self, now: float) -> None:
         """After this process was suspended, peers get a new timeout before they count as lost."""
         previous, self._active_at = self._active_at, now
-        if previous is not None and now - previous > self._parameters.failure_timeout_seconds / 3:
+        seconds = 0.0 if previous is None else now - previous
+        if seconds > self._parameters.failure_timeout_seconds:
+            self._output.append(
+                history.Problem(message=f"the agent did not run for {seconds:.1f} s")
+            )
+        if seconds > self._parameters.failure_timeout_seconds / 3:
             self.election.note_pause(now)
             if self.coordinator:
                 self.coordinator.note_pause(now)

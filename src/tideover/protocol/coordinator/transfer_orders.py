@@ -6,6 +6,7 @@ from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.transfers import Transfers
+from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import Commit, Outcome
 
 
@@ -68,16 +69,14 @@ class TransferOrders:
         moving_groups = self._takeovers.list_ready_groups() if attempt.is_hold else []
         is_saved = attempt.is_captured and (is_bootstrap_saved or attempt.is_output)
         for group in attempt.summaries:
-            owner = self._map.get_owner(group)
-            is_deferred = moving_groups and (group in moving_groups or (owner and owner.is_safe))
+            key = (attempt.checkpoint_id, group)
+            is_deferred = moving_groups and self._may_defer(key, is_moving=group in moving_groups)
             if is_deferred and attempt is self._checkpoints.hold and context.outcome is None:
                 is_saved = False
                 transfers.needed_ids.update(
-                    member.node_id
-                    for member in context.members.get_copies((attempt.checkpoint_id, group))
+                    member.node_id for member in context.members.get_copies(key)
                 )
             else:
-                key = (attempt.checkpoint_id, group)
                 is_saved &= transfers.protect(key, attempt.digests.get(group))
         attempt.is_saved = is_saved and len(attempt.digests) == len(context.groups)
 
@@ -116,3 +115,13 @@ class TransferOrders:
                 self._transfers.publish((commit.checkpoint_id, group), digest)
         if len(published) == len(commit.digests):
             self._context.end_job(Outcome("finished"))
+
+    def _may_defer(self, key: BundleKey, *, is_moving: bool) -> bool:
+        """A shadow makes no copy of the hold, so a departing holder cannot wait for one."""
+        takeovers, group = self._takeovers, key[1]
+        if is_moving and not takeovers.shadows.get_shadow_id(self._map.standbys[group].instance_id):
+            return True
+        if any(map(takeovers.is_urgent, self._context.members.get_copies(key))):
+            return False
+        owner = self._map.get_owner(group)
+        return is_moving or (owner is not None and owner.is_safe)

@@ -1,0 +1,86 @@
+"""Live takeover under each of its faults. `node-3` is the spare."""
+
+import pytest
+
+from tests.simulation.scenarios import LOSS_COUNTS, Fault
+from tests.simulation.test_scenarios import list_counts, run_seeds, select_entries
+from tideover.protocol import history
+
+LIVE = {"takeover_method": "live"}
+
+
+def list_methods(worlds):
+    return [
+        entry.method
+        for world in worlds
+        for entry in select_entries(world, history.TakeoverFinished)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("method", "transfer_seconds", "expected"),
+    [("live", 0.2, "live"), ("copy", 0.6, "copy"), ("auto", 0.2, "copy"), ("auto", 0.6, "live")],
+)
+def test_method_follows_the_setting_and_the_costs(method, transfer_seconds, expected):
+    worlds = run_seeds(
+        Fault(6, "reclaim", "node-1", 12),
+        transfer_seconds=transfer_seconds,
+        settings={"takeover_method": method},
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=2,
+    )
+    assert list_methods(worlds) == [expected] * 2
+
+
+def test_ranks_that_write_files_get_their_state_at_the_hold():
+    worlds = run_seeds(
+        Fault(6, "reclaim", "node-1", 12),
+        write_probability=1.0,
+        settings=LIVE,
+        forbidden_counts=LOSS_COUNTS,
+    )
+    assert list_methods(worlds) == ["live"] * len(worlds)
+
+
+@pytest.mark.parametrize("kind", ["broken_stream", "stalled_stream"])
+def test_failed_stream_falls_back_to_stop_and_copy(kind):
+    worlds = run_seeds(
+        Fault(6, kind, "node-1", 12), step_count=60, settings=LIVE, forbidden_counts=LOSS_COUNTS
+    )
+    assert list_methods(worlds) == ["copy"] * len(worlds)
+
+
+def test_hold_is_saved_when_a_shadow_lags_past_the_deadline():
+    worlds = run_seeds(
+        Fault(6, "reclaim", "node-1", 7),
+        step_count=50,
+        transfer_seconds=0.6,
+        replay_time_factor=10,
+        spare_count=1,
+        settings=LIVE,
+        forbidden_counts=LOSS_COUNTS,
+    )
+    assert list_counts(worlds, "takeover_count") == [1] * len(worlds)
+
+
+@pytest.mark.parametrize("side", ["source", "target"])
+@pytest.mark.parametrize("kind", ["kill", "silent_kill"])
+def test_loss_of_either_side_at_any_point(side, kind):
+    for index in range(12):
+        worlds = run_seeds(
+            Fault(5, "reclaim", "node-1", 12),
+            Fault(4, kind, side, trigger="takeover", delay=0.25 * index),
+            settings=LIVE,
+            seed_count=1,
+        )
+        assert list_counts(worlds, "relaunch_count") == [0]
+
+
+def test_divergence_fails_the_job_with_the_primary_state_in_the_store():
+    for world in run_seeds(Fault(6, "divergence", "node-1", 12), settings=LIVE):
+        end = next(record for record in world.store.records if record.outcome)
+        assert (end.outcome.state, end.outcome.message) == ("failed", "injected divergence")
+        end_time = select_entries(world, history.JobEnded)[0].time
+        captures = select_entries(world, history.Captured)
+        hold = [entry for entry in captures if entry.is_hold and entry.time < end_time][-1]
+        assert end.newest_store_commit.checkpoint_id == hold.checkpoint_id
