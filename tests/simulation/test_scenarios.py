@@ -137,6 +137,24 @@ def test_ranks_are_packed_without_capacity_and_move_back():
     assert list_counts(worlds, "takeover_count") == [2, 2]
 
 
+def test_old_instance_of_a_packed_group_causes_no_rollback():
+    worlds = run_seeds(
+        Fault(2, "no_capacity", "follower", 24),
+        spare_count=0,
+        step_count=80,
+        free_memory_bytes=10**9,
+        message_delay_seconds=0.3,
+    )
+    assert list_counts(worlds, "rollback_count") == [0] * SEED_COUNT
+
+
+def test_last_safe_moment_leaves_time_for_the_upload_when_all_nodes_go():
+    worlds = run_seeds(
+        Fault(2, "reclaim", "all", 20), upload_seconds=3, boot_seconds=50, step_count=70
+    )
+    assert list_counts(worlds, "recomputed_step_count") == [0] * SEED_COUNT
+
+
 def test_link_that_keeps_failing_gets_one_end_evicted():
     worlds = run_seeds(Fault(2, "link_failure", "follower", 1000), group_count=5)
     assert max(world.now for world in worlds) < 100

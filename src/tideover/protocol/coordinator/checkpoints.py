@@ -29,6 +29,7 @@ class Attempt:
     digests: dict[int, str] = field(default_factory=dict)
     is_captured: bool = False
     is_saved: bool = False
+    captured_at: float | None = None
     missed_since: float | None = None
 
 
@@ -38,12 +39,14 @@ class Checkpoints:
     Attributes:
         attempt: The attempt that has no record yet.
         hold: The attempt at whose cut the ranks stay. It outlives its own commit.
+        upload_seconds: From capture to commit, for the last attempt that was saved in the store.
     """
 
     def __init__(self, context: Context) -> None:
         self.attempt: Attempt | None = None
         self.hold: Attempt | None = None
         self.started_at = -math.inf
+        self.upload_seconds = 0.0
         self.group_bytes: dict[int, int] = {}
         self._context = context
 
@@ -186,6 +189,8 @@ class Checkpoints:
             largest_group_bytes=max(summary.byte_count for summary in attempt.summaries.values()),
         )
         self.attempt = None
+        if commit.level == "store" and attempt.captured_at is not None:
+            self.upload_seconds = context.now - attempt.captured_at
         if attempt.is_output:
             context.append(context.log.tail.with_output(commit))
         else:
@@ -214,7 +219,7 @@ class Checkpoints:
             self._context.end_job(Outcome("failed", error))
             self._abort()
             return
-        attempt.is_captured = True
+        attempt.is_captured, attempt.captured_at = True, self._context.now
         if not attempt.is_output:
             self.group_bytes = {group: summary.byte_count for group, summary in summaries.items()}
 

@@ -21,6 +21,7 @@ class Context:
 
     Attributes:
         costs: The highest costs that the members measured.
+        has_safe_member: Otherwise only the store can save a checkpoint.
         outcome: How the job is going to end, once that is decided.
         surveyed_since: When the last completed survey of all heartbeats was issued.
         woke_at: When this process last continued after a suspension.
@@ -38,6 +39,7 @@ class Context:
         self.log = LogWriter(tail, output)
         self.heartbeats = HeartbeatTracker(parameters.failure_timeout_seconds)
         self.costs = Measurements()
+        self.has_safe_member = True
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count
         self.surveyed_since = -math.inf

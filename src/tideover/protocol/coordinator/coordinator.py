@@ -178,6 +178,7 @@ class Coordinator:
             ping = Ping(context.is_store_unreachable)
             context.output += [Send(key, ping) for key in context.members.by_connection]
         context.costs = context.members.get_highest_costs()
+        context.has_safe_member = any(item.is_safe for item in context.members.by_node.values())
         if context.log.pending is None:
             self._log_idle_at = now
             if context.log.tail.leader != self.leader and context.log.tail.outcome is None:

@@ -206,7 +206,10 @@ class Takeovers:
 
     def _get_margin(self, member: Member) -> float:
         notice_seconds = member.state.notice_seconds or 0.0
-        return LATENCY_MARGIN * self._context.latency_seconds + NOTICE_MARGIN * notice_seconds
+        latency_seconds = self._context.latency_seconds
+        if not self._context.has_safe_member:
+            latency_seconds += self._checkpoints.upload_seconds
+        return LATENCY_MARGIN * latency_seconds + NOTICE_MARGIN * notice_seconds
 
     def _list_warned_owners(self) -> list[tuple[int, Member]]:
         warned = {
