@@ -1,6 +1,7 @@
 """Each deliberate defect is caught by the simulator's invariants, and by the checker alone."""
 
 import contextlib
+import dataclasses
 
 import pytest
 
@@ -23,7 +24,6 @@ SHORT_NOTICE = Scenario(
 )
 # The second shadow reaches the first one's hold only after that has been released.
 LAGGING_SHADOW = Scenario(
-    seed=5,
     spare_count=2,
     step_count=40,
     transfer_seconds=1,
@@ -47,11 +47,18 @@ for_each_case = pytest.mark.parametrize(
 )
 
 
+def list_variants(scenario):
+    """The lagging shadow's race needs a certain timing, which about one seed in four has."""
+    seed_count = 20 if scenario is LAGGING_SHADOW else 1
+    return [dataclasses.replace(scenario, seed=seed) for seed in range(seed_count)]
+
+
 @pytest.mark.parametrize(
     "scenario", [SUDDEN_LOSS, LOSS_DURING_COPY, FULL_NOTICE, SHORT_NOTICE, LAGGING_SHADOW]
 )
 def test_scenario_keeps_every_promise_without_a_defect(scenario):
-    assert {verdict.status for verdict in check_world(run_scenario(scenario))} == {"kept"}
+    for variant in list_variants(scenario):
+        assert {verdict.status for verdict in check_world(run_scenario(variant))} == {"kept"}
 
 
 @for_each_case
@@ -60,7 +67,8 @@ def test_simulator_catches_the_defect(monkeypatch, mutate, scenario, promise):
     # The ground truth covers safety. The simulator leaves the cost of a reclaim to the checker.
     expected = f"^{promise}" if promise <= "P3" else f"^check {promise}"
     with pytest.raises(InvariantError, match=expected):
-        run_scenario(scenario)
+        for variant in list_variants(scenario):
+            run_scenario(variant)
 
 
 @for_each_case
@@ -69,8 +77,10 @@ def test_checker_alone_catches_the_defect(monkeypatch, mutate, scenario, promise
     for name in dir(Invariants):
         if name.startswith(("check_", "observe_")):
             monkeypatch.setattr(Invariants, name, lambda *arguments: None)
-    world = World(scenario)
-    # A defect can also keep the job from finishing.
-    with contextlib.suppress(InvariantError):
-        world.run()
-    assert promise in [verdict.promise for verdict in check_world(world) if verdict.violations]
+    violated_promises = set()
+    for world in map(World, list_variants(scenario)):
+        # A defect can also keep the job from finishing.
+        with contextlib.suppress(InvariantError):
+            world.run()
+        violated_promises |= {item.promise for item in check_world(world) if item.violations}
+    assert promise in violated_promises
