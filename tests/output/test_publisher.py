@@ -11,6 +11,7 @@ from tests.output.support import (
     read_tree,
 )
 from tideover.errors import ProgramError, StoreError
+from tideover.output.claims import MIN_LISTED_CLAIM_COUNT
 from tideover.output.directory import OutputDirectory
 from tideover.output.publisher import Publisher
 from tideover.store.directory import DirectoryStore
@@ -114,6 +115,14 @@ def test_path_of_two_ranks_is_an_error(directory, store, first, second, message)
         with pytest.raises(ProgramError, match=message):
             publish(store, write_files(directory, {second: b"2"}), rank=5, is_final=is_final)
     assert store.read_output() == {first: b"1"}
+
+
+def test_clash_with_a_directory_is_found_among_many_files(directory, store):
+    publish(store, write_files(directory, {"7/a": b"1"}), rank=3)
+    files = {str(index): b"2" for index in range(MIN_LISTED_CLAIM_COUNT)}
+    with pytest.raises(ProgramError, match="'7' is a file on rank 5 and a directory on rank 3"):
+        publish(store, write_files(directory, files), rank=5)
+    assert store.read_output() == {"7/a": b"1"}
 
 
 def test_consume_receives_moved_bytes(directory, store):

@@ -52,6 +52,14 @@ def test_write_syncs_the_file_then_every_directory(store, system_calls, method, 
     ]
 
 
+def test_batch_syncs_each_file_at_once_and_each_directory_on_exit(store, system_calls):
+    with store.batch_writes() as batch:
+        batch.put("a/1", b"1")
+        assert batch.create("a/2", b"2") == store.get("a/2") == b"2"
+        assert [call[0] for call in system_calls] == ["fsync", "rename", "fsync", "link"]
+    assert system_calls[4:] == [("fsync", f"{store.root}/a"), ("fsync", str(store.root))]
+
+
 def test_create_syncs_an_existing_object(store, system_calls):
     (store.root / "log").mkdir()
     (store.root / "log/0").write_bytes(b"first")

@@ -16,6 +16,8 @@ from tideover.output.manifest import ChunkReference, OutputSection, compute_dige
 from tideover.store.base import Bytes, Store
 
 THREAD_COUNT = 8
+# A failed request repeats the upload of at most this many chunks.
+BATCH_CHUNK_COUNT = 128
 
 Item = TypeVar("Item")
 
@@ -65,10 +67,13 @@ def upload_chunks(
             consume(len(data))
         if (actual := compute_digest(data)) != digest:
             raise CorruptDataError(f"inline output chunk has digest {actual}, expected {digest}")
-        store.put(get_chunk_key(digest), data)
-        uploaded.add(digest)
+        batch.put(get_chunk_key(digest), data)
 
-    run_in_threads(upload_chunk, section.inline_chunks.keys() - uploaded)
+    digests = list(section.inline_chunks.keys() - uploaded)
+    for start in range(0, len(digests), BATCH_CHUNK_COUNT):
+        with store.batch_writes() as batch:
+            run_in_threads(upload_chunk, digests[start : start + BATCH_CHUNK_COUNT])
+        uploaded.update(digests[start : start + BATCH_CHUNK_COUNT])
     return list(section.inline_chunks)
 
 

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from tideover.output.chunks import download_chunk, run_in_threads, upload_chunks, verify_chunk
-from tideover.output.claims import claim_directory, claim_file, get_parent_paths
+from tideover.output.claims import claim_directory, claim_files, get_parent_paths
 from tideover.output.manifest import FileEntry, OutputSection, compute_digest
 from tideover.output.receipts import DELETED, Receipt, ReceiptLog
 from tideover.store.base import Bytes, Store
@@ -83,14 +83,15 @@ class Publisher:
         new_paths = {entry.path for entry in entries} - log.announced_versions.keys()
         new_parents = get_parent_paths(new_paths) - get_parent_paths(log.announced_versions)
         run_in_threads(lambda path: claim_directory(self._store, rank, path), sorted(new_parents))
-        run_in_threads(lambda path: claim_file(self._store, rank, path), sorted(new_paths))
+        claim_files(self._store, rank, sorted(new_paths))
 
         versions = {entry.path: compute_version(entry) for entry in entries}
         log.append(Receipt(False, versions))
         completed: dict[str, str] = {}
+        is_refused = threading.Event()
 
         def write_file(entry: FileEntry) -> None:
-            if guard is not None and not guard():
+            if is_refused.is_set():
                 return
             key = get_output_key(entry.path)
             is_present = (
@@ -103,6 +104,7 @@ class Publisher:
                 if guard is None:
                     self._store.put_stream(key, parts)
                 elif not self._store.put_guarded(key, parts, guard):
+                    is_refused.set()
                     return
             completed[entry.path] = versions[entry.path]
 

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 Bytes = bytes | bytearray | memoryview
 
@@ -64,3 +65,8 @@ class Store(ABC):
     def put(self, key: str, data: Bytes) -> None:
         """Write or replace a small object."""
         self.put_stream(key, [data])
+
+    @contextmanager
+    def batch_writes(self) -> Iterator["Store"]:
+        """Yield a store whose writes are atomic and visible at once, but durable only on exit."""
+        yield self

@@ -9,7 +9,7 @@ import errno
 import os
 import stat
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 
@@ -94,6 +94,14 @@ class DirectoryStore(Store):
 
     def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
         return self._put(key, parts, guard)
+
+    @contextmanager
+    def batch_writes(self) -> Iterator[Store]:
+        batch = _BatchStore(self)
+        yield batch
+        with translate_os_errors("write", self.root):
+            for directory in batch.changed_directories:
+                self._sync_directories(directory)
 
     def fence_guarded_writes(self) -> None:
         with translate_os_errors("fence the writes in", self.root):
@@ -266,6 +274,17 @@ class DirectoryStore(Store):
             if os.path.islink(ancestor):
                 raise InvalidKeyError(f"invalid store key {key!r}: {ancestor} is a symbolic link")
         return path
+
+
+class _BatchStore(DirectoryStore):
+    """Collects the directories to sync. Each file is still synced before it gets its name."""
+
+    def __init__(self, store: DirectoryStore) -> None:
+        self.root, self.staging_directory = store.root, store.staging_directory
+        self.changed_directories: set[Path] = set()
+
+    def _sync_directories(self, directory: Path) -> None:
+        self.changed_directories.add(directory)
 
 
 def _remove_if_empty(directory: Path) -> bool:
