@@ -1,5 +1,7 @@
+import random
 import shutil
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -53,6 +55,27 @@ def test_file_with_one_version_is_written_once_and_never_read(directory, store):
     assert store.count_requests("put", "output/") == {"output/field": 1, "output/log": 4}
     assert not store.count_requests("get", "output/")
     assert not store.count_requests("get", "chunks/")
+
+
+def test_large_file_is_published_again_after_enough_change_or_time(directory, store, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr("tideover.output.publisher.time", clock)
+    publisher, path, now = Publisher(store), directory.path / "log", 0.0
+
+    def append_and_publish(byte_count, is_final=False):
+        with path.open("ab") as file:
+            file.write(random.Random(byte_count).randbytes(byte_count))
+        publisher.publish(0, commit_section(directory, store), lambda: True, is_final)
+        return store.read_output() == {"log": path.read_bytes()}
+
+    assert append_and_publish(3 << 20)
+    assert not append_and_publish(600_000)
+    assert append_and_publish(600_001)
+    now = 4.0
+    assert not append_and_publish(1)
+    now = 4.2
+    assert append_and_publish(2)
+    assert append_and_publish(3, is_final=True)
 
 
 def test_false_guard_writes_no_file(directory, store):

@@ -10,7 +10,9 @@ Invariants:
 """
 
 import threading
+import time
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -19,6 +21,19 @@ from tideover.output.claims import claim_directory, claim_files, get_parent_path
 from tideover.output.manifest import FileEntry, OutputSection, compute_digest
 from tideover.output.receipts import DELETED, Receipt, ReceiptLog
 from tideover.store.base import Bytes, Store
+
+# A store cannot append, so a file is always written whole. A large file with little new data waits
+# until it has changed by a share of its size, or until writing it again costs only a low rate.
+MIN_DEFERRED_BYTES = 1 << 20
+MIN_CHANGED_SHARE = 0.25
+REWRITE_BYTES_PER_SECOND = 1 << 20
+
+
+class Publication(NamedTuple):
+    """The last write of a large file by this publisher."""
+
+    digests: frozenset[str]
+    time: float
 
 
 def get_output_key(path: str) -> str:
@@ -42,15 +57,17 @@ class Publisher:
         self._consume = consume or (lambda byte_count: None)
         self._logs: dict[int, ReceiptLog] = {}
         self._locks: dict[int, threading.Lock] = {}
+        self._publications: dict[str, Publication] = {}
 
     def publish(
         self, rank: int, section: OutputSection, guard: Callable[[], bool], is_final: bool
     ) -> None:
         """Upload the section's chunks, then write the rank's changed files under `output/`.
 
-        An intermediate publication writes files only while `guard` returns True. The final one
-        ignores `guard`, must follow `Store.fence_guarded_writes`, and also removes the files that
-        are not in the manifest. After an exception the call can be repeated by any publisher.
+        An intermediate publication writes files only while `guard` returns True, and may leave a
+        large file to a later one. The final one ignores `guard`, must follow
+        `Store.fence_guarded_writes`, and also removes the files that are not in the manifest.
+        After an exception the call can be repeated by any publisher.
         """
         upload_chunks(self._store, section, self._consume)
         if not is_final and not (section.manifest.files and guard()):
@@ -62,7 +79,16 @@ class Publisher:
                 self._delete_extra_files(log, section)
                 self._write_files(rank, log, section, list(section.manifest.files), None)
             else:
-                self._write_files(rank, log, section, select_changed_files(log, section), guard)
+                entries = list(filter(self._is_due, select_changed_files(log, section)))
+                self._write_files(rank, log, section, entries, guard)
+
+    def _is_due(self, entry: FileEntry) -> bool:
+        previous, size = self._publications.get(entry.path), entry.size
+        if previous is None or size < MIN_DEFERRED_BYTES:
+            return True
+        new_bytes = sum(item.size for item in entry.chunks if item.digest not in previous.digests)
+        allowed_bytes = (time.monotonic() - previous.time) * REWRITE_BYTES_PER_SECOND
+        return new_bytes >= MIN_CHANGED_SHARE * size or allowed_bytes >= size
 
     def _delete_extra_files(self, log: ReceiptLog, section: OutputSection) -> None:
         paths = log.announced_versions.keys() - {entry.path for entry in section.manifest.files}
@@ -107,6 +133,9 @@ class Publisher:
                     is_refused.set()
                     return
             completed[entry.path] = versions[entry.path]
+            if entry.size >= MIN_DEFERRED_BYTES:
+                digests = frozenset(chunk.digest for chunk in entry.chunks)
+                self._publications[entry.path] = Publication(digests, time.monotonic())
 
         run_in_threads(write_file, entries)
         if completed:
