@@ -1,5 +1,6 @@
 """A quick, fixed set of random scenarios. `python -m tests.simulation` runs larger ranges."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -30,6 +31,7 @@ FAILED_SEEDS = (
     25464,
 )
 FAILED_SEEDS += (777, 4843, 5282, 5539, 7167, 7322, 7386, 8217, 16950, 56195, 71010, 73547, 87074)
+FAILED_SEEDS += (101456, 102712, 104284, 105356, 108298, 116532)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 8 * BATCH_SIZE, BATCH_SIZE))
@@ -49,7 +51,7 @@ def test_trace_is_the_same_in_every_process():
         return subprocess.run(
             [sys.executable, "-m", "tests.simulation", "--trace", "163"],
             cwd=Path(__file__).parents[2],
-            env={"PYTHONHASHSEED": hash_seed},
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
             capture_output=True,
             check=True,
         ).stdout

@@ -1,6 +1,7 @@
 """Chooses live takeover or stop-and-copy for each standby, and falls back to the latter."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
@@ -10,6 +11,18 @@ from tideover.protocol.messages import InstanceReport, ShadowReport
 
 # Waves use the link less fully than one transfer does.
 WAVE_TIME_FACTOR = 1.2
+# Forwarding competes with the job for the link and the cores. Once that has cost this share of a
+# stop-and-copy, the job holds instead of waiting for the shadows any longer.
+SLOWDOWN_BUDGET = 0.5
+
+
+@dataclass
+class _Slowdown:
+    """The time that slower steps have cost since a live takeover started."""
+
+    step_seconds: float
+    updated_at: float
+    lost_seconds: float = 0.0
 
 
 class Shadows:
@@ -32,11 +45,14 @@ class Shadows:
         # Per standby that has finished its bootstrap: a shadow id, or None for stop-and-copy.
         self._shadow_ids: dict[str, str | None] = {}
         self._waiting_since: dict[str, float] = {}
+        self._slowdowns: dict[str, _Slowdown] = {}
+        self._is_forwarding_too_slow = False
 
     def advance(self, forced_group: int | None) -> None:
         """Decide for new standbys, and give up the shadows that fail or are late."""
         previous_ids, self._shadow_ids = self._shadow_ids, {}
         previous_times, self._waiting_since = self._waiting_since, {}
+        previous_slowdowns, self._slowdowns = self._slowdowns, {}
         if self._map.header.state != "running":
             return
         context = self._context
@@ -54,6 +70,8 @@ class Shadows:
                 continue
             report = self.get_report(instance)
             state = report.state if report else "starting"
+            self._track_slowdown(key, previous_slowdowns.get(key))
+            self._is_forwarding_too_slow |= state == "starting" and self._is_over_budget(key)
             if self.is_ready(group) and self._checkpoints.get_captured_hold():
                 self._waiting_since[key] = previous_times.get(key, context.now)
             waited_seconds = context.now - self._waiting_since.get(key, context.now)
@@ -81,9 +99,27 @@ class Shadows:
         if self.get_shadow_id(route.instance_id) is None:
             return True
         report = self.get_report(instance)
+        if report is not None and self._is_over_budget(route.instance_id):
+            return True
         if report is not None and report.state == "running":
             return self._get_spare_seconds(owner) <= 0
         return report is not None and report.state == "ready"
+
+    def _track_slowdown(self, instance_id: str, previous: _Slowdown | None) -> None:
+        now, step_seconds = self._context.now, self._context.costs.step_seconds
+        slowdown = self._slowdowns[instance_id] = previous or _Slowdown(step_seconds, now)
+        if slowdown.step_seconds and step_seconds and not self._is_over_budget(instance_id):
+            lost_share = 1 - slowdown.step_seconds / step_seconds
+            slowdown.lost_seconds += (now - slowdown.updated_at) * lost_share
+        slowdown.updated_at = now
+
+    def _is_over_budget(self, instance_id: str) -> bool:
+        context, slowdown = self._context, self._slowdowns.get(instance_id)
+        # Step times arrive with heartbeats, so a smaller loss cannot be told from their noise.
+        budget_seconds = max(
+            SLOWDOWN_BUDGET * context.costs.transfer_seconds, context.parameters.heartbeat_seconds
+        )
+        return slowdown is not None and slowdown.lost_seconds > budget_seconds
 
     def _is_live_better(self, owner: Member) -> bool:
         context = self._context
@@ -94,6 +130,5 @@ class Shadows:
         # The job waits for the shadow's last step, the captures and the digests.
         stall_seconds = costs.step_seconds + 3 * costs.capture_seconds
         wave_seconds = WAVE_TIME_FACTOR * costs.transfer_seconds + 2 * costs.step_seconds
-        return method == "live" or (
-            stall_seconds < costs.transfer_seconds and wave_seconds < spare_seconds
-        )
+        is_faster = stall_seconds < costs.transfer_seconds and not self._is_forwarding_too_slow
+        return method == "live" or (is_faster and wave_seconds < spare_seconds)
