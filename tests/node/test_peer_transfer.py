@@ -15,7 +15,7 @@ from tideover.node.peer_transfer import STREAM_COUNT, PeerFetch, send_pieces
 from tideover.protocol import events
 from tideover.store.digests import PART_BYTES, compute_piece_digest
 
-PIECE = np.random.default_rng(0).bytes(40 * PART_BYTES + 11)
+PIECE = np.random.default_rng(0).bytes(9 * PART_BYTES + 11)
 CHANGED_PIECE = PIECE[:PART_BYTES] + b"changed" + PIECE[PART_BYTES + 7 :]
 
 

@@ -36,6 +36,8 @@ from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import PART_BYTES, PART_DIGEST_BYTES, compute_part_digest, get_part
 
 STREAM_COUNT = 4
+# On a capped link, a stream must not be silent for as long as a whole part takes.
+PACED_BYTES = 512 << 10
 # The receiver may have to allocate its buffers before it reads.
 SENDER_TIMEOUTS = 12
 
@@ -67,6 +69,7 @@ async def send_pieces(
     stream_count = 1 if bundle.is_wave else STREAM_COUNT
     shares = split_parts(bundle.byte_counts, stream_count)
     parts = [part for share in shares[request.share_index :][:1] for part in share]
+    call_bytes = PACED_BYTES if context.outbound.bytes_per_second else PART_BYTES
 
     def send_bytes() -> None:
         connection.sendall(encode_frame((bundle.byte_counts, stream_count)))
@@ -78,11 +81,12 @@ async def send_pieces(
                 continue
             offset = part[1] * PART_BYTES
             end = min(offset + PART_BYTES, bundle.byte_counts[part[0]])
-            context.outbound.consume(end - offset)
             connection.sendall(digest, socket.MSG_MORE)
             descriptor = bundle.buffers[part[0]].descriptor
             while offset < end:
-                offset += os.sendfile(connection.fileno(), descriptor, offset, end - offset)
+                byte_count = min(call_bytes, end - offset)
+                context.outbound.consume(byte_count)
+                offset += os.sendfile(connection.fileno(), descriptor, offset, byte_count)
 
     def exchange_digests(entries: list[PieceEntry]) -> bool:
         connection.sendall(encode_frame(entries))

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 
 import xxhash
 
-# Small enough that a part is still in the CPU's cache when it is hashed after a copy.
-PART_BYTES = 512 << 10
+# Each part costs several hand-offs of the interpreter's lock, which are slow on busy cores.
+PART_BYTES = 2 << 20
 PART_DIGEST_BYTES = 16
 
 compute_part_digest = xxhash.xxh3_128_digest
