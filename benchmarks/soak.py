@@ -149,7 +149,7 @@ def run_faults(job, arguments):
     job.start_workload(
         *("--spares=2", "--failure-timeout=1s", "--pack-delay=1s", "--notice=2s"),
         *("--checkpoint-interval=300ms", "--store-interval=1s"),
-        *("--store-bandwidth=50MB/s", "--link-bandwidth=50MB/s"),
+        *("--store-bandwidth=50MB/s", "--link-bandwidth=50MB/s", "--takeover", arguments.takeover),
         events=events,
         nodes=arguments.nodes,
         ranks_per_node=arguments.ranks_per_node,
@@ -264,7 +264,16 @@ def parse_arguments():
             flag = f"--{option.replace('_', '-')}"
             command.add_argument(flag, type=type(default), default=default, help="%(default)s")
 
-    add_command("faults", run_faults, nodes=8, ranks_per_node=2, seed=1, count=1100, period=4.5)
+    add_command(
+        "faults",
+        run_faults,
+        nodes=8,
+        ranks_per_node=2,
+        seed=1,
+        count=1100,
+        period=4.5,
+        takeover="live",
+    )
     add_command("squeeze", run_squeeze, nodes=64, ranks_per_node=4, time_scale=60.0)
     add_command(
         "endurance",

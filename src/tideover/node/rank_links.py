@@ -34,6 +34,8 @@ class RankLinks:
         self._ranks = ranks
         self._group_size = context.settings.parameters.group_size
         self._sockets: dict[int, list[socket.socket]] = defaultdict(list)
+        # The (rank, peer rank) pairs that have a connection, or will get one without a request.
+        self._pairs: set[tuple[int, int]] = set()
         self._route_change_count = 0
 
     def attach(self, generation: Epoch, channel_descriptors: list[int]) -> None:
@@ -49,9 +51,13 @@ class RankLinks:
             for connection in connections:
                 connection.close()
         self._sockets.clear()
+        self._pairs.clear()
 
     def apply_plan(self, plan: Plan) -> None:
-        """Drop the connections to the groups that moved. The ranks hold while that happens."""
+        """Replace the connections to the groups that moved. The ranks hold while that happens.
+
+        Left to the ranks, they would be opened one communication round after the other.
+        """
         previous, self.plan = self.plan, plan
         if self.generation != plan.header.generation:
             self.detach()
@@ -62,6 +68,10 @@ class RankLinks:
             for group in moved_groups:
                 for connection in self._sockets.pop(group, ()):
                     connection.close()
+            stale = {pair for pair in self._pairs if pair[1] // self._group_size in moved_groups}
+            self._pairs -= stale
+            for rank, peer_rank in stale:
+                self.connect(self._ranks[rank % self._group_size], peer_rank)
 
     def is_expected(self, request: RankRequest) -> bool:
         """Return whether the request fits this instance's generation and routes."""
@@ -77,7 +87,9 @@ class RankLinks:
     def connect(self, rank: RankProcess, peer_rank: int) -> None:
         """Open a connection in the background, for as long as the route is current."""
         route = self._get_route(peer_rank)
-        if self.generation is not None and route is not None:
+        is_new = (rank.rank, peer_rank) not in self._pairs
+        if self.generation is not None and route is not None and is_new:
+            self._pairs.add((rank.rank, peer_rank))
             request = RankRequest(
                 self.generation, self._instance_id, rank.rank, route.instance_id, peer_rank
             )
@@ -112,6 +124,7 @@ class RankLinks:
 
     def _hand_over(self, connection: socket.socket, rank: RankProcess, peer_rank: int) -> None:
         self._sockets[peer_rank // self._group_size].append(connection)
+        self._pairs.add((rank.rank, peer_rank))
         rank.send(messages.AddConnection(peer_rank), [connection.fileno()])
 
     def _report_failure(self, route: Route) -> None:
