@@ -1,0 +1,55 @@
+# Live takeover
+
+## Problem
+
+Stop-and-copy stalls the job for a whole node's transfer: 12.8 s for the lab, 0.5% of its time, and 8% at
+1,000 nodes (projected). A simulation rewrites all of its state in each step, so pre-copying dirty pages
+never converges.
+
+## Roofline
+
+With c the pause of one wave's capture, T the node's transfer, s a step and k waves, the job loses k x c,
+plus the last wave's lag T / k unless its shadows catch up, plus s, plus one capture and digest at the cut.
+The best k is the root of T / c. For the lab that is about 1.3 + 0.8 + 1 + 1.7 = 5 s, and 4 s if shadows
+catch up (projected). The floor is the cut's checkpoint, which the job would take soon anyway.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One capture of all ranks, then replay until caught up | Not built. A shadow gains only its primary's waiting time, about 10% of a step, so 12.8 s of lag would take 2 minutes to vanish. |
+| Waves, sized from the first one's measured capture and transfer | Chosen. |
+| Compare digests after the switch, before the commit | Not built. An attempt that is replaced during a store outage would skip the comparison. Comparing before the switch costs one hash of the state. |
+| Per-key digests, to name the differing key | Not needed. After a mismatch the standby fetches the primary's piece like any stop-and-copy, and compares then. |
+| Stream messages as they arrive | Rejected. Whether a step wrote a file is known only at its end, so the shadow lags one step. |
+| A separate path for ranks that write files | Not needed. Such a rank gets its wave during the hold. |
+
+## What each change gained
+
+Measured. "Machines" are three 8-core virtual machines, with 7 ranks and 462 MB a node, 27 ms steps and a link
+of about 200 to 400 MB/s.
+
+| Change | Before | After |
+|---|---|---|
+| Shadows instead of stop-and-copy, machines: lost until the switch | 3.1, 3.1, 3.5 s | 1.0, 1.4 s |
+| The same: the hold alone | 2.2 to 3.1 s | 0.03 to 0.43 s |
+| Survivors reopen a moved group's connections at once, instead of one communication round after the other: extra time of the first step, medians on three machines | 8, 9, 20 ms | 3, 4, 9 ms |
+| A warned node makes one copy at a time | Both copies after 0.59 s, and one missed the 2 s notice | The first after one transfer (by construction; not timed alone) |
+
+## What failed
+
+- **The first measurement said that live takeover was no better than the copy** (0.57 s lost for a 1 s transfer).
+  The stencil is bound by memory bandwidth, and on one machine 8 shadows take a third of it from 16 ranks. The
+  hold was only 0.06 s. A cluster does not have that effect, and the scaled lab on one machine does.
+- **The receive log can exceed the link.** It holds the messages from the rank's own node too: 13 MB in each
+  27 ms step on the machines, more than their link. The rehearsal then slowed steps 6 times for half a minute,
+  because nothing bounded it. Now the coordinator integrates the slowdown and holds once it has cost half a
+  stop-and-copy. The lab's log would be 0.5 GB/s of 3.1 (projected). Letting shadows exchange messages among
+  themselves would remove most of it, and is the largest gain left.
+- **`--link-bandwidth` flatters live takeover.** It caps pieces, not rank traffic, and the log counts as rank traffic.
+- **The last safe moment came before the shadows were ready.** Three commit latencies and 15% of the notice left
+  1.0 s of the scaled lab's 2 s, and set-up alone takes 0.8. The margin is now two latencies and 10%, which still
+  covers the two copies that a warned node must make.
+- **A rehearsal that killed its spare was repeated on every new one.** It now runs once.
+- **A shadow's report of a matching digest can be stale,** since it goes on when the hold is released. The report
+  therefore names the hold, and counts only while that hold lasts and only in its own generation.
