@@ -49,7 +49,7 @@ One run each, on a machine with a load of 13 to 37.
 
 | | Measured |
 |---|---|
-| Share of a capped link (512 KiB parts) | 98.5%; the worst of 24 transfers 59% |
+| Share of a capped link | 97.7%; the worst of 40 transfers 57%, probably one that had to allocate its buffers |
 | Flush, share of its allowance, store at 250 MB/s | 95% (94.7 to 96.0) |
 | Restore, share of that store | 100% |
 | Flush and restore, store at 716 MB/s | 66% and 96%; the file server shared the 8 busy cores |
