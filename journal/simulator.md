@@ -54,6 +54,31 @@ None gave a wrong result. Seeds are those of the generator at the time.
 The wait of a new node has a cost: a resume after the loss of all nodes, with no stop record, starts
 half a failure timeout later (2.5 s by default; projected from the timer).
 
+### With live takeover
+
+The model has one stream per group. Its shadow replays every frame from its own state, so it moves on
+past a released hold. Per seed it draws the method, the replay speed (0.3 to 2 steps' time) and the
+chance that a step writes a file. Faults break and stall streams, and make a replay diverge.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 101456, 102712, 104284, 105356 | A full notice rolled back. | Copies of a hold were deferred to leave the link to the standby. A lagging shadow makes no copy, and its timeout ended after the deadline. | Nothing is deferred past a holder's last safe moment, unless the standby fetches that bundle. |
+| 116532 | Full notices on all nodes lost four steps. | The last safe moment counted a copy to a peer, but only the store was left. The shorter margin exposed it. | With no safe node, the margin includes the last measured upload. |
+| 108298 | The checker blamed a reclaim for a suspension of all nodes. | Without a launcher, no entry showed the suspension. | An agent records a gap longer than the failure timeout. |
+
+### From the tests on real processes
+
+Each has a named scenario, which fails with the fix switched off.
+
+| Symptom | Fix |
+|---|---|
+| A waking coordinator reported every member as lost. | It removes no member until it has read the log and two heartbeats have passed, or for two failure timeouts at most. |
+| Nobody recorded the loss of a coordinator, and a reconnecting spare counted as a wait. | The successor records the loss. A wait in its first two heartbeats is recorded afterwards, with its start. |
+| Ranks passed a cut without a capture, and no checkpoint followed. | The cut is restarted after a failure timeout. |
+| A node that never reached the coordinator again stalled a job with no spare. | It exits, if the coordinator's heartbeat says that every needed bundle is in the store or on two members. |
+| An upload or publication stayed on a node without the store. | A writing node reads the log once per failure timeout. After three without an answer, another holder takes over. A timer on the upload itself would abort paced uploads. |
+| The old instance of a packed group caused a rollback (6 of 12 runs with message delays up to 0.3 s). | A link failure names the reporting instance (0 of 12). |
+
 ## Checker bugs found
 
 All were false alarms.
@@ -71,11 +96,11 @@ All were false alarms.
 - The first model let held ranks pass their step when a limit was set, and broke connections when a
   rank crashed. The driver does neither. The first error made the bug of seed 160 lose a step, where
   the real system would only have captured again and risked the deadline.
-- A link between the coordinator and a node that never heals stalls the job when there is no spare:
-  the node stays alive, so the provisioner does not replace it. Letting such a node exit was
-  rejected, because a cluster without a provisioner would lose it for good after a long partition.
-  The fix belongs in the provisioner, which should count the coordinator's members. Random seeds use
-  link failures of at most 52 s.
+- Letting a cut-off node exit was first rejected, because a cluster without a provisioner loses it
+  for good. But the job then stalls for ever when there is no spare, so it now exits after 20 failure
+  timeouts.
+- Two notices a second apart did not expose a stale synchronisation in 90 runs, even with slow
+  shadows. With a wave of 1 s in place of 0.2 s, 14 of 60 runs did.
 - The first regression scenario for seed 948 passed on the old code. The race needs an undecided
   append at the moment of the delegation. Named scenarios for bugs were run against the old code.
 
@@ -92,6 +117,7 @@ invariants, and once with only the checker.
 | Accept a piece of another step | P2 | P2 |
 | Restore an older commit | P2 | P2 |
 | Revoke without cause | P2 | P2 |
+| Switch on a stale synchronisation | P2 | P2 |
 | Publish before the commit | P3 | P3 |
 | Never checkpoint again | not covered | P4 |
 | Relaunch on a notice | not covered | P5 |
@@ -99,8 +125,9 @@ invariants, and once with only the checker.
 ## Limits
 
 - The driver is a model. Its bugs, bandwidth limits and memory pressure need tests on real processes.
-- Every fault ends. An upload or publication stays with its node, so a node that can never reach the
-  store again delays the finish for as long as it lives.
+- In random seeds every fault ends. Only named scenarios have permanent ones.
+- The ranks of a group share one stream, so races between a group's waves are not modelled.
+- The margin knows the upload time only after this coordinator has saved a checkpoint in the store.
 - A loss after `job.run` has returned relaunches the ranks, even after a full notice.
 
 ## Results
