@@ -89,6 +89,7 @@ All were false alarms.
 | 1291 | The estimated start of a stall hid an earlier loss, so a reclaim counted as single. |
 | 5269 | A late flush of another checkpoint of the same step looked like a newer commit. |
 | 56195 | A node that led twice kept the members of its first term. |
+| 139261, 139381 | A truncated log counted as complete up to a time on another clock, without the tolerance. |
 | 777, 4843, 5539, 8217, 16950, 73547, 87074 | Without the last second of a destroyed node's log, an upper bound on a time was used as the time. Half of the seeds now check such a log too. |
 
 ## Wrong guesses

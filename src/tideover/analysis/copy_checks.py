@@ -146,10 +146,12 @@ def _check_copies(
     holder_ids = copies.list_holders(key, digest, time + tolerance, kept_until)
     if len(holder_ids) >= required_count or copies.is_stored(key, digest, time + tolerance):
         return
-    has_gap = not all(evidence.is_logged_until(node_id, time) for node_id in commit.holders[group])
+    has_gap = not all(
+        evidence.is_logged_until(node_id, time + tolerance) for node_id in commit.holders[group]
+    )
     if len(commit.holders[group]) < required_count:
         # Any node may have uploaded the bundle.
-        has_gap = not evidence.are_all_logged_until(time)
+        has_gap = not evidence.are_all_logged_until(time + tolerance)
     verdict.add_finding(
         f"record {record.index} commits step {commit.step} at the {commit.level} level, but group "
         f"{group} had no finished upload and was on {len(holder_ids)} node(s)",

@@ -179,6 +179,7 @@ def _check_live_switches(evidence: Evidence, verdict: Verdict) -> None:
         if switch.method != "live":
             continue
         subject = f"group {switch.group} switched to {switch.target_id} at step {switch.step}"
+        time = switch.time + evidence.tolerance
         hold_ids = {
             entry.checkpoint_id
             for entry in synchronizations
@@ -189,12 +190,12 @@ def _check_live_switches(evidence: Evidence, verdict: Verdict) -> None:
         if not hold_ids:
             verdict.add_finding(
                 f"{subject} without a synchronisation at that step",
-                is_certain=evidence.is_logged_until(switch.target_id, switch.time),
+                is_certain=evidence.is_logged_until(switch.target_id, time),
             )
         elif not any(item and item.node_id == switch.source_id for item in captures):
             verdict.add_finding(
                 f"{subject}, but {switch.source_id} did not capture the synchronised hold",
-                is_certain=evidence.is_logged_until(switch.source_id, switch.time),
+                is_certain=evidence.is_logged_until(switch.source_id, time),
             )
 
 
