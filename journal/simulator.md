@@ -64,6 +64,7 @@ chance that a step writes a file. Faults break and stall streams, and make a rep
 |---|---|---|---|
 | 101456, 102712, 104284, 105356 | A full notice rolled back. | Copies of a hold were deferred to leave the link to the standby. A lagging shadow makes no copy, and its timeout ended after the deadline. | Nothing is deferred past a holder's last safe moment, unless the standby fetches that bundle. |
 | 116532 | Full notices on all nodes lost four steps. | The last safe moment counted a copy to a peer, but only the store was left. The shorter margin exposed it. | With no safe node, the margin includes the last measured upload. |
+| 146784 | A source died just before its switch, and the job rolled back just after it. | The broken connection was remembered by node, and outlived the route. | It is dropped when either of its instances is no longer routed. |
 | 108298 | The checker blamed a reclaim for a suspension of all nodes. | Without a launcher, no entry showed the suspension. | An agent records a gap longer than the failure timeout. |
 
 ### From the tests on real processes

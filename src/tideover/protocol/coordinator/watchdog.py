@@ -8,7 +8,6 @@ from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap, is_restorable
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.takeovers import Takeovers
-from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import LinkFailure, Progress
 from tideover.protocol.records import Outcome
 
@@ -39,7 +38,7 @@ class Watchdog:
         self._failed_step = 0
         self._busy_since: dict[tuple[str, str, int], float] = {}
         self._stall: tuple[object, float] | None = None
-        self._broken_links: dict[str, tuple[Epoch, float]] = {}
+        self._broken_links: dict[LinkFailure, float] = {}
         self._link_failed_at: dict[frozenset[str], float] = {}
 
     def note_pause(self) -> None:
@@ -61,30 +60,34 @@ class Watchdog:
 
     def handle_link_failure(self, member: Member, failure: LinkFailure) -> None:
         """Roll back if a current rank connection broke. Evict one end if the link fails again."""
-        context, header = self._context, self._map.header
+        context = self._context
         peer = context.members.by_node.get(failure.peer_node_id)
         if peer is None:
             return
         if failure.generation is not None:
-            routed_ids = {route.instance_id for route in self._map.plan.routes if route}
-            reporter_ids = [failure.instance_id] if failure.instance_id else member.instances
-            is_owner = not routed_ids.isdisjoint(reporter_ids)
-            is_current = failure.generation == header.generation and is_owner
-            if not is_current or failure.peer_instance_id not in routed_ids:
+            if not self._is_current(failure):
                 return
-            self._broken_links.setdefault(peer.node_id, (header.generation, context.now))
+            self._broken_links.setdefault(failure, context.now)
         if peer is not member and not peer.is_quarantined and not member.is_quarantined:
             self._count_link_failure(member, peer)
 
     def _check_broken_links(self) -> None:
         """A dying node's rank connections break just before its loss is seen, so wait for it."""
         context = self._context
-        for node_id, (generation, time) in list(self._broken_links.items()):
-            if generation != self._map.header.generation:
-                del self._broken_links[node_id]
+        for failure, time in list(self._broken_links.items()):
+            if not self._is_current(failure):
+                del self._broken_links[failure]
             elif context.now - time >= context.parameters.heartbeat_seconds:
-                del self._broken_links[node_id]
-                self._recovery.start(f"a rank's connection to {node_id} is broken")
+                del self._broken_links[failure]
+                self._recovery.start(f"a rank's connection to {failure.peer_node_id} is broken")
+
+    def _is_current(self, failure: LinkFailure) -> bool:
+        """A route changes at a hold, with no message in flight, so old connections may break."""
+        if failure.generation != self._map.header.generation:
+            return False
+        routed_ids = {route.instance_id for route in self._map.plan.routes if route}
+        is_reporter_routed = failure.instance_id is None or failure.instance_id in routed_ids
+        return is_reporter_routed and failure.peer_instance_id in routed_ids
 
     def _count_link_failure(self, member: Member, peer: Member) -> None:
         now, timeout = self._context.now, self._context.parameters.failure_timeout_seconds
