@@ -91,6 +91,7 @@ All were false alarms.
 | 5269 | A late flush of another checkpoint of the same step looked like a newer commit. |
 | 56195 | A node that led twice kept the members of its first term. |
 | 139261, 139381 | A truncated log counted as complete up to a time on another clock, without the tolerance. |
+| 164681 | The loss of a node counted as part of a reclaim whose notice came later. |
 | 777, 4843, 5539, 8217, 16950, 73547, 87074 | Without the last second of a destroyed node's log, an upper bound on a time was used as the time. Half of the seeds now check such a log too. |
 
 ## Wrong guesses
@@ -143,3 +144,12 @@ Measured with 16 processes on a shared, busy machine with 32 cores.
 
 The second run repeats the seeds of the first, so it confirms the fixes and is no fresh sample. The
 rarest protocol bug took 71,010 seeds to appear, so rarer ones may remain.
+
+With live takeover, on 10 processes and fresh seeds, with fixes between the runs (measured):
+
+| Seeds | Failed | Time |
+|---|---|---|
+| 100,000 to 106,999 | 4 (one protocol bug) | 54 s |
+| 107,000 to 126,999 | 2 (one protocol bug, one false alarm) | 203 s |
+| 127,000 to 156,999 | 3 (one protocol bug, two false alarms) | 300 s |
+| 157,000 to 181,999 | 1 (a false alarm) | 204 s |

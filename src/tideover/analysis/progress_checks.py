@@ -198,6 +198,7 @@ def _is_stalled(evidence: Evidence, node_id: str) -> bool:
 def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[str, float, float]]:
     """Return (node id, start, end) of everything but the reclaims of `warned_ids`."""
     faults, coordinator_id = [], ""
+    reclaimed_ids = set()
     for entry in evidence.entries:
         match entry:
             case CoordinatorStarted(ballot=(term, delegation_count)):
@@ -208,7 +209,12 @@ def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[s
                 if term > 1 and not delegation_count and not is_reclaimed:
                     faults.append(("", entry.time, entry.time))
                 coordinator_id = entry.node_id
-            case NodeKilled() | NodeLost() if entry.member_id not in warned_ids:
+            case NoticeReceived() if entry.node_id in warned_ids:
+                reclaimed_ids.add(entry.node_id)
+            case NodeKilled() if entry.member_id not in warned_ids:
+                faults.append(("", entry.time, entry.time))
+            # A node can be lost, come back, and get its notice only then.
+            case NodeLost() if entry.member_id not in reclaimed_ids:
                 faults.append(("", entry.time, entry.time))
             case FaultInjected() if entry.kind != "reclaim":
                 faults.append(("", entry.time, entry.time + (entry.duration_seconds or 0.0)))
