@@ -1,6 +1,7 @@
 """The entry point of an agent process."""
 
 import contextlib
+import fcntl
 import importlib
 import os
 import resource
@@ -28,6 +29,7 @@ from tideover.store.location import open_store
 # Slow to import, and known to start no thread and open no device when they are imported.
 FORK_SAFE_PACKAGES = ("numba", "scipy")
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+DESCRIPTOR_TABLE_SIZE = 16384
 
 EXIT_FAILED = 1
 EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without this node.
@@ -68,6 +70,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    _grow_descriptor_table(min(hard_limit, DESCRIPTOR_TABLE_SIZE))
     try:
         if supervisor is None:
             preload_modules(settings.program)
@@ -88,6 +91,12 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     if outcome.state == "failed" and supervisor is None:
         print(f"tideover: the job failed: {outcome.message}", file=sys.stderr)
     return 0 if outcome.state == "finished" else EXIT_FAILED
+
+
+def _grow_descriptor_table(size: int) -> None:
+    """Once there are threads, each doubling of the table blocks for an RCU grace period."""
+    with open(os.devnull, "rb") as file:
+        os.close(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, size - 1))
 
 
 def _join_job(settings: NodeSettings, *, is_supervised: bool) -> tuple[Store, JobDescription]:
