@@ -14,7 +14,7 @@ from tideover.rank.stepper import Stepper
 from tideover.rank.write_detector import WriteDetector, find_open_outside_file
 
 # The log that the shadow has not read may grow to this, or to the size of the piece.
-MIN_BACKLOG_BOUND_BYTES = 256 << 20
+MIN_BACKLOG_BOUND_BYTES = 64 << 20
 _DOORBELL_BYTES = 8
 
 

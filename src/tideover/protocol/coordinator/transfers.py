@@ -18,7 +18,7 @@ class Transfers:
     """Collects the orders of one reconciliation round.
 
     A copy, upload or publication that is under way keeps its node in later rounds, so a change
-    in the membership aborts none of them.
+    in the membership aborts none of them. Only a node that cannot reach the store is replaced.
 
     Attributes:
         needed_ids: Nodes that an unfinished transfer or an unprotected bundle depends on.
@@ -62,7 +62,7 @@ class Transfers:
         ]
         if any(member.node_id == node_id for member in holders):
             return
-        holders.sort(key=lambda member: member.is_quarantined)
+        holders.sort(key=lambda member: (member.is_quarantined, not member.is_safe))
         self.needed_ids.update(member.node_id for member in holders)
         sources: list[Source | None] = [Source(item.node_id, item.node.address) for item in holders]
         if context.is_stored(key):
@@ -91,8 +91,10 @@ class Transfers:
         if holders and (target_count < 2 or all(member.is_quarantined for member in holders)):
             self._has_urgent_upload = True
             self._assign_worker("upload", key, holders, self.uploads)
-        self._targets[key] = self._choose_targets(key, digest, target_count)
-        for node_id in self._targets[key]:
+        targets = self._targets[key] = self._choose_targets(key, digest, target_count)
+        # A warned node's link makes one copy at full rate, and that copy is the source of the next.
+        has_safe_source = any(member.is_safe for member in context.members.get_copies(key))
+        for node_id in targets if has_safe_source else targets[-1:]:
             self.fetch(node_id, key, digest)
         return False
 
@@ -130,6 +132,7 @@ class Transfers:
         worker = min(
             holders,
             key=lambda member: (
+                member.state.is_store_unreachable,
                 member.node_id != previous_id,
                 not member.is_safe,
                 member is not owner,
