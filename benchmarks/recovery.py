@@ -143,6 +143,9 @@ def main():
         for item in run.events if options.events else ():
             if 0 <= item.time - kill.time <= milestones["next step"]:
                 print(f"{1000 * (item.time - kill.time):8.1f} {item}")
+    killed_ids = {item.member_id for item in run.select(history.NodeKilled)}
+    lost_ids = {item.member_id for item in run.select(history.NodeLost)}
+    print(f"nodes evicted without a kill: {len(lost_ids - killed_ids)}")
     print(f"one copy {1000 * copy_seconds:.1f} ms, step {1000 * run.step_seconds:.1f} ms")
     for kind, items in sorted(recoveries.items()):
         medians = {name: statistics.median(item[name] for item in items) for name in items[0]}

@@ -61,5 +61,5 @@ The count stays at 8, because a remote store's latency is projected to outweigh 
 
 - Packing small chunks into one object would remove a third of the synced writes.
 - The pause and the manifest grow with the file count, by about 7 µs and 49 bytes per file.
-- A growing file is published in full each time, so its total traffic is quadratic in its size.
+- [Feature timing](feature-timing.md) has the later changes for small files and growing files.
 - A new publisher reads two receipts for each earlier publication of the rank, one after another.

@@ -8,8 +8,12 @@ import atexit
 import os
 import signal
 import threading
+from typing import Any
 
-_DEFAULT_HANDLERS = {signal.SIGTERM: signal.SIG_DFL, signal.SIGINT: signal.default_int_handler}
+_DEFAULT_HANDLERS: dict[int, Any] = {
+    signal.SIGTERM: signal.SIG_DFL,
+    signal.SIGINT: signal.default_int_handler,
+}
 
 _forking_thread = threading.local()
 

@@ -1,0 +1,64 @@
+"""The agent's preparations for a sudden loss, and its reaction to the coordinator's."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from tideover.node.buffers import BufferPool, get_capacity
+from tideover.node.control import ControlConnections
+from tideover.node.handshake import Credentials
+from tideover.node.network import Network, create_listener
+from tideover.node.rank_supervisor import RankSupervisor
+from tideover.node.tasks import Tasks
+from tideover.protocol import events
+from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import Leader
+
+PIECE_BYTES = 1 << 18
+
+
+def test_reset_by_a_closing_listener_is_reported_as_a_refusal():
+    async def connect_to_closing_listener():
+        received = asyncio.Queue()
+        network = Network(Credentials("job", "token"), timeout_seconds=60)
+        control = ControlConnections(network, Tasks(received.put_nowait), received.put_nowait)
+        with create_listener("127.0.0.1", 0) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            control.connect("out:1", Leader((1, 0), "node-0", address))
+            connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+        connection.close()
+        return await received.get()
+
+    assert asyncio.run(connect_to_closing_listener()) == events.Disconnected("out:1", True)
+
+
+@pytest.mark.parametrize(("budget_piece_count", "buffer_count"), [(18, 6), (17, 0)])
+def test_spare_reserves_two_bundles_if_the_budget_allows(
+    tmp_path, budget_piece_count, buffer_count
+):
+    pool = BufferPool(budget_piece_count * PIECE_BYTES, str(tmp_path))
+    context = SimpleNamespace(
+        settings=SimpleNamespace(parameters=Parameters(group_count=2, group_size=3)),
+        cache=SimpleNamespace(pool=pool),
+        tasks=SimpleNamespace(start=asyncio.run),
+    )
+    supervisor = RankSupervisor(context, fork_server=None, print_lines=None)
+    for group_bytes in (0, 3 * PIECE_BYTES, 4 * PIECE_BYTES):
+        supervisor.reserve_buffers(group_bytes)
+    assert pool.memory_bytes == buffer_count * get_capacity(PIECE_BYTES)
+
+
+def test_preloading_numba_starts_no_thread():
+    script = (
+        "import os, sys\n"
+        "from tideover.node.main import Program, preload_modules\n"
+        "preload_modules(Program('tideover.examples.stencil', True, ()))\n"
+        "print('numba' in sys.modules, len(os.listdir('/proc/self/task')))"
+    )
+    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment)
+    assert output == b"True 1\n"
