@@ -31,7 +31,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     label: PieceLabel
     step: int
     partial_line: bytes
-    global_generators: str
+    global_generators: bytes
     output_bytes: int
     state_bytes: int
 
@@ -57,7 +57,7 @@ class PieceWriter:
         output: Section,
         state: Section | None = None,
         partial_line: bytes = b"",
-        global_generators: str = "",
+        global_generators: bytes = b"",
     ) -> None:
         self.state_bytes = state.byte_count if state else 0
         header = PieceHeader(
