@@ -68,7 +68,7 @@ class OpenFileTracker:
     def check_files(self) -> None:
         """Flush the logs. Raise `ProgramError` for a file that a rollback could not restore."""
         with os.scandir(self._root) as entries:
-            if next(entries, None) is None and not self._log_paths:
+            if next(entries, None) is None and not self._known_files:
                 return
         previous_paths, self._log_paths = self._log_paths, {}
         for file in self.flush_files():
