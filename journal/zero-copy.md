@@ -56,6 +56,10 @@ array's size. With the caches emptied by the step, a typical rank needs 0.25 ms 
 state, 0.27 ms to check the open files, up to 0.2 ms to scan the output directory, 0.1 ms to remap
 and 0.05 ms to write the header. The two file checks are the remaining headroom.
 
+A second attempt skipped the search for open files while the output directory is empty, and encoded
+the global generators with msgspec: 1.09 ms (0.97 to 1.63) in one run on an 8-core machine. The first
+half was taken back, because a test showed that it misses an open log that a rollback has removed.
+
 Zero-copy allocates nothing more. The higher peak is probably an artefact: PSS is read one process
 at a time, and a pin between two readings counts a buffer 1/6 too high.
 

@@ -67,9 +67,6 @@ class OpenFileTracker:
 
     def check_files(self) -> None:
         """Flush the logs. Raise `ProgramError` for a file that a rollback could not restore."""
-        with os.scandir(self._root) as entries:
-            if next(entries, None) is None and not self._known_files:
-                return
         previous_paths, self._log_paths = self._log_paths, {}
         for file in self.flush_files():
             self._log_paths[file.descriptor, file.inode] = file.path
@@ -138,6 +135,9 @@ class OpenFileTracker:
         return streams
 
     def _find_writable_mapping(self) -> str | None:
+        with os.scandir(self._root) as entries:
+            if next(entries, None) is None:
+                return None
         # The kernel escapes only the newline character in this file.
         prefix = os.fsencode(self._prefix).replace(b"\n", b"\\012")
         mappings = Path("/proc/self/maps").read_bytes()
