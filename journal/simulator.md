@@ -65,6 +65,7 @@ chance that a step writes a file. Faults break and stall streams, and make a rep
 | 101456, 102712, 104284, 105356 | A full notice rolled back. | Copies of a hold were deferred to leave the link to the standby. A lagging shadow makes no copy, and its timeout ended after the deadline. | Nothing is deferred past a holder's last safe moment, unless the standby fetches that bundle. |
 | 116532 | Full notices on all nodes lost four steps. | The last safe moment counted a copy to a peer, but only the store was left. The shorter margin exposed it. | With no safe node, the margin includes the last measured upload. |
 | 146784 | A source died just before its switch, and the job rolled back just after it. | The broken connection was remembered by node, and outlived the route. | It is dropped when either of its instances is no longer routed. |
+| 183935 | One hang used up all three attempts and failed the job. | The node was cut off before it learnt of the removal, and its hung instance was reused at each reconnection. | A hung instance is never reused. |
 | 108298 | The checker blamed a reclaim for a suspension of all nodes. | Without a launcher, no entry showed the suspension. | An agent records a gap longer than the failure timeout. |
 
 ### From the tests on real processes
@@ -153,3 +154,4 @@ With live takeover, on 10 processes and fresh seeds, with fixes between the runs
 | 107,000 to 126,999 | 2 (one protocol bug, one false alarm) | 203 s |
 | 127,000 to 156,999 | 3 (one protocol bug, two false alarms) | 300 s |
 | 157,000 to 181,999 | 1 (a false alarm) | 204 s |
+| 182,000 to 191,999 | 1 (one protocol bug) | 66 s |

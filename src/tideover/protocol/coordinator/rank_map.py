@@ -18,11 +18,13 @@ class RankMap:
 
     Attributes:
         standbys: Per group, the instance that is being prepared to replace the routed one.
+        hung_ids: Instances that must not be reused if their node reconnects before it ends them.
     """
 
     def __init__(self, context: Context) -> None:
         self.plan = Plan(PlanHeader(), (None,) * context.parameters.group_count)
         self.standbys: dict[int, Route] = {}
+        self.hung_ids: set[str] = set()
         self._context = context
 
     @property
@@ -41,6 +43,7 @@ class RankMap:
     def clear(self) -> None:
         """Remove every instance."""
         self.standbys.clear()
+        self.hung_ids.clear()
         self.change(
             dict.fromkeys(self._context.groups),
             generation=self._context.create_epoch(),
@@ -100,7 +103,7 @@ class RankMap:
         Only such a node's report is certain: it has received no directive that could have
         removed the instance since.
         """
-        used_ids = {route.instance_id for _, route in self.list_all_routes()}
+        used_ids = {route.instance_id for _, route in self.list_all_routes()} | self.hung_ids
         return {
             instance.group: Route(instance.instance_id, member.node_id, member.node.address)
             for member in self._context.members.by_node.values()

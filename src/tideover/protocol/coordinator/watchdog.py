@@ -154,6 +154,7 @@ class Watchdog:
                     f"rank(s) {', '.join(map(str, progress.busy_ranks))} made no progress "
                     f"{location} for {timeout:g} s (raise --step-timeout if that is normal)"
                 )
+                self._map.hung_ids.add(route.instance_id)
                 if self._map.standbys.get(group) == route:
                     self._takeovers.discard_standby(group, message, may_retry=True)
                 else:
