@@ -155,3 +155,4 @@ With live takeover, on 10 processes and fresh seeds, with fixes between the runs
 | 127,000 to 156,999 | 3 (one protocol bug, two false alarms) | 300 s |
 | 157,000 to 181,999 | 1 (a false alarm) | 204 s |
 | 182,000 to 191,999 | 1 (one protocol bug) | 66 s |
+| 192,000 to 203,999 | 0 | 128 s |
