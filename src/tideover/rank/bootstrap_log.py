@@ -3,12 +3,11 @@
 import mmap
 import os
 
-import xxhash
-
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.replay import ReplayMismatchError
 from tideover.rank.messages import RankSpecification
 from tideover.rank.output_path import reject_output_path
+from tideover.store.digests import compute_piece_digest
 
 # Larger messages are fields, not paths.
 MAX_SEARCHED_BYTES = 1 << 20
@@ -45,7 +44,7 @@ class BootstrapLog:
             return
         log = memoryview(mmap.mmap(descriptor, specification.replay_bytes, prot=mmap.PROT_READ))
         os.close(descriptor)
-        digest = xxhash.xxh3_128_hexdigest(log)
+        digest = compute_piece_digest(log)
         if digest != specification.replay_digest or log[: len(label)] != label:
             raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
         self._reader = LogReader(log[len(label) :])
