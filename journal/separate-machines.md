@@ -30,5 +30,5 @@ The digest and all output files equalled those of `mpiexec` on another machine, 
 - `tideover check` found no violation, and could not verify one commit and two captures. The warned node
   exited during the store's outage, so its last event log entries were never written.
 - The paused coordinator woke, saw its members' connections close, and reported them all as lost before it
-  read the log. Agents now tell a deposed coordinator why they leave.
+  read the log. It now reads the log first (`simulator.md`).
 - A silent loss costs the 5 s failure timeout before anything else happens. That is most of a recovery.
