@@ -16,7 +16,7 @@ CPU time: a commit after 5 units, or 4.
 ## Changes
 
 The medians of three runs, measured on an otherwise idle machine. Rows 1 and 2a alternated in one
-session, and rows 2b and 3 in another.
+series, and rows 2b and 3 in another.
 
 | Version | Capture | Blocked | Wall time added | Capture to commit |
 |---|---|---|---|---|
