@@ -147,7 +147,9 @@ class Context:
         is_full = self._needs_full_survey
         period = parameters.heartbeat_seconds if is_full else parameters.failure_timeout_seconds / 2
         is_due = self.now - self._survey_issued_at >= period or self._log_read_since < self.woke_at
-        if self._survey is None and is_due:
+        # A recovery under a new coordinator may be waiting to learn which bundles are stored.
+        is_first = is_full and self.surveyed_since == -math.inf
+        if self._survey is None and (is_due or is_first):
             self._survey = instructions.Survey(
                 self.create_id(), None if is_full else (), tuple(checkpoint_ids) if is_full else ()
             )

@@ -275,8 +275,10 @@ class Coordinator:
         if output_commit is not None:
             self._orders.order_publication(output_commit)
         newest = context.log.tail.newest_commit
+        # A spare can find a new coordinator a little later than the nodes that run ranks.
+        has_met_spares = context.now - self._started_at >= context.parameters.heartbeat_seconds
         self._flush.advance(
-            is_paused=self._is_waiting and checkpoints.attempt is None,
+            is_paused=self._is_waiting and checkpoints.attempt is None and has_met_spares,
             is_last=context.outcome is not None or (newest is not None and newest.is_final),
         )
         self._orders.order_uploads(self._flush)
