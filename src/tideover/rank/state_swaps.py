@@ -24,7 +24,20 @@ from tideover.rank.state_origins import StateOrigins
 MAX_VARIABLE_COUNT = 50_000
 MAX_ITEM_COUNT = 1000
 _LIBRARIES = sys.stdlib_module_names | {"llvmlite", "numba", "numpy", "scipy"}
-_RUNTIME_PACKAGES = ("tideover.comm", "tideover.output", "tideover.rank")
+_RUNTIME_PACKAGES = tuple(
+    f"tideover.{name}"
+    for name in (
+        "analysis",
+        "cli",
+        "cluster",
+        "comm",
+        "node",
+        "output",
+        "protocol",
+        "rank",
+        "store",
+    )
+)
 
 
 class SwapCheck:
