@@ -12,13 +12,16 @@ from tideover.examples.grid import INTERIOR, HaloExchange
 def main(arguments: Sequence[str] | None = None) -> None:
     parser = driver.create_parser("stencil", __doc__, block_size=32, step_count=1000)
     parser.add_argument("--land", action="store_true", help="add coasts and a sea floor")
+    parser.add_argument(
+        "--copy-capture", action="store_true", help="let checkpoints copy the field, for comparison"
+    )
     options = parser.parse_args(arguments)
     job = tideover.init()
     block = driver.create_rank_block(job, parser, options)
     seed = np.uint64(options.seed)
 
     # Constants and scratch memory are not state: every process creates them in set-up.
-    levels = [block.create_field(), block.create_field()]
+    levels = [job.create_array(block.field_shape) for _ in range(2)]
     exchanges = [HaloExchange(job.comm, block, level) for level in levels]
     depths = np.full(block.shape[:2], block.shape[2], np.int64)
     kernels.fill_with_noise(levels[0], block.start, seed)
@@ -32,6 +35,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
         # The state alone determines which level is scratch, also after a restore.
         target_index = 1 if state["field"] is levels[0] else 0
         target, exchange = levels[target_index], exchanges[target_index]
+        if not options.copy_capture:
+            job.discard(target)
         # The checksum sets the growth rate, within the chaotic range of the logistic map.
         rate = 3.7 + 0.25 * (state["checksum"] >> 11) * 2.0**-53
         bit_sum = kernels.apply_stencil(state["field"], target, depths, rate)

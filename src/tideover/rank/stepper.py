@@ -5,8 +5,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import xxhash
-
 from tideover.errors import CorruptDataError
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
@@ -24,7 +22,9 @@ from tideover.rank.state import (
     record_origins,
     restore_state,
 )
+from tideover.rank.state_encoder import Placements
 from tideover.rank.state_swaps import SwapCheck
+from tideover.store.digests import compute_piece_digest
 
 
 class Stepper:
@@ -64,7 +64,7 @@ class Stepper:
 
     def run_first_step(self) -> None:
         """Run step 0, which every process runs before it loads a piece."""
-        swap_check = SwapCheck(self._advance, self._state)
+        swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
         self.run_step()
         swap_check.verify()
         record_origins(self._state, self._origins)
@@ -87,13 +87,13 @@ class Stepper:
             mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
             self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
 
-    def encode_state(self) -> EncodedState:
+    def encode_state(self, placements: Placements | None = None) -> EncodedState:
         """Describe the state as it is now."""
-        return encode_state(self._state, self._origins)
+        return encode_state(self._state, self._origins, placements)
 
-    def create_piece(self, checkpoint_id: str) -> PieceWriter:
+    def create_piece(self, checkpoint_id: str, state: EncodedState | None = None) -> PieceWriter:
         """Describe the state, the output directory and the unfinished line."""
-        encoded_state = self.encode_state()
+        encoded_state = state or self.encode_state()
         reject_output_path(encoded_state.header, self.specification.job_id, "the state")
         self.output.check_open_files()
         return PieceWriter(
@@ -108,7 +108,7 @@ class Stepper:
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
         """Verify a piece's digest and label."""
         buffer = buffer[: request.byte_count]
-        if xxhash.xxh3_128_hexdigest(buffer) != request.digest:
+        if compute_piece_digest(buffer) != request.digest:
             raise CorruptDataError(
                 f"the cached piece of rank {self.specification.rank} for checkpoint "
                 f"{request.checkpoint_id} does not match its digest"
