@@ -32,7 +32,10 @@ def test_squeeze_without_notices_revokes_and_resumes_from_the_store(job):
     job.start_workload(*SQUEEZE_OPTIONS, SHORT_TIMEOUT, nodes=8, boot_delays_s=[1, 2])
     job.wait_for_commit("store")
     status = job.wait_for_status(
-        lambda status: status.committed_step > status.store_step and status.nodes[0].replica_nodes
+        lambda status: (
+            status.committed_step > status.store_step
+            and any(node.replica_nodes for node in status.nodes)
+        )
     )
     first, *others = (node for node in status.nodes if node.replica_nodes)
     others.sort(key=lambda node: node.id not in first.replica_nodes)

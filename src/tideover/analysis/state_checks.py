@@ -41,7 +41,8 @@ def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
             )
         elif start_positions:
             start_id = None if start_positions[0] in launch_ids else start_positions[0]
-            _check_start_position(evidence, generation, start_id, verdict)
+            is_certain = evidence.are_all_logged_until(resumptions[0].time)
+            _check_start_position(evidence, generation, start_id, verdict, is_certain=is_certain)
     _check_loads(evidence, copies, verdict)
     _check_live_switches(evidence, verdict)
     revocation_count = check_revocations(evidence, copies, verdict)
@@ -119,7 +120,12 @@ def _check_instance_states(evidence: Evidence, verdict: Verdict) -> dict[Epoch, 
 
 
 def _check_start_position(
-    evidence: Evidence, generation: Epoch, position: str | None, verdict: Verdict
+    evidence: Evidence,
+    generation: Epoch,
+    position: str | None,
+    verdict: Verdict,
+    *,
+    is_certain: bool,
 ) -> None:
     """Ids are epochs, so they order a generation against the commits without any clock.
 
@@ -137,9 +143,12 @@ def _check_start_position(
         allowed_ids.append(newest_id)
         seen_ids.update(commit.checkpoint_id for commit in record.commits)
     if position not in allowed_ids:
-        verdict.violations.append(
+        # A hold inside the generation looks like its start if the entries before it are lost.
+        is_possible_hold = position is not None and parse_epoch(position) > generation
+        verdict.add_finding(
             f"generation {format_epoch(generation)} started from {position or 'the beginning'}, "
-            f"but the newest commit was {allowed_ids[0]}"
+            f"but the newest commit was {allowed_ids[0]}",
+            is_certain=is_certain or not is_possible_hold,
         )
 
 

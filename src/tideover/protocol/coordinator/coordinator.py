@@ -123,6 +123,15 @@ class Coordinator:
         else:
             context.output.append(history.NodeJoined(member_id=member.node_id))
         context.members.add(member)
+        has_no_plan = self._map.header.state == "waiting" and self._recovery.is_first_start
+        if (
+            self._has_adopted
+            and has_no_plan
+            and hello.report.state
+            and hello.report.state.instances
+        ):
+            # The ranks were only out of reach when this coordinator started.
+            self._has_adopted, self._started_at = False, now
         context.output.append(Send(connection_id, Ping()))
         self.handle(events.Received(connection_id, hello.report), now)
 

@@ -1,6 +1,7 @@
 """Chooses the commit to restore, and revokes commits of which a piece is lost."""
 
 from tideover.protocol.coordinator.context import Context
+from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import Commit
 
 
@@ -11,8 +12,8 @@ class RestorePoint:
         self._context = context
         # After a stop record no node of the earlier run is left, so waiting for one is useless.
         self._abandoned_ids = set(context.log.list_referenced_ids() if are_holders_gone else ())
-        self._missing_id: str | None = None
-        self._missing_since = self._watched_since = 0.0
+        # Since when each bundle is missing: by the clock, and in time spent watching heartbeats.
+        self._missing_since: dict[BundleKey, tuple[float, float]] = {}
 
     def is_settled(self) -> bool:
         """Return whether the log's newest commit, or the absence of any, may be acted on."""
@@ -29,7 +30,7 @@ class RestorePoint:
         ]
         is_unusable = commit.checkpoint_id in context.unusable_ids
         if not missing_groups and not is_unusable:
-            self._missing_id = None
+            self._missing_since.clear()
             # From now on, nodes of this run hold copies of it.
             self._abandoned_ids.discard(commit.checkpoint_id)
             return True
@@ -41,19 +42,22 @@ class RestorePoint:
         context = self._context
         timeout = context.parameters.failure_timeout_seconds
         watched_seconds = context.heartbeats.watched_seconds
-        if self._missing_id != commit.checkpoint_id:
-            self._missing_id = commit.checkpoint_id
-            self._missing_since, self._watched_since = context.now, watched_seconds
+        keys = [(commit.checkpoint_id, group) for group in missing_groups]
+        self._missing_since = {
+            key: self._missing_since.get(key, (context.now, watched_seconds)) for key in keys
+        }
         context.request_full_survey()
         wait_seconds = 0 if commit.checkpoint_id in self._abandoned_ids else 2 * timeout
-        is_surveyed = context.surveyed_since >= self._missing_since
-        if not is_surveyed or watched_seconds - self._watched_since < wait_seconds:
-            return False
         # A holder that is cut off but still writes heartbeats will be back.
         promised_keys = {
             key for heartbeat in context.heartbeats.list_alive() for key in heartbeat.bundles
         }
-        return any((commit.checkpoint_id, group) not in promised_keys for group in missing_groups)
+        return any(
+            key not in promised_keys
+            and context.surveyed_since >= since
+            and watched_seconds - watched_since >= wait_seconds
+            for key, (since, watched_since) in self._missing_since.items()
+        )
 
     def _revoke(self, commit: Commit, missing_groups: list[int]) -> None:
         context = self._context
