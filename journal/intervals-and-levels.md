@@ -25,7 +25,11 @@ log carries the observed time and loss count, so a new coordinator continues the
 come from how many steps the ranks are ahead of each commit: restarting them at each hand-over would
 starve the flush on a small cluster, where the coordinator's node is reclaimed often.
 
-The 2% is an assumption, not a measurement. With a fixed `--checkpoint-interval` the store interval is
+The 2% was a guess for both levels, and too low. With zero-copy capture it made a checkpoint look free, and
+the scaled lab took one every 3.4 s at a measured 43 ms each, 17% of the commit latency. A flush cost 3.6% of
+its duration (16 ranks on 8 cores). The shares are now 15% and 4%, which gives the lab 450 s and 22 minutes.
+
+With a fixed `--checkpoint-interval` the store interval is
 capped at ten checkpoints, because a user who asks for frequent checkpoints expects the store to follow.
 
 A checkpoint is taken right after step 0. It makes every later loss a rollback in place, and it measures

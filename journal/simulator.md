@@ -156,3 +156,13 @@ With live takeover, on 10 processes and fresh seeds, with fixes between the runs
 | 157,000 to 181,999 | 1 (a false alarm) | 204 s |
 | 182,000 to 191,999 | 1 (one protocol bug) | 66 s |
 | 192,000 to 203,999 | 0 | 128 s |
+
+## Seeds 300,000 to 399,999
+
+Three failed, after 200,000 earlier ones had been mended.
+
+| Seed | Cause |
+|---|---|
+| 345450 | A wrongful revocation. The wait for silent holders began with the first missing bundle, so bundles that went missing later got none. Each now has its own. |
+| 381342 | A delegate that was cut off from everyone started with an empty plan, and relaunched the ranks that came back. It now adopts them. |
+| 360297 | A false alarm of the checker: with a node's last entries lost, a hold looked like the start of a generation. |

@@ -11,7 +11,9 @@ PRIOR_SECONDS_PER_SUDDEN_LOSS = 48_000.0
 PRIOR_SECONDS_PER_COPY_LOSS = 86_400.0
 
 # Background replication and flushing slow the ranks by about this share of their duration.
-BACKGROUND_COST_SHARE = 0.02
+# See journal/intervals-and-levels.md.
+REPLICATION_COST_SHARE = 0.15
+FLUSH_COST_SHARE = 0.04
 MINIMUM_COST_SECONDS = 0.001
 # With a fixed checkpoint interval, the store is at most this many checkpoints behind.
 CHECKPOINTS_PER_FLUSH = 10
@@ -40,7 +42,7 @@ def compute_checkpoint_interval(
     """Return the time between cuts. With the commit latency, it stays below `max_loss_seconds`."""
     interval = parameters.checkpoint_interval_seconds
     if interval is None:
-        cost = max(MINIMUM_COST_SECONDS, pause_seconds + BACKGROUND_COST_SHARE * latency_seconds)
+        cost = max(MINIMUM_COST_SECONDS, pause_seconds + REPLICATION_COST_SHARE * latency_seconds)
         interval = compute_daly_interval(cost, seconds_per_loss)
     return max(0.0, min(interval, 0.8 * parameters.max_loss_seconds - 2 * latency_seconds))
 
@@ -49,7 +51,7 @@ def compute_store_interval(parameters: Parameters, flush_seconds: float) -> floa
     """Return the time between the starts of flushes. The store is idle at least half of it."""
     if parameters.store_interval_seconds is not None:
         return parameters.store_interval_seconds
-    cost = max(MINIMUM_COST_SECONDS, BACKGROUND_COST_SHARE * flush_seconds)
+    cost = max(MINIMUM_COST_SECONDS, FLUSH_COST_SHARE * flush_seconds)
     interval = compute_daly_interval(cost, PRIOR_SECONDS_PER_COPY_LOSS / parameters.time_scale)
     if parameters.checkpoint_interval_seconds is not None:
         interval = min(interval, CHECKPOINTS_PER_FLUSH * parameters.checkpoint_interval_seconds)
