@@ -159,10 +159,11 @@ With live takeover, on 10 processes and fresh seeds, with fixes between the runs
 
 ## Seeds 300,000 to 399,999
 
-Three failed, after 200,000 earlier ones had been mended.
+Four failed, after 200,000 earlier ones had been mended.
 
 | Seed | Cause |
 |---|---|
 | 345450 | A wrongful revocation. The wait for silent holders began with the first missing bundle, so bundles that went missing later got none. Each now has its own. |
 | 381342 | A delegate that was cut off from everyone started with an empty plan, and relaunched the ranks that came back. It now adopts them. |
 | 360297 | A false alarm of the checker: with a node's last entries lost, a hold looked like the start of a generation. |
+| 312442 | Another: with the entry about a stop lost, the time until the resume was charged to a reclaim. |

@@ -220,6 +220,9 @@ def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[s
                 faults.append(("", entry.time, entry.time + (entry.duration_seconds or 0.0)))
             case InstanceEnded() if entry.reason not in _ORDERLY_ENDS:
                 faults.append(("", entry.time, entry.time))
+            # The coordinator's own entry about the end of the run may be lost.
+            case NodeExited(reason="failed" | "stopped"):
+                faults.append(("", entry.time, entry.time))
             case JobEnded() | Problem() | BundleReleased(is_corrupt=True):
                 faults.append(("", entry.time, entry.time))
     return faults
