@@ -5,15 +5,14 @@ replayed, and `finish`, which records or replays the result.
 """
 
 import pickle
-import struct
 from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 
 from tideover.comm.collectives import Reduction
 from tideover.comm.datatypes import (
-    DOUBLE,
     IN_PLACE,
     Datatype,
     parse_blocks,
@@ -22,11 +21,11 @@ from tideover.comm.datatypes import (
 )
 from tideover.comm.messages import OperationCode, Payload, create_signature
 from tideover.comm.operations import (
-    DOUBLE_SUM,
     IMMUTABLE_TYPES,
     SUM,
     SYNCHRONIZATION,
     Op,
+    create_bytes_reduction,
     create_object_reduction,
     encode_object,
 )
@@ -38,9 +37,9 @@ ObjectOperation = Op | Callable[[Any, Any], Any]
 
 # Partial results of this size stay in the cache and below malloc's mmap threshold.
 _SEGMENT_BYTES = 112 * 1024
-_DOUBLE = struct.Struct("=d")
+# Up to this size, Allreduce combines bytes instead of arrays.
+_SMALL_REDUCTION_BYTES = 128
 _BARRIER_SIGNATURE = create_signature("Barrier")
-_DOUBLE_SUM_SIGNATURE = create_signature("Allreduce", -1, 8, DOUBLE.element_type, SUM.code)
 
 
 class CollectiveCalls(PointToPoint):
@@ -67,10 +66,10 @@ class CollectiveCalls(PointToPoint):
     def Allreduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
         view, output, datatype = _parse_reduction_buffers("Allreduce", sendbuf, recvbuf)
         collectives = self._collectives
-        if op is SUM and datatype is DOUBLE and len(view) == 8:
-            if collectives.begin(_DOUBLE_SUM_SIGNATURE):
-                total = collectives.allreduce(_DOUBLE.unpack(view)[0], DOUBLE_SUM)
-                _DOUBLE.pack_into(output, 0, total)
+        if 0 < len(view) <= _SMALL_REDUCTION_BYTES and type(op) is Op and op.is_predefined:
+            signature, small_reduction = _prepare_small_allreduce(op, datatype, len(view))
+            if collectives.begin(signature):
+                output[:] = collectives.allreduce(view.tobytes(), small_reduction)
         elif reduction := self._begin_reduction("Allreduce", -1, view, datatype, op):
             # A user's function may treat the buffer as a whole, so it is not segmented.
             if len(view) <= _SEGMENT_BYTES or not op.is_predefined:
@@ -317,6 +316,12 @@ class CollectiveCalls(PointToPoint):
         if not 0 <= root < self.size:
             raise ProgramError(f"Invalid root={root}: the communicator has {self.size} ranks.")
         return bool(root == self.rank)
+
+
+@lru_cache(maxsize=256)
+def _prepare_small_allreduce(op: Op, datatype: Datatype, size: int) -> tuple[bytes, Reduction]:
+    signature = create_signature("Allreduce", -1, size, datatype.element_type, op.code)
+    return signature, create_bytes_reduction(op, datatype, size)
 
 
 def _create_buffer_signature(

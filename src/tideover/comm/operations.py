@@ -3,6 +3,7 @@
 import operator
 import pickle
 import struct
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -62,19 +63,11 @@ def _encode_doubles(values: list[float]) -> bytes:
     return struct.pack(f"={len(values)}d", *values)
 
 
-def _decode_doubles(payload: Payload) -> list[float]:
-    if len(payload) == 8:
-        return [*_DOUBLE.unpack(payload)]
-    return [*struct.unpack(f"={len(payload) // 8}d", payload)]
-
-
 def _encode_arrays(values: list[Any]) -> Payload:
     array: Any = values[0] if len(values) == 1 else np.concatenate(values)
     return pickle.PickleBuffer(array).raw()
 
 
-# The sum of one double per rank, with Python floats instead of arrays.
-DOUBLE_SUM = Reduction(operator.add, _encode_doubles, _decode_doubles)
 # Carries only the fact that ranks have arrived.
 SYNCHRONIZATION = Reduction(
     operator.or_, lambda values: bytes(len(values)), lambda payload: [*payload]
@@ -151,6 +144,51 @@ class Op:
                 "Use another datatype, or the lowercase method for Python objects."
             )
         return Reduction(self._combine_arrays, _encode_arrays, decode)
+
+
+def create_bytes_reduction(op: Op, datatype: Datatype, size: int) -> Reduction:
+    """Return the reduction of `bytes` values of `size` bytes, for a predefined `op`.
+
+    Such values need no encoding, which for small buffers costs more than the operation.
+    """
+    dtype = datatype.dtype
+    combine_arrays = op.create_array_reduction(datatype, size // datatype.size).combine
+
+    def combine(left: bytes, right: bytes) -> Any:
+        return combine_arrays(np.frombuffer(left, dtype), np.frombuffer(right, dtype)).tobytes()
+
+    def decode(payload: Any) -> list[Any]:
+        if len(payload) == size:
+            return [payload]
+        return [payload[start : start + size] for start in range(0, len(payload), size)]
+
+    if op is SUM and dtype.kind in "iu":
+        return Reduction(_create_integer_sum(datatype.size, size), b"".join, decode)
+    if op is SUM and dtype == np.float64 and size == 8:
+        return Reduction(_add_doubles, b"".join, decode)
+    return Reduction(combine, b"".join, decode)
+
+
+def _add_doubles(left: bytes, right: bytes) -> bytes:
+    return _DOUBLE.pack(_DOUBLE.unpack(left)[0] + _DOUBLE.unpack(right)[0])
+
+
+def _create_integer_sum(item_size: int, size: int) -> Combine:
+    """Return a wrapping sum of all items in one addition of Python integers.
+
+    Each item's highest bit is added separately, by XOR, so that no carry reaches the next item.
+    """
+    item_bit_count = 8 * item_size
+    high_mask = sum(1 << (end - 1) for end in range(item_bit_count, 8 * size + 1, item_bit_count))
+    low_mask = (1 << 8 * size) - 1 - high_mask
+    from_bytes, byte_order = int.from_bytes, sys.byteorder
+
+    def add_items(left: bytes, right: bytes) -> bytes:
+        x, y = from_bytes(left, byte_order), from_bytes(right, byte_order)
+        total = ((x & low_mask) + (y & low_mask)) ^ ((x ^ y) & high_mask)
+        return total.to_bytes(size, byte_order)
+
+    return add_items
 
 
 def _keep_dtype(function: np.ufunc) -> Combine:
