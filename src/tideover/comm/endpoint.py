@@ -22,6 +22,7 @@ from tideover.comm.messages import (
     create_signature,
     describe_step,
 )
+from tideover.comm.polling import PollingPolicy
 from tideover.comm.replay import Recorder, Replayer
 from tideover.comm.shared_memory import GroupChannels, fence_memory
 from tideover.errors import ProgramError
@@ -29,12 +30,7 @@ from tideover.errors import ProgramError
 BLOCKED_REPORT_SECONDS = 1.0
 # A waiting rank polls for this long before it sleeps, which avoids the wake-up latency.
 POLL_SECONDS = 0.01
-# A yield that lasts longer gave the core to a busy thread. Polling would then lose a time slice
-# per message, so the rank sleeps instead for a multiple of that time. See journal/transport.md.
-_CONTENDED_YIELD_SECONDS = 0.0005
-_POLL_SUSPENSION_FACTOR = 16
-_MAX_POLL_SUSPENSION_SECONDS = 0.25
-_DIRECT_POLLS = range(64)
+_DIRECT_POLLS = range(128)
 _PREDICATE_INTERVAL_SECONDS = 0.05
 _MAX_EVENT_COUNT = 32
 
@@ -74,7 +70,7 @@ class Endpoint:
         self._epoll = select.epoll()
         self._epoll.register(self._control_descriptor, select.EPOLLIN)
         self._staging_buffer = allocate_buffer(STAGING_BUFFER_BYTES)
-        self._poll_resume_time = 0.0
+        self._polling = PollingPolicy()
         self._reset()
 
     def _reset(self) -> None:
@@ -245,13 +241,15 @@ class Endpoint:
 
     def wait_for_receive(self, receive: Receive) -> None:
         """Like `wait`, but first poll only the source's link, which has the lowest latency."""
+        polling = self._polling
+        polling.is_waiting = False
         link = self._receive_links.get(receive.source)
         if link is not None and not self._backlog:
             for _ in _DIRECT_POLLS:
                 has_moved = link.read()
                 if receive.is_complete:
                     return
-                if not (has_moved or self._yield_core()):
+                if not (has_moved or polling.pause()):
                     break
         self.wait(receive)
 
@@ -259,7 +257,8 @@ class Endpoint:
         self, source: int, context: int, tag: int, signature: bytes, buffer: memoryview | None
     ) -> Payload:
         """Return the payload of a collective's message, which is `buffer` if one is given."""
-        matcher = self.matcher
+        matcher, polling = self.matcher, self._polling
+        polling.is_waiting = False
         link = self._receive_links.get(source)
         # Collectives block, so no posted receive can compete: the matcher is not needed.
         if link is not None and buffer is None and not self._backlog:
@@ -272,7 +271,7 @@ class Endpoint:
                     matcher.matched_counts[source] += 1
                     matcher.arrived_counts[source] += 1
                     return taken_payload
-                if not self._yield_core():
+                if not polling.pause():
                     break
         receive = Receive(source, context, tag, buffer, signature)
         matcher.post(receive)
@@ -292,9 +291,12 @@ class Endpoint:
     def wait_for_progress(self, describe: Callable[[], str]) -> None:
         """Block until bytes move. `describe` names the blocked call."""
         start_time = time.monotonic()
-        while time.monotonic() - start_time < POLL_SECONDS and self._yield_core():
+        polling = self._polling
+        while time.monotonic() - start_time < POLL_SECONDS and polling.pause():
             if self.poll():
+                polling.is_waiting = False
                 return
+        polling.is_waiting = False
         while (timeout := start_time + BLOCKED_REPORT_SECONDS - time.monotonic()) > 0:
             if self._sleep(timeout):
                 return
@@ -305,19 +307,6 @@ class Endpoint:
                 pass
         finally:
             self._host.report_blocked(None)
-
-    def _yield_core(self) -> bool:
-        """Let other threads run between two polls. Return False if polling is suspended."""
-        start_time = time.monotonic()
-        if start_time < self._poll_resume_time:
-            return False
-        os.sched_yield()
-        end_time = time.monotonic()
-        if end_time - start_time > _CONTENDED_YIELD_SECONDS:
-            self._poll_resume_time = end_time + min(
-                _POLL_SUSPENSION_FACTOR * (end_time - start_time), _MAX_POLL_SUSPENSION_SECONDS
-            )
-        return True
 
     def _sleep(self, timeout: float | None) -> bool:
         """Wait for one event of any kind, and return whether bytes moved."""
