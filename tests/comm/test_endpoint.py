@@ -14,6 +14,7 @@ from tideover.comm import endpoint as endpoint_module
 from tideover.comm import mpi
 from tideover.comm.communicator import WORLD_CONTEXT
 from tideover.comm.endpoint import Endpoint
+from tideover.comm.polling import PollingPolicy
 from tideover.comm.shared_memory import GroupChannels
 from tideover.errors import ProgramError
 
@@ -324,7 +325,7 @@ def test_wait_until_serves_control_when_not_attached():
 
 @pytest.mark.parametrize("group_size", [2, 6])
 def test_no_wake_up_is_lost_when_ranks_never_poll(group_size, monkeypatch):
-    monkeypatch.setattr(Endpoint, "_yield_core", lambda self: False)
+    monkeypatch.setattr(PollingPolicy, "pause", lambda self: False)
     # A lost wake-up then blocks until the harness's timeout.
     monkeypatch.setattr(endpoint_module, "BLOCKED_REPORT_SECONDS", 0)
 

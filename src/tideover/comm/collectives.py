@@ -6,8 +6,8 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 from tideover.comm.endpoint import Endpoint
-from tideover.comm.messages import NO_SIGNATURE, Payload
-from tideover.comm.topology import Merge, Topology
+from tideover.comm.messages import NO_SIGNATURE, Envelope, Payload
+from tideover.comm.topology import AllreducePlan, Merge, Topology
 
 # A larger block travels as a message of its own instead of being copied into a bundle.
 _BUNDLE_LIMIT_BYTES = 1 << 15
@@ -31,17 +31,36 @@ class Collectives:
         self._size = len(members)
         self._context = context + 1
         self._signature = NO_SIGNATURE
+        self._envelope: Envelope = (0, 0, 0, NO_SIGNATURE)
         self.sequence_number = 0
 
     @cached_property
     def _topology(self) -> Topology:
         return Topology(self._members, self._rank, self._endpoint.group_size)
 
+    @cached_property
+    def _allreduce_plan(self) -> AllreducePlan:
+        """The plan in world ranks."""
+        merges, parent, children = self._topology.allreduce_plan
+        return AllreducePlan(
+            self._translate_merges(merges),
+            None if parent is None else self._members[parent],
+            [self._members[child] for child in children],
+        )
+
+    @cached_property
+    def _reduce_merges(self) -> list[Merge]:
+        return self._translate_merges(self._topology.reduce_merges)
+
+    def _translate_merges(self, merges: list[Merge]) -> list[Merge]:
+        return [merge._replace(peer=self._members[merge.peer]) for merge in merges]
+
     def begin(self, signature: bytes) -> bool:
         """Number the call within its step. Return whether it runs live instead of from a log."""
         matcher, context = self._endpoint.matcher, self._context
         self.sequence_number = sequence_number = matcher.collective_counts.get(context, 0)
         self._signature = signature
+        self._envelope = (matcher.step, context, sequence_number, signature)
         matcher.collective_counts[context] = sequence_number + 1
         matcher.recent_collectives.append((context, sequence_number, signature))
         return not self._endpoint.is_replaying
@@ -58,20 +77,21 @@ class Collectives:
         return result
 
     def allreduce(self, value: Any, reduction: Reduction) -> Any:
-        merges, parent, children = self._topology.allreduce_plan
+        merges, parent, children = self._allreduce_plan
+        endpoint, envelope = self._endpoint, self._envelope
         values = self._merge([value], merges, reduction) if merges else [value]
         if parent is not None:
-            self._send(parent, reduction.encode(values))
-            payload = self._receive(parent)
+            endpoint.send_collective((parent,), envelope, reduction.encode(values))
+            payload = endpoint.receive_collective(parent, envelope, None, True)
         elif children:
             payload = reduction.encode(values)
-        for child in children:
-            self._send(child, payload)
+        if children:
+            endpoint.send_collective(children, envelope, payload)
         return values[0] if parent is None else reduction.decode(payload)[0]
 
     def reduce(self, value: Any, reduction: Reduction, root: int) -> Any:
         """Return the result on `root`, and None elsewhere."""
-        values = self._merge([value], self._topology.reduce_merges, reduction)
+        values = self._merge([value], self._reduce_merges, reduction)
         parent = self._topology.parent
         if parent is None and root == 0:
             return values[0]
@@ -201,28 +221,23 @@ class Collectives:
         return [held[source, self._rank] for source in range(self._size)]
 
     def _merge(self, values: list[Any], merges: list[Merge], reduction: Reduction) -> list[Any]:
+        """The peers of `merges` are world ranks."""
         combine, encode, decode = reduction
+        endpoint, envelope = self._endpoint, self._envelope
         for peer, is_exchange, is_peer_left, indices in merges:
             if is_exchange:
-                self._send(peer, encode(values))
-            received = decode(self._receive(peer))
+                endpoint.send_collective((peer,), envelope, encode(values))
+            received = decode(endpoint.receive_collective(peer, envelope, None, is_exchange))
             values = received + values if is_peer_left else values + received
             for index in indices:
                 values[index] = combine(values[index], values.pop(index + 1))
         return values
 
     def _send(self, peer: int, payload: Payload) -> None:
-        # Waiting cannot deadlock: a waiting endpoint also receives, with or without a receive.
-        send = self._endpoint.start_send(
-            self._members[peer], self._context, self.sequence_number, self._signature, payload
-        )
-        if send is not None:
-            self._endpoint.wait(send)
+        self._endpoint.send_collective((self._members[peer],), self._envelope, payload)
 
     def _receive(self, peer: int, buffer: memoryview | None = None) -> Payload:
-        return self._endpoint.receive_collective(
-            self._members[peer], self._context, self.sequence_number, self._signature, buffer
-        )
+        return self._endpoint.receive_collective(self._members[peer], self._envelope, buffer)
 
     def _send_blocks(self, peer: int, blocks: Sequence[Payload]) -> None:
         for message in _pack_blocks(blocks):

@@ -6,6 +6,7 @@ from pickle import PickleBuffer
 from typing import Any
 
 import numpy as np
+from numpy import ndarray  # Faster than an attribute of a module that defines __getattr__.
 
 from tideover.comm.messages import ELEMENT_TYPE_NAMES
 from tideover.comm.unsupported import DATATYPE_ALTERNATIVES, add_unsupported_methods
@@ -90,7 +91,7 @@ def parse_buffer(specification: Any, is_output: bool = False) -> tuple[memoryvie
 
     Every item after the buffer is optional, and count and displacement may form a pair.
     """
-    if type(specification) is np.ndarray:
+    if type(specification) is ndarray:
         try:
             view = PickleBuffer(specification).raw()  # type: ignore[arg-type, unused-ignore]
             if not (is_output and view.readonly):

@@ -5,7 +5,7 @@ import select
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from itertools import compress
 from operator import ne
 from typing import Protocol
@@ -15,6 +15,7 @@ from tideover.comm.matching import Matcher
 from tideover.comm.messages import (
     BETWEEN_STEPS,
     HEADER,
+    Envelope,
     Payload,
     Receive,
     Send,
@@ -30,7 +31,8 @@ from tideover.errors import ProgramError
 BLOCKED_REPORT_SECONDS = 1.0
 # A waiting rank polls for this long before it sleeps, which avoids the wake-up latency.
 POLL_SECONDS = 0.01
-_DIRECT_POLLS = range(128)
+_DIRECT_POLL_COUNT = 128
+_OPEN_RECEIVE_INTERVAL = 8  # In direct polls.
 _PREDICATE_INTERVAL_SECONDS = 0.05
 _MAX_EVENT_COUNT = 32
 
@@ -245,7 +247,7 @@ class Endpoint:
         polling.is_waiting = False
         link = self._receive_links.get(receive.source)
         if link is not None and not self._backlog:
-            for _ in _DIRECT_POLLS:
+            for _ in range(_DIRECT_POLL_COUNT):
                 has_moved = link.read()
                 if receive.is_complete:
                     return
@@ -253,31 +255,61 @@ class Endpoint:
                     break
         self.wait(receive)
 
+    def send_collective(
+        self, destinations: Iterable[int], envelope: Envelope, payload: Payload
+    ) -> None:
+        """Send a collective's message to each world rank, and wait until `payload` is reusable."""
+        step, context, tag, signature = envelope
+        header = _pack_header(step, context, tag, len(payload), signature)
+        for destination in destinations:
+            link = self._send_links.get(destination) or self._open_link(destination)
+            self._sent_counts[destination] += 1
+            send = link.send(header, payload)
+            if send is not None:
+                # Waiting cannot deadlock: a waiting endpoint also receives.
+                self._backlog.add(link)
+                self.wait(send)
+
     def receive_collective(
-        self, source: int, context: int, tag: int, signature: bytes, buffer: memoryview | None
+        self,
+        source: int,
+        envelope: Envelope,
+        buffer: memoryview | None = None,
+        is_reply: bool = False,
     ) -> Payload:
-        """Return the payload of a collective's message, which is `buffer` if one is given."""
-        matcher, polling = self.matcher, self._polling
-        polling.is_waiting = False
+        """Return the payload of a collective's message, which is `buffer` if one is given.
+
+        No rank waits for this one until a reply arrives, so that time serves the open receives.
+        """
+        matcher = self.matcher
         link = self._receive_links.get(source)
+        self._polling.is_waiting = False
         # Collectives block, so no posted receive can compete: the matcher is not needed.
         if link is not None and buffer is None and not self._backlog:
             unexpected = matcher.unexpected[source]
-            for _ in _DIRECT_POLLS:
-                if unexpected:
-                    break
-                taken_payload = link.take(matcher.step, context, tag, signature)
+            poll_count = 0
+            while not unexpected and poll_count < _DIRECT_POLL_COUNT:
+                taken_payload = link.take(envelope)
                 if taken_payload is not None:
                     matcher.matched_counts[source] += 1
                     matcher.arrived_counts[source] += 1
                     return taken_payload
-                if not polling.pause():
+                if is_reply and self.open_receives and not poll_count % _OPEN_RECEIVE_INTERVAL:
+                    self._read_open_receives(source)
+                elif not self._polling.pause():
                     break
+                poll_count += 1
+        _, context, tag, signature = envelope
         receive = Receive(source, context, tag, buffer, signature)
         matcher.post(receive)
         self.wait(receive)
         payload: Payload = receive.buffer
         return payload
+
+    def _read_open_receives(self, excluded_source: int) -> None:
+        for source in {receive.source for receive in self.open_receives if not receive.is_complete}:
+            if source != excluded_source and (link := self._receive_links.get(source)) is not None:
+                link.read()
 
     def poll(self) -> bool:
         """Move the bytes that can move without blocking, and return whether any did."""

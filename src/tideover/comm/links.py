@@ -7,7 +7,7 @@ from abc import ABC, abstractmethod
 from collections import deque
 
 from tideover.comm.matching import Matcher
-from tideover.comm.messages import HEADER, Payload, Receive, Send, allocate_buffer
+from tideover.comm.messages import HEADER, Envelope, Payload, Receive, Send, allocate_buffer
 from tideover.comm.shared_memory import (
     CACHE_LINE_BYTES,
     IS_WEAKLY_ORDERED,
@@ -21,6 +21,7 @@ STAGING_BUFFER_BYTES = 1 << 15
 _HEADER_SIZE = HEADER.size
 _unpack_header = HEADER.unpack_from
 _ALIGNMENT_MASK = CACHE_LINE_BYTES - 1
+_POSITION_MASK = ~_ALIGNMENT_MASK
 # Up to this size, joining header and payload costs less than sendmsg.
 _JOIN_LIMIT_BYTES = 1 << 14
 _SEND_FLAGS = int(socket.MSG_NOSIGNAL)
@@ -45,10 +46,10 @@ class Link(ABC):
         """Pass what has arrived to the matcher. Return whether bytes moved."""
 
     @abstractmethod
-    def take(self, step: int, context: int, tag: int, signature: bytes) -> bytes | None:
-        """Return the payload of the next message if it is small, whole and has this header.
+    def take(self, envelope: Envelope) -> bytes | None:
+        """Return the payload of the next message if it is small, whole and has this envelope.
 
-        Otherwise act like `read`. The caller accounts for a returned message.
+        Pass other messages to the matcher. The caller accounts for a returned message.
         """
 
     @abstractmethod
@@ -149,11 +150,13 @@ class RingLink(Link):
         return None
 
     def _write(self, header: bytes, payload: Payload) -> int:
-        if len(payload) > self._chunk_size:
-            payload = payload[: self._chunk_size]
-        size = len(header) + len(payload)
+        size = len(payload)
+        if size > self._chunk_size:
+            size = self._chunk_size
+            payload = payload[:size]
+        size += len(header)
         position = self._write_position
-        next_position = (position + size + _ALIGNMENT_MASK) & ~_ALIGNMENT_MASK
+        next_position = (position + size + _ALIGNMENT_MASK) & _POSITION_MASK
         words = self._words
         if next_position > self._write_limit:
             self._write_limit = words[self._peer_read_word] + self._capacity
@@ -162,7 +165,7 @@ class RingLink(Link):
             if IS_WEAKLY_ORDERED:
                 fence_memory()
         start = self._outgoing_offset + position % self._capacity
-        if size <= 1024:
+        if size <= 4096:
             self._memory[start : start + size] = header + payload
         else:
             payload_start = start + len(header)
@@ -176,7 +179,8 @@ class RingLink(Link):
             self._wake_peer()
         return size
 
-    def read(self) -> bool:
+    def read(self, is_single: bool = False) -> bool:
+        """With `is_single`, stop after one record."""
         write_position = self._words[self._peer_write_word]
         position = self._read_position
         if position == write_position:
@@ -206,12 +210,14 @@ class RingLink(Link):
                 size = min(message.size - offset, self._chunk_size)
                 message.buffer[offset : offset + size] = self._view[start : start + size]
                 self._advance_incoming(message, size)
-            self._read_position = position = (position + size + _ALIGNMENT_MASK) & ~_ALIGNMENT_MASK
+            self._read_position = position = (position + size + _ALIGNMENT_MASK) & _POSITION_MASK
             if position >= self._next_release_position:
                 self._release_space(position)
+            if is_single:
+                break
         return True
 
-    def take(self, step: int, context: int, tag: int, signature: bytes) -> bytes | None:
+    def take(self, envelope: Envelope) -> bytes | None:
         position = self._read_position
         if position == self._words[self._peer_write_word]:
             return None
@@ -219,17 +225,16 @@ class RingLink(Link):
             fence_memory()
         start = self._incoming_ring_offset + position % self._capacity
         if self.incoming is None:
-            header = _unpack_header(self._memory, start)
-            size = header[3]
-            if header == (step, context, tag, size, signature) and size <= self._chunk_size:
+            step, context, tag, size, signature = _unpack_header(self._memory, start)
+            if (step, context, tag, signature) == envelope and size <= self._chunk_size:
                 size += _HEADER_SIZE
                 payload = self._memory[start + _HEADER_SIZE : start + size]
-                position = (position + size + _ALIGNMENT_MASK) & ~_ALIGNMENT_MASK
+                position = (position + size + _ALIGNMENT_MASK) & _POSITION_MASK
                 self._read_position = position
                 if position >= self._next_release_position:
                     self._release_space(position)
                 return payload
-        self.read()
+        self.read(True)
         return None
 
     def _release_space(self, position: int) -> None:
@@ -291,12 +296,12 @@ class SocketLink(Link):
             self._parse_staged(header_size + received_size)
         return received_size > 0
 
-    def take(self, step: int, context: int, tag: int, signature: bytes) -> bytes | None:
+    def take(self, envelope: Envelope) -> bytes | None:
         if self.incoming is not None or self._partial_header:
             self.read()
         elif end := self._receive_into(self._staging_buffer):
-            header = (step, context, tag, end - _HEADER_SIZE, signature)
-            if _unpack_header(self._staging_buffer) == header:
+            step, context, tag, size, signature = _unpack_header(self._staging_buffer)
+            if (step, context, tag, signature) == envelope and size == end - _HEADER_SIZE:
                 return self._staging_buffer[_HEADER_SIZE:end].tobytes()
             self._parse_staged(end)
         return None

@@ -56,6 +56,8 @@ class OperationCode(IntEnum):
 
 
 Payload = bytes | memoryview
+# The header of a collective's messages without the size: step, context, tag and signature.
+Envelope = tuple[int, int, int, bytes]
 
 
 def create_signature(

@@ -85,7 +85,14 @@ class PointToPoint:
     def Irecv(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Request:
         if source == PROC_NULL:
             return Request(self)
-        return self._create_receive_request(parse_buffer(buf, True)[0], source, tag)
+        view = parse_buffer(buf, True)[0]
+        endpoint = self._endpoint
+        if not (0 <= source < self.size and 0 <= tag <= TAG_UPPER_BOUND and endpoint.log is None):
+            return self._create_receive_request(view, source, tag)
+        receive = Receive(self._members[source], self._context, tag, view, NO_SIGNATURE)
+        endpoint.matcher.post(receive)
+        endpoint.open_receives.add(receive)
+        return Request(self, receive, tag)
 
     def irecv(self, buf: Any = None, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Request:
         if source == PROC_NULL:

@@ -97,7 +97,21 @@ class Request:
         return None
 
     def Wait(self, status: Status | None = None) -> bool:
-        self.wait(status)
+        comm, operation = self._comm, self._operation
+        if status is None and operation is None:
+            self._comm = None
+        elif (
+            status is None
+            and comm is not None
+            and type(operation) is Receive
+            and (endpoint := comm._endpoint).log is None
+        ):
+            self._comm = self._operation = None
+            endpoint.open_receives.discard(operation)
+            if not operation.is_complete:
+                endpoint.wait_for_receive(operation)
+        else:
+            self.wait(status)
         return True
 
     def test(self, status: Status | None = None) -> tuple[bool, Any]:
