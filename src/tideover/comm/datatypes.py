@@ -73,8 +73,9 @@ DATATYPES_BY_TYPECHAR = {
     typechar: DATATYPES_BY_NAME[names.split()[0]] for typechar, names in _NAMES_BY_TYPECHAR.items()
 }
 DOUBLE = DATATYPES_BY_NAME["DOUBLE"]
+# The keys are NumPy's canonical dtypes, which a lookup finds by identity. Comparing is slow.
 _DATATYPES_BY_DTYPE = {
-    datatype.dtype: datatype for datatype in reversed(DATATYPES_BY_TYPECHAR.values())
+    np.dtype(datatype.dtype.name): datatype for datatype in reversed(DATATYPES_BY_TYPECHAR.values())
 }
 
 
