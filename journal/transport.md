@@ -59,13 +59,69 @@ interpreter: one group of 4 alone takes 24, against MPICH's 8.
 
 The first rule polled a fixed number of times, then compared wall time with thread CPU time. It was
 fine among ranks and bad next to a busy process: each yield gave away a whole time slice, and the
-message had arrived before the rule was ever evaluated. The rule now times every yield. After one
-longer than 0.5 ms the rank sleeps instead of polling for 16 times that duration.
+message had arrived before the rule was ever evaluated. The second rule timed every yield. After one
+longer than 0.5 ms the rank slept instead of polling for 16 times that duration.
 
 | One exchange and one allreduce on 2 cores | First rule | Always sleep | Timed yield |
 |---|---|---|---|
 | 16 ranks | 1,440 | 1,360 | 1,390 |
 | 4 ranks and 2 busy processes | 9,460 | 610 | 640 |
+
+## The examples under the runtime
+
+`benchmarks/step_time.py` gave 1.57 for the solver and 1.71 for a small stencil on 8 cores, far above
+the synthetic figures. This section uses 2 groups of 4 ranks on 8 cores of the same machine, at load
+averages of 7 to 52. There were three causes.
+
+1. **Suspended polling amplified other load.** One long yield put a rank to sleep for 8 ms or more.
+   At a load average of 52 an allreduce took 407 to 582 against MPICH's 21 to 27; at 7 it took 47.
+   One solver run took 501 ms a step instead of 110.
+2. **The examples reduce int64 buffers,** and only one double had a short path.
+3. **A group's leader is serial.** With a halo exchange open, a timeline showed it handling three
+   children, the other leader and its own halo messages in turn, at 2 to 7 each.
+
+The table has one commit per row, pinned ranks and a load average of 7. Figures are the median of
+three alternating runs' 10th percentiles, and runs differ by up to 20%. An exchange has three 2 KiB
+faces, one over TCP. "Both" reduces while the exchange is open, as the stencil does.
+
+| Change | Allreduce | Exchange | Both |
+|---|---|---|---|
+| Before | 42 | 39 | 97 |
+| Buffers up to 128 bytes are reduced as `bytes`, integer sums in one Python addition | 32 | 41 | 85 |
+| Spin for 0.1 ms with backoff; suspend only after three long yields close together | 36 | 45 | 91 |
+| Fewer calls per message; open receives are read while a reply is awaited | 32 | 43 | 70 |
+| The dtype table is keyed by the canonical int64 (`parse_buffer`: 0.60 to 0.27) | 36 | 41 | 80 |
+| MPICH | 21 | 36 | 40 |
+
+The waiting rule gains nothing on a quiet machine. It is kept because it removes the trigger of the
+first cause; that gain was not isolated under a controlled load. With 16 ranks on 2 cores, CPU time per
+exchange and allreduce is 1,957 (927-3,615) before and 1,915 (1,401-2,936) after. With 4 ranks and 2
+busy processes, wall time is 602 (312-907) and 601 (429-947). The last row's gain is below the noise.
+
+| Median step in ms, three alternating runs | Load | MPICH | Before | After |
+|---|---|---|---|---|
+| solver | 30 | 116, 109, 93 | 105, 501, 115 | 128, 88, 105 |
+| solver-small | 9 | 11.1, 9.6, 9.7 | 19.5, 15.7, 18.7 | 14.6, 15.0, 14.3 |
+| stencil-small | 10 | 0.198, 0.163, 0.175 | 0.264, 0.245, 0.219 | 0.206, 0.209, 0.198 |
+| stencil-small | 30 | 0.165, 0.146, 0.158 | 0.219, 0.324, 0.300 | 0.185, 0.461, 0.174 |
+| stencil | 10 | 4.5, 6.4, 5.1 | 5.8, 10.7, 6.5 | 7.0, 6.1, 6.6 |
+
+Afterwards `step_time --nodes 2` gave 1.03 (0.93-1.34) for the solver and 1.10 (1.06-1.15) for the
+stencil, which misses its target. The stencil's gap, 0.3 ms or more a step, is several times the
+interpreter's cost per step and is not profiled.
+
+These attempts failed:
+
+| Attempt | Result |
+|---|---|
+| Never suspend polling: solver-small in ms, under load | 24 and 41, against 40 and 25 |
+| The new suspension rule without the spin: allreduce; both | 42; 112, against 37; 97 |
+| Poll every link between direct polls, in every wait: both | 104, against 104; it delays the leader |
+| 32 KiB rings, for fewer page faults and cache misses: allreduce; exchange | 36; 44, against 43; 45 |
+| CUBIC instead of BBR: allreduce; exchange | 42; 43, against 43; 45 |
+| `epoll_wait` before each `recv`, to avoid the socket lock: allreduce; exchange | 41; 45, against 43; 48 |
+
+Small rings may help the allreduce, but rings of 256 KiB had already slowed large messages.
 
 ## What is left
 
@@ -73,8 +129,8 @@ longer than 0.5 ms the rank sleeps instead of polling for 16 times that duration
   moved it. The likely cause is the ring's second copy when all 16 ranks compete for memory
   bandwidth; this is not profiled. `process_vm_readv` would remove it, but needs ptrace permission.
 - One of five runs was 2 times slower for the stencil and 11 times for the solver, while other work
-  loaded the machine. MPICH's worst runs were milder, but did not run at the same moment. Suspended
-  polling may amplify outside load; repeat on an idle machine and under a controlled load.
+  loaded the machine. MPICH's worst runs were milder, but did not run at the same moment. Repeat
+  with the new waiting rule under a controlled load.
 - One shared slot per rank, read with a single slice, could cut the in-group part of a small
   allreduce from 24 to about 10 (projected).
 - Large reductions pass through the leaders. Reduce-scatter would spread that work over the group.
