@@ -6,6 +6,7 @@ from pickle import PickleBuffer
 from typing import Any
 
 import numpy as np
+from numpy import ndarray  # Faster than an attribute of a module that defines __getattr__.
 
 from tideover.comm.messages import ELEMENT_TYPE_NAMES
 from tideover.comm.unsupported import DATATYPE_ALTERNATIVES, add_unsupported_methods
@@ -72,8 +73,9 @@ DATATYPES_BY_TYPECHAR = {
     typechar: DATATYPES_BY_NAME[names.split()[0]] for typechar, names in _NAMES_BY_TYPECHAR.items()
 }
 DOUBLE = DATATYPES_BY_NAME["DOUBLE"]
+# The keys are NumPy's canonical dtypes, which a lookup finds by identity. Comparing is slow.
 _DATATYPES_BY_DTYPE = {
-    datatype.dtype: datatype for datatype in reversed(DATATYPES_BY_TYPECHAR.values())
+    np.dtype(datatype.dtype.name): datatype for datatype in reversed(DATATYPES_BY_TYPECHAR.values())
 }
 
 
@@ -90,7 +92,7 @@ def parse_buffer(specification: Any, is_output: bool = False) -> tuple[memoryvie
 
     Every item after the buffer is optional, and count and displacement may form a pair.
     """
-    if type(specification) is np.ndarray:
+    if type(specification) is ndarray:
         try:
             view = PickleBuffer(specification).raw()  # type: ignore[arg-type, unused-ignore]
             if not (is_output and view.readonly):
