@@ -159,7 +159,7 @@ With live takeover, on 10 processes and fresh seeds, with fixes between the runs
 
 ## Seeds 300,000 to 399,999
 
-Four failed, after 200,000 earlier ones had been mended.
+Six failed, after 200,000 earlier ones had been mended.
 
 | Seed | Cause |
 |---|---|
@@ -167,3 +167,5 @@ Four failed, after 200,000 earlier ones had been mended.
 | 381342 | A delegate that was cut off from everyone started with an empty plan, and relaunched the ranks that came back. It now adopts them. |
 | 360297 | A false alarm of the checker: with a node's last entries lost, a hold looked like the start of a generation. |
 | 312442 | Another: with the entry about a stop lost, the time until the resume was charged to a reclaim. |
+| 356034 | Another: a relaunch that a corrupt bootstrap log had made necessary was charged to a reclaim. |
+| 356794 | When a warned node's copies were made one at a time, a node that joined became the first target, and the copy under way was cancelled. The first target now stays. |

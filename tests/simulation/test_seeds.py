@@ -44,7 +44,7 @@ FAILED_SEEDS += (
     164681,
     183935,
 )
-FAILED_SEEDS += (312442, 345450, 360297, 381342)
+FAILED_SEEDS += (312442, 345450, 356034, 356794, 360297, 381342)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 8 * BATCH_SIZE, BATCH_SIZE))

@@ -105,12 +105,18 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
         for record in evidence.records
         if record.kind == "commit" and record.newest_commit
     ]
+    launch_ids = {entry.launch_id for entry in evidence.select(InstanceStarted)}
     single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
     for reclaim in single_reclaims:
         start, end = reclaim.start_time, reclaim.end_time
         # Before the first commit and after the last one, a relaunch is the only way back.
         can_restore = any(time < start for time, _ in commit_times) and not any(
             time < end and is_final for time, is_final in commit_times
+        )
+        # So it is without a bootstrap log.
+        can_restore &= not any(
+            entry.is_corrupt and entry.checkpoint_id in launch_ids and entry.time < end
+            for entry in evidence.select(BundleReleased)
         )
         is_relaunched = any(
             start < entry.time < end and not entry.is_replay

@@ -93,8 +93,11 @@ class Transfers:
             self._assign_worker("upload", key, holders, self.uploads)
         targets = self._targets[key] = self._choose_targets(key, digest, target_count)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
-        has_safe_source = any(member.is_safe for member in context.members.get_copies(key))
-        for node_id in targets if has_safe_source else targets[-1:]:
+        if targets and not any(member.is_safe for member in context.members.get_copies(key)):
+            previous_id = self._previous_workers.get(("first copy", key))
+            targets = [previous_id] if previous_id in targets else targets[-1:]
+            self._workers["first copy", key] = targets[0]
+        for node_id in targets:
             self.fetch(node_id, key, digest)
         return False
 
