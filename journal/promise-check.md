@@ -74,6 +74,76 @@ directory, and an unfinished line across a rollback: all of these worked.
 
 The audit itself first dated a rollback by an earlier takeover at the same step, and blamed the notice.
 
+## Second check
+
+The check was repeated on commit `c43f418`, after the fixes and the addition of live takeover, zero-copy
+capture and transfers that skip unchanged parts. All jobs shared four cores of a busy machine.
+
+### The earlier cases
+
+| Case | Now |
+|---|---|
+| 1 | Refused at the start with a clear error, in the state and in a broadcast |
+| 2 | `Bcast` is fixed. A root that keeps its own argument of `bcast` still ends with another value and exit code 0; the contract now excludes that. |
+| 3 | Fixed: equal results with and without a rollback |
+| 4 | Fixed: a diagnosis after `--step-timeout`, a rollback, and the right result |
+| 5 | Fixed: the takeover happens during the outage |
+| 6 | Fixed: 480 lines, none repeated |
+| 7 | Refused with a clear error at the next capture, with no fault needed |
+| 8 | Fixed: no false report after four pauses of the coordinator |
+
+### Audit with `--takeover live`
+
+The two large ranks now also have two discarded arrays, a constant one and a rarely changed one, each just
+above 4 MiB. Only three ranks write files in every step, since a shadow replays no such step. A rank's
+repeated step counts as live only if all ranks started it again. Any other must run on another node, after the
+primary has ended it, in a rank that does not write in every step. Replayed steps do not count as progress.
+
+| Run | Step reports | Replayed steps | Result |
+|---|---|---|---|
+| Seed 6 | 40,811 | 61 | No violation |
+| Seed 7 | 40,900 | 112 | No violation |
+
+These two runs had 14 live takeovers and 4 by stop-and-copy. On a notice, no rank finished a step for at most
+0.42 s. Their replays were classified afterwards, from the saved reports.
+
+### Zero-copy capture and skipped parts
+
+Reading found no way to commit a corrupt checkpoint. A separate program of two ranks then tried: three rotating
+levels, receives into a discarded array, writes to a captured one, a forked child that overwrites them, a view in
+the state, a discarded array outside it, and a state that grows and shrinks. It hashes its whole state in each of
+600 steps. Four runs with traces of 12 or 21 faults all gave the uninterrupted result: one with
+`--cache-memory 100MB`, and two on a copy of the runtime that counted these situations.
+
+| Situation | Count |
+|---|---|
+| Zero-copy capture | 577 |
+| With a pinned array: cut cancelled, load, wave, buffer too small | 25, 8, 6, 98 |
+| Part not sent again | 851 |
+| Bit of the base flipped during a transfer, by that copy | 37 |
+
+With the copy-on-write mapping replaced by a shared one, the same program gave another result, so it can fail.
+
+### New violation
+
+| | Case | Effect | Cause |
+|---|---|---|---|
+| 10 | A step omits one item of a discarded `int32` array | No error, and another result than under `python`, with no fault and exit code 0 | The overwrite check compares 8-byte words, so a written neighbour hides the item. The documentation promised an error. |
+
+### Tests and checks that changed after a failure
+
+| Change | Verdict |
+|---|---|
+| The squeeze test waits for any node with a replica | As strict: the same victims and assertions |
+| Twenty seeds for the stale synchronisation | As strict: 7 of them catch the mutation, and all 20 must pass without it |
+| The hold across a delegation | Stricter for stop-and-copy: a dropped hold fails 6 of 6 seeds, and the old timing no longer told it apart there. It no longer covers the default method, with which one seed holds twice and loses no step. |
+| The simulator's `follower` | As strict: it skips spares that only run shadows |
+| `finish_and_compare` waits beyond the printed steps | As strict: the run is longer, and the comparison is unchanged |
+| Checker: a node's exit at the job's end, or its loss before its notice, is another fault | Sound |
+| Checker: a start from a newer id is only a doubt if logs are truncated | Sound: a start from an older commit is still a violation |
+| Checker: a relaunch is allowed after a corrupt bootstrap log | Too wide: one corrupt copy, of any launch, turns that check off for the rest of the job |
+
 ## Not covered
 
-Live takeover, S3, more than 8 ranks, corrupt pieces, and P4 at the real notice and state size.
+S3, more than 8 ranks, corrupt pieces in the store, long replays by a shadow, and P4 at the real notice and
+state size.

@@ -15,6 +15,7 @@ from benchmarks.promise_audit import checks
 from benchmarks.promise_audit.faults import SIGNAL_FAULT_COUNT, create_trace, inject_signals
 from benchmarks.promise_audit.history import check_history
 from benchmarks.promise_audit.recording import Recording
+from benchmarks.promise_audit.replays import check_replays, split_replays
 
 RANK_COUNT = 8
 STEP_SECONDS = 0.07
@@ -59,15 +60,18 @@ def print_result(name: str, violations: list[str], notes: list[str]) -> bool:
 def audit_job(name: str, recording: Recording, reference: Recording) -> bool:
     """Check one job with faults, and return whether it passed."""
     restarts = checks.find_restarts(recording, RANK_COUNT)
+    live_ends, replays = split_replays(recording.records, RANK_COUNT)
     notes = [
         f"{len(recording.records)} reports",
+        f"{len(replays)} replayed steps",
         f"{len({record['pid'] for record in recording.records})} rank processes",
         f"restarts at steps {[step for _, step in restarts]}",
     ]
     violations = [
         *checks.check_results(recording, reference),
         *checks.check_restarts(recording, restarts),
-        *checks.check_signals(recording, restarts),
+        *checks.check_signals(recording, restarts, live_ends),
+        *check_replays(replays),
         *check_history(recording.job_directory, notes),
     ]
     if name == "signals":

@@ -108,8 +108,10 @@ def check_restarts(recording: Recording, restarts: list[tuple[float, int]]) -> I
             yield f"P2: restart at step {step}, below the unrevoked step {committed_step}"
 
 
-def check_signals(recording: Recording, restarts: list[tuple[float, int]]) -> Iterator[str]:
-    """Check the cost of each isolated fault."""
+def check_signals(
+    recording: Recording, restarts: list[tuple[float, int]], live_ends: list[dict]
+) -> Iterator[str]:
+    """Check the cost of each isolated fault. A shadow's reports would hide a stall."""
     for fault in recording.faults:
         kind, start, end = fault["kind"], fault["start"], fault["end"]
         before = [status for status in recording.statuses if status["time"] < start][-1]
@@ -120,7 +122,7 @@ def check_signals(recording: Recording, restarts: list[tuple[float, int]]) -> It
             step < before["committed_step"] for step in steps
         ):
             yield f"P1: {kind} of one node lost committed step {before['committed_step']}"
-        records = [record for record in recording.records if start < record["time"] < end]
+        records = [record for record in live_ends if start < record["time"] < end]
         if kind.startswith("notice"):
             stall_seconds = max(
                 second["time"] - first["time"] for first, second in pairwise(records)
@@ -131,7 +133,7 @@ def check_signals(recording: Recording, restarts: list[tuple[float, int]]) -> It
         # With no commit left to restore, all ranks start again from set-up.
         if kind == "kill_pair" and not before["store_step"]:
             continue
-        old_records = {item["rank"]: item for item in recording.records if item["time"] < start}
+        old_records = {item["rank"]: item for item in live_ends if item["time"] < start}
         for rank, record in {record["rank"]: record for record in records}.items():
             old_record = old_records[rank]
             is_survivor = old_record["node_pid"] not in fault["node_pids"]

@@ -9,11 +9,14 @@ import os
 import socket
 import sys
 import time
-import zlib
 
 import numpy as np
+import xxhash
 
 import tideover
+
+# Just above 4 MiB, the smallest size for zero-copy capture, and not a multiple of the page size.
+LARGE_ITEM_COUNT = 530_001
 
 seed, step_count = map(int, sys.argv[1:])
 step_seconds = float(os.environ["AUDIT_STEP_SECONDS"])
@@ -26,7 +29,14 @@ subcommunicator = comm.Split(rank % 3, -rank)
 is_large = (rank + seed) % 4 == 0
 generator = np.random.default_rng([seed, rank])
 field = generator.random(100_000 if is_large else 500) * comm.bcast(generator.random() + 1)
+# A shadow replays only the steps that write no file.
+is_frequent_writer = rank % 3 == 0
+item_count = LARGE_ITEM_COUNT if is_large else 100
+levels = [job.create_array(item_count, float) for _ in range(2)]
 state = {
+    "constant": generator.random(item_count),
+    "rarely_changed": np.zeros(item_count),
+    "level": levels[0],
     "current": field,
     "previous": field.copy(),
     "view": field[3::7],
@@ -41,16 +51,18 @@ print(f"rank {rank} set-up")
 
 
 def compute_digest(*values):
-    digest = 0
+    digest = xxhash.xxh3_64()
     for value in values:
-        digest = zlib.crc32(np.ascontiguousarray(value).tobytes(), digest)
-    return digest
+        digest.update(np.ascontiguousarray(value))
+    return digest.intdigest()
 
 
 def compute_state_digest():
     arrays = [state[key] for key in ("current", "previous", "view")]
     aliasing = [np.may_share_memory(first, second) for first in arrays for second in arrays]
     text = repr((list(state), state["generator"].bit_generator.state, state["history"]))
+    arrays += [state[key] for key in ("constant", "rarely_changed", "level")]
+    aliasing.append(state["level"] is levels[0])
     return compute_digest(*arrays, aliasing, state["total"], text.encode())
 
 
@@ -73,8 +85,23 @@ def write_files(step, total):
         (directory / f"temporary_{rank}").unlink()
 
 
+def advance_level(state, step):
+    """Compute the next level in a discarded array, after a write to the one that was captured."""
+    source = state["level"]
+    source[step * 4099 % item_count] += state["total"] % 1
+    if step % 13 == 6:
+        return
+    target = levels[1] if source is levels[0] else levels[0]
+    job.discard(target)
+    np.subtract(state["constant"], source, out=target)
+    state["level"] = target
+    if step % 17 == 0:
+        state["rarely_changed"][step // 34 * 100_003 % item_count] = step % 34 == 0
+
+
 def advance(state, step):
     send_record(step, kind="start", state=compute_state_digest())
+    advance_level(state, step)
     current = state["current"]
     sent = np.resize(current[step % 100 :], 40_000 if step % 9 == 0 else 64)
     received = np.empty_like(sent)
@@ -102,7 +129,10 @@ def advance(state, step):
     state["history"] = [*state["history"][-(1 + step % 11) :], (step, total)]
     if state.pop("transient", None) is None:
         state["transient"] = step
-    write_files(step, total)
+    if is_frequent_writer:
+        write_files(step, total)
+    elif step % 150 == 0:
+        print(step, total.hex(), file=log)
     print(f"rank {rank} step {step} total {total.hex()}")
     send_record(
         step,
