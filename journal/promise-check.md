@@ -103,8 +103,9 @@ primary has ended it, in a rank that does not write in every step. Replayed step
 |---|---|---|---|
 | Seed 6 | 40,811 | 61 | No violation |
 | Seed 7 | 40,900 | 112 | No violation |
+| Seed 8, `--cache-memory 60MB` | 40,818 | 66 | No violation |
 
-These two runs had 14 live takeovers and 4 by stop-and-copy. On a notice, no rank finished a step for at most
+Seeds 6 and 7 had 14 live takeovers and 4 by stop-and-copy. On a notice, no rank finished a step for at most
 0.42 s. Their replays were classified afterwards, from the saved reports.
 
 ### Zero-copy capture and skipped parts
