@@ -169,3 +169,11 @@ Six failed, after 200,000 earlier ones had been mended.
 | 312442 | Another: with the entry about a stop lost, the time until the resume was charged to a reclaim. |
 | 356034 | Another: a relaunch that a corrupt bootstrap log had made necessary was charged to a reclaim. |
 | 356794 | When a warned node's copies were made one at a time, a node that joined became the first target, and the copy under way was cancelled. The first target now stays. |
+
+## Seeds 400,000 to 499,999
+
+| Seed | Cause |
+|---|---|
+| 422233, 464758, 466391 | A stall. All ranks had left `job.run`, their nodes were paused, and the last commit was revoked. The coordinator then adopted the exited ranks and waited for a checkpoint from them. It now relaunches. Two of the three came from the fix for 381342. |
+| 491949 | An instance that had run in the job became a shadow, and still followed its old cut. Only an instance outside every generation may shadow now. |
+| 410261 | The checker blamed a reclaim for a slow store that no surviving log showed. That is now "not verifiable". |

@@ -87,8 +87,9 @@ def check_loss_bound(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
         if limit is None:
             verdict.doubts.append(f"{reclaim.node_id} logged no max_loss_seconds")
         elif seconds > limit:
-            verdict.violations.append(
-                f"the reclaim of {reclaim.node_id} lost {seconds:.3f} s; the limit is {limit:g} s"
+            verdict.add_finding(
+                f"the reclaim of {reclaim.node_id} lost {seconds:.3f} s; the limit is {limit:g} s",
+                is_certain=evidence.are_all_logged_until(reclaim.end_time),
             )
     verdict.examined = (
         f"{len(losses)} single warned reclaims, which lost at most {max(losses, default=0):.3f} s "

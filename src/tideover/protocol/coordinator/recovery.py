@@ -77,12 +77,15 @@ class Recovery:
             launch_id=header.launch_id,
             position=header.position,
         )
-        self._kind = "rollback"
+        self._kind, self.waiting_since = "rollback", None
         self.is_returning = any(
             instance is not None and instance.phase in ("finishing", "exited")
             for instance in self._map.list_instances()
         )
-        if not self._can_continue(header, len(current_groups)):
+        commit = self._context.log.tail.newest_commit
+        if self.is_returning and not (commit and commit.is_final):
+            self.relaunch("ranks have left job.run, and the commit of their last step is revoked")
+        elif not self._can_continue(header, len(current_groups)):
             self.start("the coordinator changed and not every group reports the same plan")
             self._paused_at_id = self._find_common_hold()
             self._context.sudden_loss_count += self._paused_at_id is None

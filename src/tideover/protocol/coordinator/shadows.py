@@ -65,6 +65,8 @@ class Shadows:
                 self._shadow_ids[key] = previous_ids[key]
             else:
                 is_live = group == forced_group or self._is_live_better(owner)
+                # An instance that has run in the job must load a piece to forget its cuts.
+                is_live &= instance.generation is None
                 self._shadow_ids[key] = context.create_id() if is_live else None
             if self._shadow_ids[key] is None:
                 continue
