@@ -65,3 +65,7 @@ at a time, and a pin between two readings counts a buffer 1/6 too high.
 
 A wrong guess: three runs showed steps of 60 ms with zero-copy and 47 ms without. With the order
 reversed it was 50 against 57 ms, so the machine drifted within a run.
+
+**Integer arrays gave a silently wrong result.** The markers are words, so an omitted 32-bit item that
+shared its word with a written one was missed, as was `array += x`. `job.discard` now refuses every dtype
+whose NaNs cannot serve as markers.

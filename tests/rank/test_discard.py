@@ -30,7 +30,7 @@ def run_steps(array, write, step_count=4):
     job.run(advance, {}, step_count)
 
 
-@pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "i8"])
+@pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "c16"])
 def test_item_that_the_first_step_omits_is_named(dtype):
     array = create_array((4, 6), dtype)
     with pytest.raises(ProgramError, match=r"item \[3, 0\] of the .* array of shape \(4, 6\)"):
@@ -50,7 +50,11 @@ def test_range_that_a_later_step_omits_is_an_error():
 
 
 @pytest.mark.parametrize(
-    "array", [[1.0], np.zeros(4)[::2], np.broadcast_to(1.0, 1), np.array([None])]
+    "array",
+    [
+        *([1.0], np.zeros(4)[::2], np.broadcast_to(1.0, 1), np.array([None])),
+        *(np.zeros(4, dtype) for dtype in ("i8", "i4", "f2", "?", ">f8")),
+    ],
 )
 def test_unsuitable_array_is_refused(array):
     with pytest.raises(ProgramError, match=r"job\.discard needs"):

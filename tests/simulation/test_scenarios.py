@@ -52,6 +52,13 @@ def test_hold_survives_a_delegation_just_before_the_deadline():
         assert len({capture.checkpoint_id for capture in captures if capture.is_hold}) == 1
 
 
+def test_delegation_just_before_the_deadline_loses_no_step():
+    worlds = run_seeds(
+        Fault(2, "reclaim", "all", 12), boot_seconds=11, step_count=50, forbidden_counts=LOSS_COUNTS
+    )
+    assert list_counts(worlds, "takeover_count") == [3] * SEED_COUNT
+
+
 def test_newcomer_does_not_depose_a_delegate_after_a_store_outage():
     worlds = run_seeds(
         # The undecided commit record keeps the delegate from appending its leader record.

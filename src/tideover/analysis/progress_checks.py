@@ -106,7 +106,6 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
         for record in evidence.records
         if record.kind == "commit" and record.newest_commit
     ]
-    launch_ids = {entry.launch_id for entry in evidence.select(InstanceStarted)}
     single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
     for reclaim in single_reclaims:
         start, end = reclaim.start_time, reclaim.end_time
@@ -115,8 +114,11 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
             time < end and is_final for time, is_final in commit_times
         )
         # So it is without a bootstrap log.
+        launch_ids = [
+            entry.launch_id for entry in evidence.select(InstanceStarted) if entry.time < start
+        ]
         can_restore &= not any(
-            entry.is_corrupt and entry.checkpoint_id in launch_ids and entry.time < end
+            entry.is_corrupt and entry.checkpoint_id in launch_ids[-1:] and entry.time < end
             for entry in evidence.select(BundleReleased)
         )
         is_relaunched = any(

@@ -20,6 +20,8 @@ _CHUNK_WORDS = 1 << 16  # Bounds the comparison's temporary array.
 # Quiet NaNs, whose payloads survive arithmetic. They therefore also reveal `array += x`.
 _MARKER_32 = np.uint32(0x7FD1DE0B)
 _MARKER_64 = np.uint64(0x7FFD15CA_4DED71DE)
+# No integer can serve as such a marker.
+_MARKABLE_DTYPES = tuple(map(np.dtype, "fdFD"))
 
 
 def create_array(shape: Any, dtype: Any) -> Array:
@@ -41,11 +43,11 @@ def check_discardable(array: Array) -> None:
     """Raise `ProgramError` unless `array` is one writeable range of plain bytes."""
     if type(array) is not np.ndarray:
         raise ProgramError(f"job.discard needs a numpy.ndarray, not a {type(array).__qualname__}")
-    if not (array.flags.forc and array.flags.writeable) or array.dtype.kind not in "biufc":
+    if not (array.flags.forc and array.flags.writeable) or array.dtype not in _MARKABLE_DTYPES:
         raise ProgramError(
-            "job.discard needs a contiguous, writeable array of numbers, not one with dtype "
-            f"{array.dtype}, shape {array.shape}, strides {array.strides} and "
-            f"writeable={array.flags.writeable}"
+            "job.discard needs a contiguous, writeable array of 32- or 64-bit floats, real or "
+            f"complex, not one with dtype {array.dtype}, shape {array.shape}, "
+            f"strides {array.strides} and writeable={array.flags.writeable}"
         )
 
 

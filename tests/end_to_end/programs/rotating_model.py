@@ -12,15 +12,16 @@ from gate import run_until_gate
 import tideover
 
 LENGTH = 600_001
+MODULUS = 1_000_003  # Keeps all values exact integers.
 
 job = tideover.init()
 comm = job.comm
 levels = {
-    "u": [job.create_array(LENGTH, np.uint64) for _ in range(2)],
-    "v": [job.create_array(LENGTH, np.uint64) for _ in range(2)],
+    "u": [job.create_array(LENGTH) for _ in range(2)],
+    "v": [job.create_array(LENGTH) for _ in range(2)],
 }
-scratch = job.create_array(LENGTH, np.uint64)
-constant = np.random.default_rng(comm.rank).integers(0, 1 << 63, LENGTH, np.uint64)
+scratch = job.create_array(LENGTH)
+constant = np.random.default_rng(comm.rank).integers(0, 1 << 20, LENGTH).astype(float)
 state = {"u": levels["u"][0], "v": levels["v"][0], "constant": constant}
 
 
@@ -32,17 +33,17 @@ def is_in_piece(array):
 
 
 def advance(state, step):
-    total = np.uint64(comm.allreduce(int(state["u"][-1]) >> 8))
+    total = comm.allreduce(int(state["u"][-1]))
     for name, (first, second) in levels.items():
         source = state[name]
         state[name] = target = second if source is first else first
         job.discard(target)
         # Native code changes the level that a checkpoint may have just taken.
-        ctypes.c_uint64.from_address(source.ctypes.data + 8 * step).value += 1
-        np.multiply(source, np.uint64(3), out=target)
-        target += total
+        ctypes.c_double.from_address(source.ctypes.data + 8 * step).value += 1
+        np.multiply(source, 3, out=target)
+        np.fmod(target + total, MODULUS, out=target)
     job.discard(scratch)
-    np.bitwise_xor(state["v"], constant, out=scratch)
+    np.add(state["v"], constant, out=scratch)
     state["u"] += scratch
     if is_in_piece(state["u"]) and is_in_piece(state["v"]):
         with open(f"pinned-{comm.rank}", "a") as file:
