@@ -87,8 +87,9 @@ def check_loss_bound(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
         if limit is None:
             verdict.doubts.append(f"{reclaim.node_id} logged no max_loss_seconds")
         elif seconds > limit:
-            verdict.violations.append(
-                f"the reclaim of {reclaim.node_id} lost {seconds:.3f} s; the limit is {limit:g} s"
+            verdict.add_finding(
+                f"the reclaim of {reclaim.node_id} lost {seconds:.3f} s; the limit is {limit:g} s",
+                is_certain=evidence.are_all_logged_until(reclaim.end_time),
             )
     verdict.examined = (
         f"{len(losses)} single warned reclaims, which lost at most {max(losses, default=0):.3f} s "
@@ -105,7 +106,6 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
         for record in evidence.records
         if record.kind == "commit" and record.newest_commit
     ]
-    launch_ids = {entry.launch_id for entry in evidence.select(InstanceStarted)}
     single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
     for reclaim in single_reclaims:
         start, end = reclaim.start_time, reclaim.end_time
@@ -114,8 +114,11 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
             time < end and is_final for time, is_final in commit_times
         )
         # So it is without a bootstrap log.
+        launch_ids = [
+            entry.launch_id for entry in evidence.select(InstanceStarted) if entry.time < start
+        ]
         can_restore &= not any(
-            entry.is_corrupt and entry.checkpoint_id in launch_ids and entry.time < end
+            entry.is_corrupt and entry.checkpoint_id in launch_ids[-1:] and entry.time < end
             for entry in evidence.select(BundleReleased)
         )
         is_relaunched = any(
