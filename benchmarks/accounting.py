@@ -153,11 +153,17 @@ def list_background_windows(run):
     for checkpoint_id, entry in first_records.items():
         if ("checkpoint", checkpoint_id) in times_by_subject:
             times_by_subject["checkpoint", checkpoint_id].append(entry.time)
-    for entry in run.select((history.UploadStarted, history.BundleStored)):
-        times_by_subject["flush", entry.checkpoint_id].append(entry.time)
     windows = [
         Window(kind, min(times), max(times)) for (kind, _), times in times_by_subject.items()
     ]
+    # One window per upload: a later coordinator may upload the same bundle again.
+    upload_start_times = {}
+    for entry in run.select((history.UploadStarted, history.BundleStored)):
+        key = (entry.node_id, entry.checkpoint_id, entry.group)
+        if isinstance(entry, history.UploadStarted):
+            upload_start_times[key] = entry.time
+        else:
+            windows.append(Window("flush", upload_start_times[key], entry.time))
     takeovers = run.select(history.TakeoverFinished)
     for entry in phases:
         windows += [
