@@ -77,6 +77,17 @@ a malloc arena grows; over 150 s its allocated heap rose by 0.05 MB. tracemalloc
 the rest mostly to the versions of output files (1 kB per second here). Receipts grow by about
 150 bytes per checkpoint that changes a file, and are never deleted.
 
+## Repeated after live takeover and zero-copy capture
+
+| Run | Result, measured |
+|---|---|
+| `faults --seed 3`, live takeover, on an 8-core machine | 1,028 faults of every kind and trigger, 74% overlapping: 89 takeovers, 185 rollbacks, 32 revocations, 2 relaunches; identical results |
+| `squeeze`, 64 nodes x 4 ranks x 14 MB | 15 takeovers; no rollback, revocation or repeated step |
+| `endurance`, on an 8-core machine | 1,702 checkpoints, 200 replacements; the agent went from 30.9 to 32.5 MB and from 49 to 51 descriptors, and ranks, launcher and stored checkpoints stayed within 1% |
+
+The squeeze has the scaled lab's bytes per rank, notice and transfer times, but 4 ranks a node: 48 would
+need over 200 GB.
+
 ## Faults that users of other systems reported
 
 Paths are relative to `tests/`.

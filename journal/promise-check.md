@@ -148,3 +148,10 @@ With the copy-on-write mapping replaced by a shared one, the same program gave a
 
 S3, more than 8 ranks, corrupt pieces in the store, long replays by a shadow, and P4 at the real notice and
 state size.
+
+## What was done about the repeat's findings
+
+`job.discard` refuses integer and small dtypes, the checker's exception for a corrupt bootstrap log covers only
+the current launch, the default takeover method has its own scenario again, and the guarantees were corrected.
+A root that keeps its own unseeded value outside the state remains a documented limit: a start time that is
+broadcast for a log is legitimate, so a difference in replay cannot be an error.

@@ -58,5 +58,8 @@ duration beyond the mean of the nearest quiet steps. Start-up and finish count b
 - In ten paired runs, two per design, the accounted loss ranged from 14% to 41%, and the paired wall
   times exceeded it by 2.3 to 3.3 points in each. That remainder is the communication figure by
   construction, so the check is that it is the same for all designs.
+- **One window per flushed checkpoint was wrong.** A later coordinator can upload the bootstrap logs again,
+  which stretched that window over 90% of a run, and the machine's drift was then booked as flushes: +58 s
+  in one run and -32 s in another. Each upload now has its own window, and those runs were repeated.
 - Flush windows are long, so they have the most noise: -0.30 to -0.10 s per run at load 32, and
   -0.01 to 0.01 s at load 15. Negative losses are kept, since clipping would bias the sum.

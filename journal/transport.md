@@ -9,7 +9,7 @@ for a stencil and 1.15 for a solver.
 
 All figures are measured with 4 groups of 4 ranks on a shared 32-core EPYC virtual machine whose load
 average moved between 2 and 31. They are medians of 3 to 5 alternating runs, in microseconds.
-Differences under 10% are noise. Current figures are in `docs/communication.md`.
+Differences under 10% are noise. Current figures are in `docs/performance.md`.
 
 ## Costs that bound the design
 
@@ -134,3 +134,26 @@ Small rings may help the allreduce, but rings of 256 KiB had already slowed larg
 - One shared slot per rank, read with a single slice, could cut the in-group part of a small
   allreduce from 24 to about 10 (projected).
 - Large reductions pass through the leaders. Reduce-scatter would spread that work over the group.
+
+## The synthetic workloads, before the polling policy and the byte reductions
+
+`python -m benchmarks.communication --repeats 5`: 4 groups of 4 ranks, in microseconds, on a busy machine.
+"Same layout" is shared memory inside a group and loopback TCP between groups.
+
+| Workload | tideover | MPICH, same layout | Ratio | MPICH, one node | Ratio |
+|---|---|---|---|---|---|
+| Stencil, 17 ms, six 10 KB faces | 17,593 (17,525-33,905) | 17,422 (17,361-17,494) | 1.010 | 17,267 | 1.019 |
+| Stencil, 17 ms, six 100 KB faces | 17,807 (17,670-33,686) | 17,626 (17,574-17,719) | 1.010 | 17,431 | 1.022 |
+| Stencil, 17 ms, six 1 MB faces | 20,950 (20,343-46,382) | 19,758 (19,540-19,791) | 1.060 | 18,762 | 1.117 |
+| Solver, 17 ms | 38,551 (37,637-425,989) | 34,244 (33,812-41,254) | 1.126 | 23,011 | 1.675 |
+| Solver, 100 ms | 126,464 (123,502-128,524) | 122,170 (118,873-128,274) | 1.035 | 108,469 | 1.166 |
+| 8-byte round trip in a group | 11.2 (10-76) | 6.4 (5-7) | 1.74 | 7.1 | 1.57 |
+| 8-byte round trip between groups | 24.8 (17-42) | 21.5 (18-24) | 1.15 | 7.0 | 3.54 |
+| 1 MB round trip in a group | 135 (117-203) | 301 (275-350) | 0.45 | 331 | 0.41 |
+| 1 MB round trip between groups | 376 (284-641) | 389 (313-594) | 0.97 | 326 | 1.15 |
+| `Allreduce`, 8 bytes | 59.6 (55-239) | 42.5 (37-76) | 1.40 | 15.4 | 3.86 |
+| `Allreduce`, 1 MB | 2,603 (2,299-14,825) | 3,122 (2,672-3,416) | 0.83 | 824 | 3.16 |
+| `allreduce` of a NumPy scalar | 59.0 (56-235) | 193 (171-199) | 0.31 | 108 | 0.55 |
+
+A stencil step has one halo exchange and one 8-byte `Allreduce`. A solver step has 100 exchanges of
+four 1 KiB faces and 200 such reductions. Computation is a busy loop of the stated duration.
