@@ -46,6 +46,13 @@ of about 200 to 400 MB/s.
   because nothing bounded it. Now the coordinator integrates the slowdown and holds once it has cost half a
   stop-and-copy. The lab's log would be 0.5 GB/s of 3.1 (projected). Letting shadows exchange messages among
   themselves would remove most of it, and is the largest gain left.
+- **That bound made the same case worse.** With it, the first takeover on the machines lost 5.4 s, because the job
+  then held while the unread log and the remaining waves crossed the link, and `auto` used stop-and-copy for the
+  next two (2.6 s each). Without it they had lost 1.0 and 1.4 s. These are single runs. Still to try: go straight
+  to the copy when the budget is spent during the waves, and give the rehearsal its own budget.
+- **With 48 ranks the target of 1/8 of the transfer is missed:** 0.28 on 8 cores and 0.19 on 28, of which the hold is
+  0.02. The rest is lost before the hold. The likely causes are 48 set-ups and shadows on the job's own cores, and
+  one pause per wave; they have not been separated.
 - **`--link-bandwidth` flatters live takeover.** It caps pieces, not rank traffic, and the log counts as rank traffic.
 - **The last safe moment came before the shadows were ready.** Three commit latencies and 15% of the notice left
   1.0 s of the scaled lab's 2 s, and set-up alone takes 0.8. The margin is now two latencies and 10%, which still

@@ -75,3 +75,9 @@ machine, and at one silent loss in 13 hours, 4 s less would gain 0.01%.
 - A spare could replay set-up ahead of time, but only for one group, since each needs its memory.
 - The ranks are forked only after the bootstrap log has arrived, 10 to 80 ms after the order.
 - A spare's buffers have the mean size of the largest group's pieces, so uneven pieces may not fit.
+
+## 8 GB on a node
+
+One attempt between two 8-core machines, with 4 ranks of 2 GB: a capture blocked the ranks for 0.15 s, but first
+touching the memory ran at about 0.3 GB/s and the link at 0.1 to 0.15 GB/s. A stop-and-copy held the job for about
+90 s, and no checkpoint was committed before the notice, so no recovery was timed there.

@@ -24,7 +24,7 @@ The first version was slower than a competent operator's would be:
 
 | Defect | Change | Before | After |
 |---|---|---|---|
-| Each relaunch initialised Numba, a fixed cost on top of the scaled 0.5 s of set-up | Initialise it in the fork server, for A to C only | set-up 1.5 to 1.9 s | 0.7 s |
+| Each relaunch initialised Numba, a fixed cost on top of the scaled 0.5 s of set-up | Initialise it in the fork server, as the product now does too | set-up 1.5 to 1.9 s | 0.7 s |
 | C waited for two safe copies of every bundle, and one node received two | Send only the warned node's bundle, to the spare that will run it | notice to commit 0.48 s | 0.23 s |
 | After a kill, the repair of copies shared the spare's link with its own bundle | Repair after the restore | 0.84 s | 0.32 s |
 | A's upload was paced by both the client and the store | No pacing in the client | 7.4 to 8.0 s | 4.5 s (the cap allows 4.27) |

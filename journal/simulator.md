@@ -177,3 +177,5 @@ Six failed, after 200,000 earlier ones had been mended.
 | 422233, 464758, 466391 | A stall. All ranks had left `job.run`, their nodes were paused, and the last commit was revoked. The coordinator then adopted the exited ranks and waited for a checkpoint from them. It now relaunches. Two of the three came from the fix for 381342. |
 | 491949 | An instance that had run in the job became a shadow, and still followed its old cut. Only an instance outside every generation may shadow now. |
 | 410261 | The checker blamed a reclaim for a slow store that no surviving log showed. That is now "not verifiable". |
+
+Seeds 500,000 to 599,999 then ran on the mended code with no failure.
