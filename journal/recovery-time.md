@@ -81,3 +81,7 @@ machine, and at one silent loss in 13 hours, 4 s less would gain 0.01%.
 One attempt between two 8-core machines, with 4 ranks of 2 GB: a capture blocked the ranks for 0.15 s, but first
 touching the memory ran at about 0.3 GB/s and the link at 0.1 to 0.15 GB/s. A stop-and-copy held the job for about
 90 s, and no checkpoint was committed before the notice, so no recovery was timed there.
+
+One run on one 32-core machine had the same ranks, sleeping steps of 0.25 s and a link capped at
+25 Gbit/s. By the job's summary, a live takeover cost 1.4 s, and the recovery from a SIGKILL 1.6 s
+plus 8.1 s of recomputation. Start-up took 35 s. All 4 ranks ended with the expected state.
