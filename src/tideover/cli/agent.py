@@ -78,7 +78,7 @@ def agent(
         prepare_directory,
     )
     from tideover.cli.summary_file import check_summary_file
-    from tideover.node.main import preload_modules, run_agent
+    from tideover.node.main import run_agent
 
     _apply_rank_environment()
     listen_host, listen_port = parse_listen_address(listen)
@@ -107,7 +107,6 @@ def agent(
             work_directory=create_directory(prepare_directory(work_directory, "--work-directory")),
             cache_directory=settings.cache_directory and create_directory(settings.cache_directory),
         )
-        preload_modules(settings.program)
         exit_code = run_agent(settings, None)
     if options.summary:
         _write_summary(options.summary, settings)

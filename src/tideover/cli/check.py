@@ -5,7 +5,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tideover import units
-from tideover.cli.options import DEFAULT_STORE, StoreOption, TokenFileOption, create_option
+from tideover.cli.options import (
+    DEFAULT_STORE,
+    StoredJobOption,
+    StoreOption,
+    TokenFileOption,
+    create_option,
+)
 from tideover.cli.status import find_only_job
 
 if TYPE_CHECKING:
@@ -16,10 +22,7 @@ MAX_LISTED_FINDINGS = 10
 
 def check(
     store: StoreOption = DEFAULT_STORE,
-    job: Annotated[
-        str | None,
-        typer.Option(metavar="NAME", help="The job's name.", show_default="the store's only job"),
-    ] = None,
+    job: StoredJobOption = None,
     clock_tolerance: Annotated[
         float | None,
         create_option(

@@ -93,6 +93,10 @@ StoreOption = Annotated[
         "--store", metavar="LOCATION", help="A directory, s3://BUCKET/PREFIX or http://HOST:PORT."
     ),
 ]
+StoredJobOption = Annotated[
+    str | None,
+    typer.Option(metavar="NAME", help="The job's name.", show_default="the store's only job"),
+]
 TokenFileOption = Annotated[
     Path | None,
     typer.Option("--token-file", metavar="FILE", help="A private file that holds the job token."),

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover.cli.options import DEFAULT_STORE, StoreOption, TokenFileOption
+from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
 from tideover.errors import ConfigurationError
 from tideover.units import format_duration, format_size
 
@@ -16,10 +16,7 @@ if TYPE_CHECKING:
 
 def status(
     store: StoreOption = DEFAULT_STORE,
-    job: Annotated[
-        str | None,
-        typer.Option(metavar="NAME", help="The job's name.", show_default="the store's only job"),
-    ] = None,
+    job: StoredJobOption = None,
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON, not a table.")] = False,
     token_file: TokenFileOption = None,
 ) -> None:

@@ -5,6 +5,8 @@ import os
 import platform
 import threading
 
+from tideover.alignment import round_up
+
 # x86 keeps stores in order and loads in order. Other processors need a fence for that.
 IS_WEAKLY_ORDERED = platform.machine() != "x86_64"
 
@@ -44,9 +46,9 @@ class ChannelLayout:
         self.chunk_size = self.ring_capacity // 8
         # A record is contiguous: one that starts near the end extends into this margin.
         self._ring_stride = self.ring_capacity + self.chunk_size + mmap.PAGESIZE
-        self._row_size = _round_up(8 * group_size, CACHE_LINE_BYTES)
+        self._row_size = round_up(8 * group_size, CACHE_LINE_BYTES)
         self._block_size = CACHE_LINE_BYTES + 2 * self._row_size
-        self._first_ring_offset = _round_up(group_size * self._block_size, mmap.PAGESIZE)
+        self._first_ring_offset = round_up(group_size * self._block_size, mmap.PAGESIZE)
         self.total_size = self.get_ring_offset(group_size, 0)
 
     def get_sleep_flag_offset(self, receiver: int) -> int:
@@ -87,7 +89,3 @@ class GroupChannels:
     def close(self) -> None:
         while self.file_descriptors:
             os.close(self.file_descriptors.pop())
-
-
-def _round_up(value: int, multiple: int) -> int:
-    return -(-value // multiple) * multiple

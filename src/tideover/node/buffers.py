@@ -7,6 +7,7 @@ import tempfile
 import threading
 from collections.abc import Hashable, Iterable
 
+from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
 from tideover.rank.mappings import allocate_huge_pages, map_file
 from tideover.units import format_size
@@ -161,7 +162,7 @@ class BufferPool:
 def get_capacity(byte_count: int) -> int:
     """Return the size of a new buffer for a piece of `byte_count` bytes."""
     padded = byte_count + byte_count // SLACK_SHARE + SLACK_BYTES
-    return -(-padded // mmap.PAGESIZE) * mmap.PAGESIZE
+    return round_up(padded, mmap.PAGESIZE)
 
 
 def _is_suitable(buffer: Buffer, byte_count: int) -> bool:

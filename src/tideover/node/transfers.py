@@ -23,12 +23,10 @@ class Transfers:
 
     Attributes:
         flush_bucket: Paces everything that this node writes to the store in bulk.
-        fetched_byte_counts: The piece sizes of the last copy of a checkpoint from a peer.
     """
 
     def __init__(self, context: NodeContext) -> None:
         self.flush_bucket = TokenBucket(None)
-        self.fetched_byte_counts: list[int] = []
         self._context = context
         self._transfer_samples: deque[float] = deque(maxlen=TRANSFER_SAMPLE_COUNT)
         self._fetches: dict[BundleKey, Fetch] = {}
@@ -97,7 +95,6 @@ class Transfers:
             bundle = Bundle(key, buffers, byte_counts)
             if isinstance(fetch, PeerFetch) and not is_bootstrap:
                 bundle.part_digests = fetch.part_digests
-                self.fetched_byte_counts = byte_counts
                 sent_share = 1 - fetch.reused_bytes / sum(byte_counts)
                 if sent_share >= 0.5:  # Otherwise the time says little about the link.
                     self._transfer_samples.append((time.monotonic() - start_time) / sent_share)

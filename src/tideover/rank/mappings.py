@@ -4,6 +4,8 @@ import ctypes
 import mmap
 import os
 
+from tideover.alignment import round_up
+
 HUGE_PAGE_BYTES = 2 << 20
 
 _MAP_FIXED = 0x10
@@ -17,11 +19,6 @@ _libc.mmap.restype = _libc.mremap.restype = _pointer
 _libc.mmap.argtypes = [_pointer, _size, _int, _int, _int, ctypes.c_int64]
 _libc.mremap.argtypes = [_pointer, _size, _size, _int, _pointer]
 _libc.madvise.argtypes = [_pointer, _size, _int]
-
-
-def round_up(byte_count: int, alignment: int) -> int:
-    """Return the smallest multiple of `alignment` that is at least `byte_count`."""
-    return -(-byte_count // alignment) * alignment
 
 
 class AlignedMemory(mmap.mmap):

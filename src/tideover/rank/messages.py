@@ -116,7 +116,6 @@ class Captured(ChannelMessage, frozen=True):
     is_final: bool
     message_balance: int
     byte_count: int
-    state_bytes: int
     seconds: float
     padding_bytes: int
 

@@ -10,6 +10,7 @@ from typing import Protocol
 
 import msgspec
 
+from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
 
 _MAGIC = b"TDPIECE\x01"  # The last byte is the format version.
@@ -59,14 +60,14 @@ class PieceWriter:
         partial_line: bytes = b"",
         global_generators: bytes = b"",
     ) -> None:
-        self.state_bytes = state.byte_count if state else 0
+        state_bytes = state.byte_count if state else 0
         header = PieceHeader(
-            label, step, partial_line, global_generators, output.byte_count, self.state_bytes
+            label, step, partial_line, global_generators, output.byte_count, state_bytes
         )
         encoded = msgspec.msgpack.encode(header)
         self._trailer = encoded + _SUFFIX.pack(_MAGIC, len(encoded))
         self._output, self._state = output, state
-        self.byte_count = _align(self.state_bytes) + _align(output.byte_count) + len(self._trailer)
+        self.byte_count = _align(state_bytes) + _align(output.byte_count) + len(self._trailer)
 
     def write_to(self, buffer: memoryview) -> None:
         """Copy the piece to the start of `buffer`."""
@@ -104,4 +105,4 @@ class PieceReader:
 
 
 def _align(byte_count: int) -> int:
-    return -(-byte_count // _ALIGNMENT) * _ALIGNMENT
+    return round_up(byte_count, _ALIGNMENT)

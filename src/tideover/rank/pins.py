@@ -13,9 +13,10 @@ import mmap
 import os
 from dataclasses import dataclass
 
+from tideover.alignment import round_up
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.mappings import HUGE_PAGE_BYTES, AlignedMemory, map_file_at, move_pages, round_up
+from tideover.rank.mappings import HUGE_PAGE_BYTES, AlignedMemory, map_file_at, move_pages
 from tideover.rank.shared_words import LEAD_STEPS
 from tideover.rank.state_encoder import Placements
 from tideover.rank.state_format import DATA_START, Array

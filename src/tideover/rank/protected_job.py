@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from tideover.comm.install import install_mpi4py
+from tideover.comm.messages import SETUP_STEP
 from tideover.comm.shared_memory import fence_memory
 from tideover.errors import CorruptDataError
 from tideover.rank import messages
@@ -17,7 +18,7 @@ from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.pins import Pins
 from tideover.rank.shadow import DivergenceError, Shadow
-from tideover.rank.shared_words import NO_LIMIT, SETUP_STEP, WAVE_COUNT
+from tideover.rank.shared_words import NO_LIMIT, WAVE_COUNT
 from tideover.rank.state_format import Array
 from tideover.rank.stepper import Stepper
 
@@ -170,7 +171,6 @@ class ProtectedJob(Job):
                 is_final=is_final,
                 message_balance=link.endpoint.message_balance,
                 byte_count=piece.byte_count,
-                state_bytes=piece.state_bytes,
                 seconds=time.monotonic() - start_time,
                 padding_bytes=0 if placements else self._pins.padding_bytes,
             )

@@ -7,8 +7,9 @@ steps. So either the rank sees the limit, or the agent sees that the rank may ha
 import mmap
 import os
 
+from tideover.comm.messages import SETUP_STEP
+
 NO_LIMIT = 1 << 62
-SETUP_STEP = -1
 
 # Indices in one rank's words. Each rank has its own cache line; the limit has line 0.
 STEP = 0

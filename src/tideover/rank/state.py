@@ -13,7 +13,6 @@ Without `origins`, objects are matched by their current key paths. That is exact
 itself, but not for references outside the state to an object that a step rebinds.
 """
 
-import ctypes
 from typing import Any
 
 import numpy as np
@@ -24,7 +23,7 @@ from tideover.rank import state_format as form
 from tideover.rank.state_comparison import find_difference
 from tideover.rank.state_decoder import StateDecoder
 from tideover.rank.state_encoder import Mode, Placements, StateEncoder
-from tideover.rank.state_memory import get_address, pack_block
+from tideover.rank.state_memory import get_address, map_memory, pack_block
 from tideover.rank.state_origins import StateOrigins
 
 __all__ = [
@@ -92,8 +91,7 @@ class EncodedState:
                 pack_block(block, address, get_address(packed) - block.data_offset)
                 hasher.update(packed.data)
             else:
-                view_type = ctypes.c_char * block.byte_count
-                hasher.update(memoryview(view_type.from_address(address + block.offset)))
+                hasher.update(memoryview(map_memory(address + block.offset, block.byte_count)))
         return hasher.hexdigest()
 
 

@@ -11,6 +11,7 @@ from typing import Any, TypeAlias
 import msgspec
 import numpy as np
 
+from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
 
 ALIGNMENT = 64
@@ -221,7 +222,7 @@ class Header(Record):
 
 
 def align_offset(offset: int) -> int:
-    return -(-offset // ALIGNMENT) * ALIGNMENT
+    return round_up(offset, ALIGNMENT)
 
 
 def format_path(keys: list[Any]) -> str:

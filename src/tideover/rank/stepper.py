@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from tideover.comm.messages import SETUP_STEP
 from tideover.errors import CorruptDataError
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
@@ -13,7 +14,7 @@ from tideover.rank.agent_link import AgentLink
 from tideover.rank.global_generators import restore_global_generators, save_global_generators
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
-from tideover.rank.shared_words import SETUP_STEP, STEP, STEP_NANOSECONDS
+from tideover.rank.shared_words import STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state import (
     EncodedState,
