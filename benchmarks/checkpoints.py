@@ -20,7 +20,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.runs import check_digest, compute_block_size, run_under_tideover
+from benchmarks.runs import (
+    check_digest,
+    compute_block_size,
+    compute_piece_bytes,
+    run_under_tideover,
+)
 from tideover.protocol import history
 from tideover.units import parse_size
 
@@ -99,7 +104,7 @@ class Benchmark:
     def __init__(self, options):
         self.options = options
         self.block_size = compute_block_size(options.piece_size)
-        self.piece_bytes = 8 * (self.block_size + 2) ** 3
+        self.piece_bytes = compute_piece_bytes(self.block_size)
         self.node_bytes = self.piece_bytes * options.ranks_per_node
         self.references = {}
 

@@ -19,13 +19,8 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.runs import MPICH_LOOPBACK_ENVIRONMENT
 from tests.comm.harness import run_ranks
-
-MPICH_LOOPBACK_ENVIRONMENT = {
-    "FI_PROVIDER": "tcp",
-    "FI_TCP_IFACE": "lo",
-    "MPIR_CVAR_CH4_NETMOD": "ofi",
-}
 
 
 def compute(seconds):

@@ -51,6 +51,11 @@ def compute_block_size(piece_bytes):
     return round((piece_bytes / 8) ** (1 / 3)) - 2
 
 
+def compute_piece_bytes(block_size):
+    """Return the size of a rank's state for the stencil's `--block-size`."""
+    return 8 * (block_size + 2) ** 3
+
+
 def run_command(command, directory, environment=None):
     """Run a command that ends with an example's arguments."""
     timing_path = Path(directory) / "timing.json"

@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass
 
-from benchmarks.runs import compute_block_size
+from benchmarks.runs import compute_block_size, compute_piece_bytes
 
 PIECE_BYTES = 40e9 / 48
 NODE_TRANSFER_SECONDS = 12.8
@@ -29,7 +29,7 @@ class ScaledLab:
 
     @property
     def node_bytes(self):
-        return 8 * (self.block_size + 2) ** 3 * self.ranks_per_node
+        return compute_piece_bytes(self.block_size) * self.ranks_per_node
 
     @property
     def link_bytes_per_second(self):

@@ -13,7 +13,12 @@ import statistics
 
 from benchmarks.accounting import compute_account
 from benchmarks.designs import create_design_environment
-from benchmarks.runs import check_digest, compute_block_size, run_under_tideover
+from benchmarks.runs import (
+    check_digest,
+    compute_block_size,
+    compute_piece_bytes,
+    run_under_tideover,
+)
 from benchmarks.time_lost import TIMED_STENCIL
 from tideover.protocol import history
 from tideover.units import parse_size
@@ -36,7 +41,7 @@ def main():
     options = parser.parse_args()
     os.environ.update(create_design_environment("default"))
     block_size = compute_block_size(options.piece_size)
-    node_bytes = 8 * (block_size + 2) ** 3 * options.ranks_per_node
+    node_bytes = compute_piece_bytes(block_size) * options.ranks_per_node
     period = QUIET_SECONDS + 2 * options.setup_seconds + 5.5 * options.transfer_seconds
     events = [
         {"time_s": period * (index + 1), "kind": "reclaim", "notice_s": 10 * period}

@@ -117,3 +117,12 @@ def run_unprotected(job, rank_count, *program):
     paths = directory.glob("stdout*")
     lines = [line for path in paths for line in path.read_text().splitlines()]
     return read_files(directory / "output"), lines
+
+
+def finish_and_compare(job, rank_count, *program):
+    open_gate(job)
+    summary = job.finish()
+    files, lines = run_unprotected(job, rank_count, *program)
+    assert read_files(job.output_path) == files
+    assert sorted(job.launcher.stdout.splitlines()) == sorted(lines)
+    return summary

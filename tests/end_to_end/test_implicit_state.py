@@ -4,19 +4,10 @@ import os
 import signal
 
 from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files, wait_until
+from tests.end_to_end.harness import wait_until
 from tideover.protocol import history
 
 PROGRAM = gated.PROGRAMS / "implicit_state.py"
-
-
-def finish_and_compare(job):
-    gated.open_gate(job)
-    summary = job.finish()
-    files, lines = gated.run_unprotected(job, 2, PROGRAM)
-    assert read_files(job.output_path) == files
-    assert sorted(job.launcher.stdout.splitlines()) == sorted(lines)
-    return summary
 
 
 def test_rollbacks_change_no_result_and_no_line(job):
@@ -27,7 +18,7 @@ def test_rollbacks_change_no_result_and_no_line(job):
         gated.kill(victim)
         status = gated.wait_for_progress(job, victim)
 
-    assert finish_and_compare(job)["rollback_count"] == 2
+    assert gated.finish_and_compare(job, 2, PROGRAM)["rollback_count"] == 2
 
 
 def test_a_rank_that_freezes_in_a_blocked_call_is_replaced(job):
@@ -37,7 +28,7 @@ def test_a_rank_that_freezes_in_a_blocked_call_is_replaced(job):
     wait_until(lambda: "rank(s) 1 made no progress" in job.launcher.stderr, "the diagnosis")
     gated.wait_for_progress(job, is_committed=False)
 
-    assert finish_and_compare(job)["rollback_count"] >= 1
+    assert gated.finish_and_compare(job, 2, PROGRAM)["rollback_count"] >= 1
 
 
 def test_an_overwritten_file_does_not_make_a_takeover_wait_for_the_store(job):
@@ -52,4 +43,4 @@ def test_an_overwritten_file_does_not_make_a_takeover_wait_for_the_store(job):
     server.resume()
     gated.wait_for_progress(job, source)
 
-    assert finish_and_compare(job)["rollback_count"] == 0
+    assert gated.finish_and_compare(job, 2, PROGRAM)["rollback_count"] == 0

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files, wait_until
+from tests.end_to_end.harness import wait_until
 from tideover.protocol import history
 from tideover.store.commit_log import CommitLog
 
@@ -26,12 +26,7 @@ def finish_and_compare(job, variant=""):
     step = job.wait_for_status(lambda status: status.state == "running").step
     step = max([step, *(int(line.split()[3]) for line in job.launcher.stdout.splitlines())])
     job.wait_for_status(lambda status: status.state == "running" and status.step > step + 40)
-    gated.open_gate(job)
-    summary = job.finish()
-    files, lines = gated.run_unprotected(job, RANK_COUNT, MODEL, variant)
-    assert read_files(job.output_path) == files
-    assert sorted(job.launcher.stdout.splitlines()) == sorted(lines)
-    return summary
+    return gated.finish_and_compare(job, RANK_COUNT, MODEL, variant)
 
 
 def list_methods(job):

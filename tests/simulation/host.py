@@ -141,10 +141,10 @@ class Host:
 
     def _append(self, order):
         store = self.world.store
-        self.world.invariants.check_proposal(order.record, self)
+        self.world.invariants.check_proposal(order.record)
         store.request(
             self,
-            lambda: store.append(order.record, self),
+            lambda: store.append(order.record),
             lambda record: self.deliver(events.SlotFilled(record)),
             may_land_late=True,
         )

@@ -29,7 +29,7 @@ class Invariants:
         self._steps = {}
         self._published = set()
 
-    def check_proposal(self, record, writer):
+    def check_proposal(self, record):
         """A revocation needs a group with no valid copy in the store or on an undisturbed node."""
         world, subject = self._world, (record.index, record.kind, record.checkpoint_id)
         is_new = subject not in self._proposals and record.index == len(world.store.records)
@@ -48,7 +48,7 @@ class Invariants:
             f"P2: {record.checkpoint_id} is revoked although every group has a reachable copy",
         )
 
-    def check_append(self, record, writer):
+    def check_append(self, record):
         previous = self._world.store.records[-1]
         require(previous.kind != "finish", f"record {record.index} follows the finish")
         require(

@@ -50,9 +50,9 @@ class Store:
 
         send()
 
-    def append(self, record, writer):
+    def append(self, record):
         if record.index >= len(self.records):
-            self._world.invariants.check_append(record, writer)
+            self._world.invariants.check_append(record)
             self.records.append(record)
             self._world.trace(STORE, record)
         return self.records[record.index]

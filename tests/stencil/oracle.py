@@ -27,10 +27,6 @@ def compute_expected_digest(rank_count, arguments, example="stencil"):
     return compute_expected_result(rank_count, arguments, example).digest
 
 
-def compute_expected_output_files(rank_count, arguments, example="stencil"):
-    return compute_expected_result(rank_count, arguments, example).output_files
-
-
 def compute_expected_result(rank_count, arguments, example="stencil"):
     return _simulate_run(rank_count, tuple(arguments), example)
 
