@@ -106,4 +106,5 @@ Paths are relative to `tests/`.
 | A silent hang | `end_to_end/test_program_errors.py::test_rank_that_always_crashes_or_hangs_is_diagnosed` |
 | Output records repeat or averages change | `end_to_end/test_output.py`; every test in `faults/` |
 
-One-way partitions are injected only in the simulator, and ambiguous replies only there and in `store/`.
+The suite injects one-way partitions only in the simulator, and ambiguous replies only there and in
+`store/`. The [run on separate machines](separate-machines.md) had one real one-way partition.

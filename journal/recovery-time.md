@@ -85,3 +85,7 @@ touching the memory ran at about 0.3 GB/s and the link at 0.1 to 0.15 GB/s. A st
 One run on one 32-core machine had the same ranks, sleeping steps of 0.25 s and a link capped at
 25 Gbit/s. By the job's summary, a live takeover cost 1.4 s, and the recovery from a SIGKILL 1.6 s
 plus 8.1 s of recomputation. Start-up took 35 s. All 4 ranks ended with the expected state.
+
+In that run the checkpoint of step 60 was restarted with "passed that step without a capture". The
+likely cause, from reading the code and not confirmed: one rank had captured and was blocked in the
+next step, while another waited longer than the failure timeout for its buffer to be allocated.
