@@ -15,8 +15,8 @@ from tideover.node.network import Network, create_listener
 from tideover.node.rank_supervisor import RankSupervisor
 from tideover.node.tasks import Tasks
 from tideover.protocol import events
+from tideover.protocol.instructions import Connect
 from tideover.protocol.parameters import Parameters
-from tideover.protocol.records import Leader
 
 PIECE_BYTES = 1 << 18
 
@@ -28,7 +28,7 @@ def test_reset_by_a_closing_listener_is_reported_as_a_refusal():
         control = ControlConnections(network, Tasks(received.put_nowait), received.put_nowait)
         with create_listener("127.0.0.1", 0) as listener:
             address = f"127.0.0.1:{listener.getsockname()[1]}"
-            control.connect("out:1", Leader((1, 0), "node-0", address))
+            control.connect(Connect("out:1", "node-0", address))
             connection, _ = await asyncio.get_running_loop().sock_accept(listener)
         connection.close()
         return await received.get()

@@ -125,9 +125,7 @@ class Host:
                 _HANDLERS[type(item)](self, item)
 
     def _connect(self, order):
-        self.world.network.connect(
-            self, order.connection_id, self.world.hosts[order.leader.node_id]
-        )
+        self.world.network.connect(self, order.connection_id, self.world.hosts[order.node_id])
 
     def _send(self, order):
         if isinstance(order.message, Plan):

@@ -270,3 +270,15 @@ def test_state_stays_bounded_over_many_checkpoints_and_replacements():
     (short_bytes, _), (long_bytes, bundle_count) = map(measure_state_bytes, (10, 60))
     assert long_bytes < 1.25 * short_bytes
     assert bundle_count <= 3 * 5
+
+
+def test_new_coordinator_does_not_wait_out_a_node_that_died_with_the_old_one():
+    timeout_seconds = 60
+    worlds = run_seeds(
+        Fault(3, "kill", "coordinator"),
+        Fault(3, "kill", "follower"),
+        spare_count=2,
+        settings={"failure_timeout_seconds": timeout_seconds, "replica_count": 3},
+    )
+    for world in worlds:
+        assert select_entries(world, history.RecoveryFinished)[1].time < timeout_seconds / 2

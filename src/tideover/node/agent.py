@@ -164,7 +164,7 @@ class Agent:
             case instructions.Send():
                 self._control.send(instruction.connection_id, instruction.message)
             case instructions.Connect():
-                self._control.connect(instruction.connection_id, instruction.leader)
+                self._control.connect(instruction)
             case instructions.Disconnect():
                 self._control.disconnect(instruction.connection_id)
             case instructions.Append():

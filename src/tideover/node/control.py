@@ -12,8 +12,8 @@ from tideover.node.network import Network
 from tideover.node.requests import ControlRequest
 from tideover.node.tasks import Tasks
 from tideover.protocol import events
+from tideover.protocol.instructions import Connect
 from tideover.protocol.messages import ControlMessage
-from tideover.protocol.records import Leader
 
 _decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
 
@@ -37,10 +37,10 @@ class ControlConnections:
         self._accepted_counts = itertools.count()
         self._last_frame: tuple[object, bytes] = (None, b"")
 
-    def connect(self, connection_id: str, leader: Leader) -> None:
+    def connect(self, order: Connect) -> None:
         """Open a connection in the background."""
-        self._connections[connection_id] = _Connection()
-        self._tasks.start(self._connect(connection_id, leader))
+        self._connections[order.connection_id] = _Connection()
+        self._tasks.start(self._connect(order.connection_id, order.node_id, order.address))
 
     async def accept(self, connection: socket.socket) -> None:
         """Serve a connection from an agent until it ends."""
@@ -73,8 +73,8 @@ class ControlConnections:
             writer.writelines(connection.queued_frames)
             connection.queued_frames = []
 
-    async def _connect(self, connection_id: str, leader: Leader) -> None:
-        request = (leader.node_id, leader.address, ControlRequest())
+    async def _connect(self, connection_id: str, node_id: str, address: str) -> None:
+        request = (node_id, address, ControlRequest())
         try:
             try:
                 connection = await self._network.connect(*request)

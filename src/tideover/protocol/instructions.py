@@ -8,7 +8,7 @@ import msgspec
 from tideover.protocol.history import Entry
 from tideover.protocol.identifiers import BundleKey, Epoch
 from tideover.protocol.messages import ControlMessage, Plan, Route, Source, StoreHeartbeat
-from tideover.protocol.records import Leader, Outcome, Record
+from tideover.protocol.records import Outcome, Record
 
 
 class Instruction(msgspec.Struct, frozen=True):
@@ -22,7 +22,8 @@ class Connect(Instruction, frozen=True):
     """Open a control connection; sends queue meanwhile. `Disconnected` if it fails or ends."""
 
     connection_id: str
-    leader: Leader
+    node_id: str
+    address: str
 
 
 class Send(Instruction, frozen=True):

@@ -92,7 +92,7 @@ class InstanceOrder(Value, frozen=True):
 
 
 class Source(Value, frozen=True):
-    """A node that holds a bundle."""
+    """A node that holds a bundle or runs ranks."""
 
     node_id: str
     address: str
@@ -303,14 +303,14 @@ class Delegation(Message, frozen=True):
 
     Attributes:
         pending: The append that is still undecided.
-        host_ids: The nodes to wait for, which a receiver that has just joined cannot know.
+        hosts: The nodes to wait for, which a receiver that has just joined cannot know.
         hold: Stays in force, since ranks that left it could lose their node before the next cut.
     """
 
     leader: Leader
     tail: Record
     pending: Record | None
-    host_ids: tuple[str, ...] = ()
+    hosts: tuple[Source, ...] = ()
     hold: Hold | None = None
 
 

@@ -18,6 +18,7 @@ from tideover.protocol.messages import (
     Ping,
     Plan,
     Redirect,
+    Source,
     StoreHeartbeat,
 )
 from tideover.protocol.parameters import Parameters
@@ -160,17 +161,14 @@ class Node:
     ) -> None:
         if self.coordinator:
             self.coordinator.resign(leader)
-        owner_ids = {route.node_id for route in self.agent.plan.routes if route}
-        if delegation is not None:
-            owner_ids = set(delegation.host_ids)
-        expected_ids = owner_ids - {failed_leader.node_id} if failed_leader else owner_ids
+        hosts = [Source(route.node_id, route.address) for route in self.agent.plan.routes if route]
         base = self.election.campaign_base
         self.coordinator = Coordinator(
             self._parameters,
             leader,
             tail,
             delegation,
-            expected_ids=expected_ids if owner_ids else None,
+            hosts=delegation.hosts if delegation else hosts,
             failed_leader=failed_leader,
             are_holders_gone=base is not None
             and base.outcome is not None
@@ -212,7 +210,7 @@ class Node:
         self._connection_id = f"{'self-out' if is_local else 'out'}:{self._connection_count}"
         self._connected_ballot, self._connected_at = leader.ballot, now
         if not is_local:
-            self._output.append(Connect(self._connection_id, leader))
+            self._output.append(Connect(self._connection_id, leader.node_id, leader.address))
         self._reported_state, self._reported_at = self.agent.get_state(), now
         report = self.agent.create_report(self._reported_state, now)
         hello = Hello(leader.ballot, self._description, report)

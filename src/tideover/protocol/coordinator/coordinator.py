@@ -5,11 +5,13 @@ interrupted at any point. Its work is proportional to the number of nodes.
 """
 
 import math
+from collections.abc import Sequence
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.directives import Directives
+from tideover.protocol.coordinator.expected_hosts import ExpectedHosts
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
@@ -28,6 +30,7 @@ from tideover.protocol.messages import (
     Ping,
     Redirect,
     Report,
+    Source,
 )
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Commit, Leader, Outcome, Record
@@ -51,7 +54,7 @@ class Coordinator:
         tail: Record,
         delegation: Delegation | None,
         *,
-        expected_ids: set[str] | None,
+        hosts: Sequence[Source],
         failed_leader: Leader | None,
         are_holders_gone: bool,
         output: Output,
@@ -74,7 +77,10 @@ class Coordinator:
         self._watchdog = Watchdog(
             context, self._map, self._checkpoints, self._recovery, self._takeovers
         )
-        self._expected_ids = expected_ids
+        self._knows_hosts = bool(hosts)
+        self._expected_hosts = ExpectedHosts(context, hosts)
+        if failed_leader is not None:
+            self._expected_hosts.discard(failed_leader.node_id)
         self._failed_leader = None if are_holders_gone else failed_leader
         self._may_have_ranks = tail.index > 1 and not are_holders_gone and delegation is None
         self._started_at = self._log_idle_at = now
@@ -152,6 +158,8 @@ class Coordinator:
             case events.Disconnected() if event.connection_id in members:
                 members[event.connection_id].is_closed = True
                 self._remove_if_lost(members[event.connection_id])
+            case events.Disconnected():
+                self._expected_hosts.handle(event)
             case events.SlotFilled(record=record) | events.Surveyed(tail=record):
                 if isinstance(event, events.Surveyed):
                     context.handle_survey(event)
@@ -168,6 +176,7 @@ class Coordinator:
 
     def resign(self, successor: Leader | None) -> None:
         """Send all members to `successor`."""
+        self._expected_hosts.close()
         for connection_id in self._context.members.by_connection:
             self._context.output.append(Send(connection_id, Redirect(successor)))
             self._context.output.append(Disconnect(connection_id))
@@ -207,8 +216,8 @@ class Coordinator:
             return True
         context = self._context
         members = context.members.by_node
-        if self._expected_ids is not None:
-            is_complete = self._expected_ids <= members.keys()
+        if self._knows_hosts:
+            is_complete = self._expected_hosts.poll()
         else:
             instances = [item for member in members.values() for item in member.state.instances]
             groups = {instance.group for instance in instances if instance.is_routed}
@@ -221,6 +230,7 @@ class Coordinator:
         if self.leader.node_id not in members or not (is_complete or is_overdue):
             return False
         self._has_adopted = True
+        self._expected_hosts.close()
         if self._failed_leader and self._failed_leader.node_id not in members:
             reason = "it stopped answering as the coordinator"
             context.output.append(history.NodeLost(self._failed_leader.node_id, reason))
@@ -253,9 +263,14 @@ class Coordinator:
         member = candidates[delegation_count % len(candidates)]
         self.has_resigned = True
         self.successor = Leader((term, delegation_count + 1), member.node_id, member.node.address)
-        host_ids = tuple(self._map.count_groups() or context.members.by_node)
+        counts = self._map.count_groups()
+        hosts = tuple(
+            Source(node_id, host.node.address)
+            for node_id, host in context.members.by_node.items()
+            if counts[node_id] or not counts
+        )
         hold = self._checkpoints.export_hold()
-        delegation = Delegation(self.successor, log.tail, log.pending, host_ids, hold)
+        delegation = Delegation(self.successor, log.tail, log.pending, hosts, hold)
         context.output.append(Send(member.connection_id, delegation))
         return True
 
@@ -447,8 +462,7 @@ class Coordinator:
         context = self._context
         directive = member.sent_directive
         context.members.remove(member)
-        if self._expected_ids is not None:
-            self._expected_ids.discard(member.node_id)
+        self._expected_hosts.discard(member.node_id)
         if directive is None or not (directive.is_dismissed or directive.outcome):
             context.output.append(history.NodeLost(member_id=member.node_id, reason=reason))
         if self._is_supervising():
@@ -476,5 +490,5 @@ class Coordinator:
             return "paused"
         if state == "running":
             return "running"
-        is_new = self._recovery.is_first_start and (self._has_adopted or not self._expected_ids)
+        is_new = self._recovery.is_first_start and (self._has_adopted or not self._expected_hosts)
         return "starting" if is_new else "recovering"
