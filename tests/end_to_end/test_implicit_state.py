@@ -1,13 +1,17 @@
 """Global generators, broadcast constants, overwritten files and `finally` blocks under faults."""
 
+import ast
 import os
 import signal
+
+import pytest
 
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import wait_until
 from tideover.protocol import history
 
 PROGRAM = gated.PROGRAMS / "implicit_state.py"
+UNSEEDED_MODEL = gated.PROGRAMS / "unseeded_model.py"
 
 
 def test_rollbacks_change_no_result_and_no_line(job):
@@ -44,3 +48,43 @@ def test_an_overwritten_file_does_not_make_a_takeover_wait_for_the_store(job):
     gated.wait_for_progress(job, source)
 
     assert gated.finish_and_compare(job, 2, PROGRAM)["rollback_count"] == 0
+
+
+def test_unseeded_set_up_draws_the_same_values_in_every_process_of_a_rank(job):
+    options = [*gated.FREQUENT_CHECKPOINTS, UNSEEDED_MODEL]
+    gated.start_gated(job, 2, 1, *options)
+    source = gated.find_node(gated.wait_for_progress(job), 0)
+    gated.reclaim(job, source)
+    victim = gated.find_node(gated.wait_for_progress(job, source), 1)
+    gated.kill(victim)
+    gated.wait_for_progress(job, victim)
+    job.launcher.process.terminate()
+    assert job.launcher.wait() == 130
+    gated.open_gate(job)
+
+    values = []
+    for fresh_options in ([], ["--fresh"]):
+        gated.start_gated(job, 2, 1, *fresh_options, *options)
+        job.finish()
+        lines = sorted(job.launcher.stdout.splitlines())
+        ((own_0, root_0),), ((own_1, root_1),) = (ast.literal_eval(line[2:]) for line in lines)
+        assert own_0 == root_0 == root_1
+        values += [*own_0, *own_1]
+    assert len(set(values)) == len(values), "ranks and jobs must draw different numbers"
+
+
+@pytest.mark.parametrize("fault", ["reclaim", "kill", "resume"])
+def test_clock_value_outside_the_state_stops_the_job(job, fault):
+    options = ["--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, UNSEEDED_MODEL, "clock"]
+    gated.start_gated(job, 2, 1, *options)
+    node = gated.find_node(gated.wait_for_progress(job), 1)
+    if fault == "resume":
+        job.launcher.process.terminate()
+        assert job.launcher.wait() == 130
+        gated.start_gated(job, 2, 1, *options)
+    else:
+        os.kill(node.pid, signal.SIGTERM if fault == "reclaim" else signal.SIGKILL)
+
+    assert job.launcher.wait() == 1
+    assert "rank 1 computed a different state in step 0" in job.launcher.stderr
+    job.check_history()

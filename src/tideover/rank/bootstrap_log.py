@@ -3,6 +3,8 @@
 import mmap
 import os
 
+import xxhash
+
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.replay import ReplayMismatchError
 from tideover.rank.messages import RankSpecification
@@ -28,11 +30,16 @@ class LogReader:
 
 
 class BootstrapLog:
-    """Records the log into `descriptor`, or replays it from there. Closes `descriptor`."""
+    """Records the log into `descriptor`, or replays it from there. Closes `descriptor`.
+
+    Attributes:
+        hasher: If set, it is updated with the log's bytes as they are written or read.
+    """
 
     def __init__(
         self, specification: RankSpecification, descriptor: int, endpoint: Endpoint
     ) -> None:
+        self.hasher: xxhash.xxh3_128 | None = None
         self._endpoint = endpoint
         self._job_id = specification.job_id
         self._file = None
@@ -48,7 +55,7 @@ class BootstrapLog:
         if digest != specification.replay_digest or log[: len(label)] != label:
             raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
         self._reader = LogReader(log[len(label) :])
-        endpoint.start_replay(self._reader.read_into)
+        endpoint.start_replay(self._read_into)
 
     def close(self) -> None:
         """End the recording or the replay."""
@@ -69,3 +76,10 @@ class BootstrapLog:
             if len(data) <= MAX_SEARCHED_BYTES:
                 reject_output_path(data, self._job_id, "a message in set-up or step 0")
             self._file.write(data)
+            if self.hasher is not None:
+                self.hasher.update(data)
+
+    def _read_into(self, view: memoryview) -> None:
+        self._reader.read_into(view)
+        if self.hasher is not None:
+            self.hasher.update(view)

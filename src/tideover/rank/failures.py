@@ -4,7 +4,7 @@ import os
 import runpy
 import traceback
 
-from tideover.errors import TideoverError
+from tideover.errors import ProgramError, TideoverError
 
 _PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__))
 _RUNTIME_PREFIXES = (
@@ -12,6 +12,10 @@ _RUNTIME_PREFIXES = (
     runpy.__file__,
     *(os.path.join(_PACKAGE_DIRECTORY, name, "") for name in ("rank", "comm", "output")),
 )
+
+
+class DivergenceError(ProgramError):
+    """Two processes of a rank computed different states from the same state and messages."""
 
 
 def describe_failure(error: BaseException) -> str:

@@ -125,7 +125,7 @@ class Forwarder:
     def send_digest(self) -> None:
         """Follow `announce_cut`."""
         if self.is_active:
-            self._send(FrameKind.DIGEST, self._stepper.encode_state().compute_digest().encode())
+            self._send(FrameKind.DIGEST, self._stepper.compute_digest().encode())
 
     def stop(self, reason: str = "it was interrupted") -> None:
         """Forward no more."""

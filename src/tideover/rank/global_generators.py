@@ -1,6 +1,8 @@
 """The process-wide generators of NumPy and `random`, which a step may use undeclared."""
 
+import os
 import random
+import secrets
 from typing import Any
 
 import msgspec
@@ -8,6 +10,24 @@ import numpy as np
 
 # JSON, because some generators have 128-bit integers.
 _encoder = msgspec.json.Encoder(enc_hook=np.ndarray.tolist)
+
+
+def seed_default_generators(job_id: str, rank: int) -> None:
+    """Give every process of this rank the same unseeded numbers, and other ranks and jobs others.
+
+    Set-up runs again in each replacement, and may leave what it draws outside the state.
+    """
+    entropy = random.Random(f"{job_id} {rank}")
+    # `SeedSequence` calls this when it has no seed, as in `default_rng()`.
+    vars(np.random.bit_generator)["randbits"] = entropy.getrandbits
+    os.register_at_fork(after_in_child=use_system_entropy)
+    random.seed(entropy.getrandbits(128))
+    np.random.seed()
+
+
+def use_system_entropy() -> None:
+    """Seed the generators that are created from now on as NumPy does."""
+    vars(np.random.bit_generator)["randbits"] = secrets.randbits
 
 
 def save_global_generators() -> bytes:

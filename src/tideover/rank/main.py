@@ -14,11 +14,10 @@ import types
 from pathlib import Path
 from typing import NoReturn
 
-import numpy as np
-
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputDirectory
 from tideover.rank.agent_link import AgentLink
+from tideover.rank.global_generators import seed_default_generators
 from tideover.rank.job import set_current_job
 from tideover.rank.messages import RankSpecification
 from tideover.rank.protected_job import ProtectedJob
@@ -41,7 +40,7 @@ def run_rank(
     channel, words_descriptor, stdout_descriptor, log_descriptor = descriptors
     faulthandler.enable()
     faulthandler.register(STACK_DUMP_SIGNAL)
-    np.random.seed()  # A fork would give every rank the same unseeded numbers.
+    seed_default_generators(specification.job_id, specification.rank)
     words = SharedWords(words_descriptor, specification.group_size)
     os.close(words_descriptor)
     output = OutputDirectory(Path(specification.output_directory))

@@ -26,6 +26,13 @@ class PieceLabel(msgspec.Struct, frozen=True):
     rank: int
 
 
+class FirstStep(msgspec.Struct, frozen=True):
+    """Digests of the state and messages that a process's step 0 had, and of the state it left."""
+
+    input_digest: str
+    result_digest: str
+
+
 class PieceHeader(msgspec.Struct, frozen=True):
     """`partial_line` is standard output that had no line end yet."""
 
@@ -35,6 +42,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     global_generators: bytes
     output_bytes: int
     state_bytes: int
+    first_step: FirstStep | None
 
 
 class Section(Protocol):
@@ -59,10 +67,11 @@ class PieceWriter:
         state: Section | None = None,
         partial_line: bytes = b"",
         global_generators: bytes = b"",
+        first_step: FirstStep | None = None,
     ) -> None:
         state_bytes = state.byte_count if state else 0
         header = PieceHeader(
-            label, step, partial_line, global_generators, output.byte_count, state_bytes
+            label, step, partial_line, global_generators, output.byte_count, state_bytes, first_step
         )
         encoded = msgspec.msgpack.encode(header)
         self._trailer = encoded + _SUFFIX.pack(_MAGIC, len(encoded))

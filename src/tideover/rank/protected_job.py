@@ -13,11 +13,11 @@ from tideover.errors import CorruptDataError
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import BootstrapLog
-from tideover.rank.failures import describe_failure
+from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.pins import Pins
-from tideover.rank.shadow import DivergenceError, Shadow
+from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import NO_LIMIT, WAVE_COUNT
 from tideover.rank.state_format import Array
 from tideover.rank.stepper import Stepper
@@ -26,6 +26,8 @@ from tideover.rank.stepper import Stepper
 class ProtectedJob(Job):
     """A rank's job under `tideover run` or `tideover agent`. `limit` is the group's shared word."""
 
+    _bootstrap_log: BootstrapLog
+
     def __init__(self, link: AgentLink, stepper: Stepper, limit: memoryview) -> None:
         super().__init__(install_mpi4py(link.endpoint), stepper.output.path)
         self.has_returned = False
@@ -33,7 +35,6 @@ class ProtectedJob(Job):
         self._stepper = stepper
         self._specification = stepper.specification
         self._limit = limit
-        self._bootstrap_log: BootstrapLog | None = None
         self._forwarder = Forwarder(link, stepper)
         self._shadow = Shadow(link, stepper)
         self._pins = Pins(link, limit)
@@ -82,7 +83,7 @@ class ProtectedJob(Job):
         try:
             stepper.start(advance, state)
             if not is_ended(0):
-                stepper.run_first_step()
+                stepper.run_first_step(self._bootstrap_log)
             self._finish_setup(step_count)
             while not self._pass_boundary(is_ended):
                 if forwarder.is_active:
@@ -98,8 +99,7 @@ class ProtectedJob(Job):
         self._link.endpoint.begin_step(stepper.step)
 
     def _finish_setup(self, step_count: int | None) -> None:
-        if self._bootstrap_log is not None:
-            self._bootstrap_log.close()
+        self._bootstrap_log.close()
         piece = self._stepper.create_piece(self._specification.launch_id)
         self._link.is_held = True
         piece_bytes = piece.byte_count + self._pins.padding_bytes

@@ -3,11 +3,11 @@
 import select
 import socket
 
-from tideover.errors import CorruptDataError, ProgramError
+from tideover.errors import CorruptDataError
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import LogReader
-from tideover.rank.failures import describe_failure
+from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.piece import PieceReader
 from tideover.rank.shadow_stream import HEADER, FrameKind
 from tideover.rank.shared_words import IS_WAITING
@@ -16,10 +16,6 @@ from tideover.rank.stepper import Stepper
 
 # Fewer steps would say little about whether the state is complete.
 MIN_REPLAYED_STEPS = 2
-
-
-class DivergenceError(ProgramError):
-    """A shadow's state differs from its primary's after the same steps."""
 
 
 class _InterruptedError(Exception):
@@ -56,7 +52,7 @@ class Shadow:
                         is_synchronized = False
                         self._replay_step(payload)
                     elif kind == FrameKind.CUT:
-                        cut_id, digest = str(payload, "ascii"), self._compute_digest()
+                        cut_id, digest = str(payload, "ascii"), stepper.compute_digest()
                     elif kind == FrameKind.DIGEST and str(payload, "ascii") == digest:
                         is_synchronized = True
                         link.send(messages.ShadowSynchronized(wave_id, cut_id, stepper.step))
@@ -91,9 +87,6 @@ class Shadow:
                 "or the step is not deterministic (uninitialised memory, a timer, unseeded random "
                 "numbers). The original rank's state is saved"
             )
-
-    def _compute_digest(self) -> str:
-        return self._stepper.encode_state().compute_digest()
 
     def _replay_step(self, log: memoryview) -> None:
         endpoint = self._link.endpoint

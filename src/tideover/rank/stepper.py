@@ -5,15 +5,23 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import xxhash
+
 from tideover.comm.messages import SETUP_STEP
 from tideover.errors import CorruptDataError
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.global_generators import restore_global_generators, save_global_generators
+from tideover.rank.bootstrap_log import BootstrapLog
+from tideover.rank.failures import DivergenceError
+from tideover.rank.global_generators import (
+    restore_global_generators,
+    save_global_generators,
+    use_system_entropy,
+)
 from tideover.rank.output_path import reject_output_path
-from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
+from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state import (
@@ -52,6 +60,7 @@ class Stepper:
         self._advance: Callable[[Any, int], object] = _do_nothing
         self._state: Any = None
         self._origins = StateOrigins()
+        self._first_step: FirstStep | None = None
 
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
@@ -63,12 +72,16 @@ class Stepper:
         """Drop the state, whose objects may own files that are flushed when they are collected."""
         self._advance, self._state, self._origins = _do_nothing, None, StateOrigins()
 
-    def run_first_step(self) -> None:
+    def run_first_step(self, log: BootstrapLog) -> None:
         """Run step 0, which every process runs before it loads a piece."""
         swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
+        log.hasher = hasher = xxhash.xxh3_128(save_global_generators())
+        hasher.update(self.compute_digest().encode())
         self.run_step()
+        use_system_entropy()
         swap_check.verify()
         record_origins(self._state, self._origins)
+        self._first_step = FirstStep(hasher.hexdigest(), self.compute_digest())
 
     def run_step(self) -> None:
         """Run one step. A load request ends it early, and the state is then invalid."""
@@ -92,6 +105,10 @@ class Stepper:
         """Describe the state as it is now."""
         return encode_state(self._state, self._origins, placements)
 
+    def compute_digest(self) -> str:
+        """Hash the state as it is now."""
+        return self.encode_state().compute_digest()
+
     def create_piece(self, checkpoint_id: str, state: EncodedState | None = None) -> PieceWriter:
         """Describe the state, the output directory and the unfinished line."""
         encoded_state = state or self.encode_state()
@@ -104,6 +121,7 @@ class Stepper:
             encoded_state,
             self.marker.partial_line,
             save_global_generators(),
+            self._first_step,
         )
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
@@ -118,12 +136,24 @@ class Stepper:
 
     def restore(self, piece: PieceReader) -> None:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
+        self._compare_first_step(piece.header.first_step)
         self.marker.abort_step(self.step)
         self._restore_output(OutputSection(piece.output))
         restore_state(self._state, piece.state, self._origins)
         restore_global_generators(piece.header.global_generators)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
+
+    def _compare_first_step(self, original: FirstStep | None) -> None:
+        own = self._first_step
+        if own and original and own.input_digest == original.input_digest and own != original:
+            raise DivergenceError(
+                f"rank {self.specification.rank} computed a different state in step 0 when another "
+                "process repeated it from the same state and messages. Either the step uses a "
+                "value outside the state that differs between runs of set-up (a seed from the "
+                "clock, a process id), or it is not deterministic (uninitialised memory, a timer). "
+                "Keep such a value in the state"
+            )
 
     def _end_step(self) -> None:
         self._endpoint.end_step()
