@@ -3,13 +3,15 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.cluster.fake_cluster import create_member
+from msgspec.structs import replace
+
+from tests.cluster.fake_cluster import create_member, create_settings
 from tideover.cli.demo import StencilResult, find_differences
 from tideover.cli.status import format_status
 from tideover.cluster.job_lock import lock_job
+from tideover.node.cpu_features import probe_cpu_features
 from tideover.node.program import Program
-from tideover.node.registration import register_job
-from tideover.protocol.parameters import Parameters
+from tideover.node.registration import describe_job, register_job
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.commit_log import CommitLog
@@ -18,7 +20,9 @@ from tideover.store.location import open_store
 
 def create_finished_job(name):
     store = open_store("tideover-store", name, create=True)
-    register_job(store, Program("model.py", False, ()), [], Parameters(group_count=2, group_size=1))
+    program, cpu_features = Program("model.py", False, ()), probe_cpu_features("native")
+    node = replace(create_settings().node, program=program, cpu_features=cpu_features)
+    register_job(store, describe_job(node))
     log = CommitLog(store)
     log.append(log.read_tail().with_outcome(Outcome("finished")))
     return store

@@ -132,3 +132,10 @@ def test_invalid_configuration_file_is_named(get_error, text, expected):
 
 def test_too_many_ranks_per_node_are_refused(get_error):
     assert "256 exceeds the limit of 250" in get_error("--ranks-per-node 256 model.py")
+
+
+def test_cpu_level_is_read_from_the_file_and_validated(get_settings, get_error):
+    assert get_settings("model.py").node.cpu_level == "native"
+    Path("tideover.toml").write_text('cpu-level = "x86-64-v3"\n')
+    assert get_settings("model.py").node.cpu_level == "x86-64-v3"
+    assert "x86-64-v4" in get_error("--cpu-level avx2 model.py")

@@ -5,6 +5,7 @@ from tests.cluster.fake_cluster import create_settings
 from tideover.cluster import preparation
 from tideover.cluster.preparation import discard_idle_job, find_next_node_index, prepare_job
 from tideover.errors import ConfigurationError
+from tideover.node import registration
 from tideover.protocol.history import NodeStarted
 from tideover.protocol.records import Leader, Outcome
 from tideover.store.commit_log import CommitLog
@@ -79,3 +80,15 @@ def test_abandoned_run_is_closed_and_its_node_ids_are_not_reused(settings):
         writer.add(NodeStarted(node_id=node_id, pid=1, failure_domain="", max_loss_seconds=1))
     writer.flush()
     assert find_next_node_index(store, tail) == 13
+
+
+def test_other_cpu_features_are_listed_with_the_supported_levels(settings, monkeypatch):
+    def prepare_on(core):
+        cpu_features = {"--cpu-level": "native", "OpenBLAS core": core}
+        prepare_job(replace(settings, node=replace(settings.node, cpu_features=cpu_features)))
+
+    monkeypatch.setattr(registration, "list_supported_levels", lambda: ["x86-64-v2"])
+    prepare_on("SkylakeX")
+    message = 'OpenBLAS core: expected "SkylakeX", found "Haswell"\n.*--cpu-level.*x86-64-v2'
+    with pytest.raises(ConfigurationError, match=message):
+        prepare_on("Haswell")

@@ -78,12 +78,14 @@ def agent(
         prepare_directory,
     )
     from tideover.cli.summary_file import check_summary_file
+    from tideover.node.cpu_features import probe_cpu_features
     from tideover.node.main import run_agent
 
-    _apply_rank_environment()
+    _apply_rank_environment(options.cpu_level)
     listen_host, listen_port = parse_listen_address(listen)
     check_summary_file(options.summary)
     settings = create_node_settings(options, create_parameters(options), _load_token(options))
+    settings = replace(settings, cpu_features=probe_cpu_features(options.cpu_level))
     if options.is_fresh:
         _discard_previous_job(settings)
     host_name = socket.gethostname()
@@ -113,11 +115,11 @@ def agent(
     raise typer.Exit(exit_code)
 
 
-def _apply_rank_environment() -> None:
+def _apply_rank_environment(cpu_level: str) -> None:
     """Start this command again if a variable that the interpreter reads at its start differs."""
-    from tideover.node.main import get_rank_environment
+    from tideover.node.rank_environment import get_rank_environment
 
-    environment = {**os.environ, **get_rank_environment()}
+    environment = {**os.environ, **get_rank_environment(cpu_level)}
     if environment != dict(os.environ):
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
 

@@ -66,6 +66,7 @@ def create_node_settings(options: JobOptions, parameters: Parameters, token: str
     return NodeSettings(
         program=program,
         input_files=tuple(str(path.absolute()) for path in options.input_files or ()),
+        cpu_level=options.cpu_level,
         parameters=parameters,
         store_location=resolve_location(options.store),
         job_name=get_default_job_name(program) if options.job is None else options.job,

@@ -7,7 +7,7 @@ import math
 import re
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import typer
 
@@ -128,6 +128,10 @@ class JobOptions:
             "--input", metavar="FILE", help="A file that must not change on resume. Repeatable."
         ),
     ] = None
+    cpu_level: Annotated[
+        Literal["native", "x86-64-v2", "x86-64-v3", "x86-64-v4"],
+        typer.Option(help="Pin the numerical libraries, so that a job can mix CPU types."),
+    ] = "native"
     is_fresh: Annotated[
         bool, typer.Option("--fresh", help="Discard the job's state and output first.")
     ] = False

@@ -23,7 +23,8 @@ from tideover.cluster.preparation import find_next_node_index, prepare_job
 from tideover.cluster.settings import ClusterSettings
 from tideover.cluster.store_process import ServerSettings, StoreProcess
 from tideover.errors import StoreError, TideoverError
-from tideover.node.main import get_rank_environment
+from tideover.node.cpu_features import probe_cpu_features
+from tideover.node.rank_environment import get_rank_environment
 from tideover.protocol.history import JobEnded
 from tideover.protocol.records import Outcome
 from tideover.store.base import Store
@@ -53,6 +54,8 @@ def run_job(
 ) -> RunResult:
     """Start or resume the job, and return when it has ended and no node is left."""
     with lock_job(settings.node.store_location, settings.node.job_name):
+        cpu_features = probe_cpu_features(settings.node.cpu_level)
+        settings = replace(settings, node=replace(settings.node, cpu_features=cpu_features))
         store, tail = prepare_job(settings)
         start_time = time.time()
         if tail.outcome and tail.outcome.state == "finished":
@@ -88,7 +91,7 @@ async def _run_cluster(
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
         cluster = Cluster(
             settings,
-            ForkClient(settings.node, get_rank_environment()),
+            ForkClient(settings.node, get_rank_environment(node.cpu_level)),
             first_index,
             [recorder, display, FaultInjector(store_process), *observers],
             read_outcome,

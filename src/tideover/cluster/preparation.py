@@ -2,14 +2,12 @@
 
 import contextlib
 import re
-from pathlib import Path
 
 from tideover.cluster.job_lock import create_running_error
 from tideover.cluster.settings import ClusterSettings
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.node.client import is_job_running
-from tideover.node.program import compute_identity
-from tideover.node.registration import check_prefix, register_job
+from tideover.node.registration import check_prefix, describe_job, register_job
 from tideover.node.settings import NodeSettings
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import Outcome, Record
@@ -25,13 +23,13 @@ def prepare_job(settings: ClusterSettings) -> tuple[Store, Record]:
     The caller holds the job's lock. Every refusal comes before the first change.
     """
     node = settings.node
-    compute_identity(node.program, [Path(path) for path in node.input_files])
+    proposed = describe_job(node)
     store = open_store(node.store_location, node.job_name, node.token, create=True)
     if CommitLog(store).read_job() and is_job_running(store, node.token, node.parameters):
         raise create_running_error(node.store_location, node.job_name)
     if settings.is_fresh:
         discard_job(store)
-    register_job(store, node.program, node.input_files, node.parameters)
+    register_job(store, proposed)
     log = CommitLog(store)
     tail = log.read_tail()
     if tail is None:
@@ -47,14 +45,14 @@ def prepare_job(settings: ClusterSettings) -> tuple[Store, Record]:
 
 def discard_idle_job(settings: NodeSettings) -> None:
     """Apply an agent's `--fresh`. A job that other agents run, or are starting, is kept."""
-    compute_identity(settings.program, [Path(path) for path in settings.input_files])
+    proposed = describe_job(settings)
     store = open_store(settings.store_location, settings.job_name, settings.token, create=True)
     tail = CommitLog(store).read_tail()
     if tail is None or is_job_running(store, settings.token, settings.parameters):
         return
     if not tail.commits and not tail.outcome:
         with contextlib.suppress(ConfigurationError):
-            register_job(store, settings.program, settings.input_files, settings.parameters)
+            register_job(store, proposed)
             return
     discard_job(store)
 

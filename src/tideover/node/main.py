@@ -19,7 +19,7 @@ from tideover.node.agent import Agent
 from tideover.node.fork_server import start_fork_server
 from tideover.node.framing import encode_frame
 from tideover.node.program import Program, list_imported_packages
-from tideover.node.registration import register_job
+from tideover.node.registration import describe_job, register_job
 from tideover.node.settings import NodeSettings
 from tideover.node.supervisor_messages import AgentFailed
 from tideover.protocol.records import JobDescription, Outcome
@@ -28,21 +28,10 @@ from tideover.store.location import open_store
 
 # Slow to import, and known to start no thread and open no device when they are imported.
 FORK_SAFE_PACKAGES = ("numba", "scipy")
-THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 DESCRIPTOR_TABLE_SIZE = 16384
 
 EXIT_FAILED = 1
 EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without this node.
-
-
-def get_rank_environment() -> dict[str, str]:
-    """Return the variables that must be set before an agent's interpreter starts.
-
-    The order of a set of strings, and the order of a threaded sum, must not differ between nodes.
-    """
-    environment = {name: os.environ.get(name, "1") for name in THREAD_COUNT_VARIABLES}
-    hash_seed = os.environ.get("PYTHONHASHSEED", "")
-    return {**environment, "PYTHONHASHSEED": hash_seed if hash_seed.isdigit() else "0"}
 
 
 def preload_modules(program: Program) -> None:
@@ -101,14 +90,14 @@ def _grow_descriptor_table(size: int) -> None:
 
 def _join_job(settings: NodeSettings, *, is_supervised: bool) -> tuple[Store, JobDescription]:
     """Wait for the store: a node that boots during an outage joins after it."""
+    proposed = describe_job(settings)
     has_reported = is_supervised
     while True:
         try:
             store = open_store(
                 settings.store_location, settings.job_name, settings.token, create=not is_supervised
             )
-            job = register_job(store, settings.program, settings.input_files, settings.parameters)
-            return store, job
+            return store, register_job(store, proposed)
         except StoreError as error:
             if not has_reported:
                 print(f"tideover: waiting for the store: {error}", file=sys.stderr, flush=True)

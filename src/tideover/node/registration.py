@@ -1,33 +1,37 @@
 """Creates a job in the store, or checks that a program may resume it."""
 
 import secrets
-from collections.abc import Sequence
 from pathlib import Path
 
 from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.node.program import Program, compute_identity, describe_differences
-from tideover.protocol.parameters import Parameters
+from tideover.node.cpu_features import LEVEL_KEY
+from tideover.node.program import compute_identity, describe_differences
+from tideover.node.rank_environment import NATIVE_LEVEL, list_supported_levels
+from tideover.node.settings import NodeSettings
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 
 
-def register_job(
-    store: Store, program: Program, input_files: Sequence[str], parameters: Parameters
-) -> JobDescription:
-    """Create record 0 if it is absent, and return the job's description.
-
-    Raises:
-        ConfigurationError: The job has another program or rank layout, or its prefix holds files
-            that are not a job's.
-    """
-    proposed = JobDescription(
+def describe_job(settings: NodeSettings) -> JobDescription:
+    """Return the description of a new job. This reads the program and every input file."""
+    return JobDescription(
         format_version=FORMAT_VERSION,
         job_id=secrets.token_hex(16),
-        group_count=parameters.group_count,
-        group_size=parameters.group_size,
-        identity=compute_identity(program, [Path(path) for path in input_files]),
+        group_count=settings.parameters.group_count,
+        group_size=settings.parameters.group_size,
+        identity=compute_identity(settings.program, [Path(path) for path in settings.input_files]),
+        cpu_features=settings.cpu_features,
     )
+
+
+def register_job(store: Store, proposed: JobDescription) -> JobDescription:
+    """Create record 0 from `proposed` if it is absent, and return the job's description.
+
+    Raises:
+        ConfigurationError: The job has another program, rank layout or CPU features, or its
+            prefix holds files that are not a job's.
+    """
     log = CommitLog(store)
     job = log.read_job()
     if job is None:
@@ -49,7 +53,29 @@ def register_job(
             + "Undo the change to resume it, choose another --job, or discard its state with "
             "--fresh."
         )
+    _check_cpu_features(job.cpu_features, proposed.cpu_features)
     return job
+
+
+def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
+    differences = describe_differences(expected, actual)
+    if not differences:
+        return
+    job_level = expected.get(LEVEL_KEY, NATIVE_LEVEL)
+    advice = "Use a machine with the job's CPU type, system libraries and environment variables."
+    if job_level != actual.get(LEVEL_KEY, NATIVE_LEVEL):
+        advice = f"Pass the job's --cpu-level {job_level}."
+    elif job_level == NATIVE_LEVEL and (levels := list_supported_levels()):
+        advice += (
+            " To mix CPU types, start a new job (another --job, or --fresh) with the same "
+            f"--cpu-level on every node. This machine supports {', '.join(levels)}."
+        )
+    raise ConfigurationError(
+        "the job in the store was started with different CPU features, so this machine's results "
+        "might not be bit-identical:\n"
+        + "".join(f"  {difference}\n" for difference in differences)
+        + advice
+    )
 
 
 def check_prefix(store: Store) -> None:

@@ -3,6 +3,7 @@
 import msgspec
 
 from tideover.node.program import Program
+from tideover.node.rank_environment import NATIVE_LEVEL
 from tideover.protocol.parameters import Parameters
 
 
@@ -11,6 +12,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         input_files: Files that are part of the program's identity.
+        cpu_level: `native`, or the x86-64 level to which the ranks' libraries are pinned.
+        cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
         node_id: Unique in the job's whole history.
         advertised_host: The name or address under which other nodes reach this one.
@@ -25,6 +28,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     program: Program
     input_files: tuple[str, ...] = ()
+    cpu_level: str = NATIVE_LEVEL
+    cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
     parameters: Parameters
     store_location: str
     job_name: str

@@ -28,6 +28,7 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     group_count: int
     group_size: int
     identity: dict[str, str]
+    cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class Leader(msgspec.Struct, frozen=True):

@@ -1,0 +1,88 @@
+"""Agents with other CPU features are refused, unless all nodes pin a common --cpu-level."""
+
+import json
+import platform
+
+import pytest
+
+from tests.end_to_end import gated_jobs as gated
+from tests.end_to_end.harness import read_files
+from tideover.node.cpu_features import LEVEL_KEY
+from tideover.node.rank_environment import list_supported_levels
+from tideover.store.commit_log import CommitLog
+
+MODEL = gated.PROGRAMS / "arithmetic_model.py"
+OPTIONS = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *gated.FREQUENT_CHECKPOINTS]
+# Makes the libraries select code as on an older CPU.
+OTHER_CPU = {"NUMBA_CPU_NAME": "cortex-a35", "NUMBA_CPU_FEATURES": ""}
+if platform.machine() == "x86_64":
+    OTHER_CPU |= {
+        "NUMBA_CPU_NAME": "core2",
+        "NPY_ENABLE_CPU_FEATURES": "X86_V2",
+        "OPENBLAS_CORETYPE": "Nehalem",
+        "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4",
+    }
+
+
+@pytest.fixture(autouse=True)
+def isolate_numba_cache(job):
+    job.environment["NUMBA_CACHE_DIR"] = str(job.directory / "numba-cache")
+
+
+def assert_refused(command, *messages):
+    assert command.wait() == 1
+    assert "Traceback" not in command.stderr
+    for message in ("different CPU features", *messages):
+        assert message in command.stderr
+
+
+def assert_ranks_have_the_recorded_features(job, process_count):
+    expected = dict(CommitLog(job.store).read_job().cpu_features)
+    del expected[LEVEL_KEY]
+    actual = [json.loads(path.read_text()) for path in job.directory.glob("features-*.json")]
+    assert len(actual) >= process_count
+    assert actual == [expected] * len(actual)
+
+
+def test_other_features_are_refused_on_join_and_on_resume(job):
+    agents = [job.start_agent(*OPTIONS, MODEL) for _ in range(2)]
+    gated.wait_for_progress(job, spare_count=0)
+
+    assert_refused(
+        job.start_agent(*OPTIONS, MODEL, **OTHER_CPU), "numba CPU", OTHER_CPU["NUMBA_CPU_NAME"]
+    )
+    gated.open_gate(job)
+
+    assert [agent.wait() for agent in agents] == [0, 0]
+    job.check_history()
+    gated.assert_no_step_repeated(job, 2)
+    assert_ranks_have_the_recorded_features(job, 2)
+    assert read_files(job.output_path) == gated.run_unprotected(job, 2, MODEL)[0]
+    assert_refused(job.start_command("run", *OPTIONS, MODEL, **OTHER_CPU), "numba CPU")
+
+
+@pytest.mark.parametrize("cpu_level", list_supported_levels())
+def test_other_cpu_takes_over_at_a_common_level(job, cpu_level):
+    arguments = [*OPTIONS, "--cpu-level", cpu_level, MODEL]
+    agents = [job.start_agent(*arguments) for _ in range(2)]
+    gated.wait_for_progress(job, spare_count=0)
+
+    unpinned = job.start_agent(*OPTIONS, MODEL)
+    agents.append(job.start_agent(*OPTIONS, MODEL, TIDEOVER_CPU_LEVEL=cpu_level, **OTHER_CPU))
+    assert_refused(unpinned, f"Pass the job's --cpu-level {cpu_level}")
+    source = gated.find_node(gated.wait_for_progress(job), 1)
+    gated.reclaim(job, source)
+    status = gated.wait_for_progress(job, source, spare_count=0)
+    assert gated.find_node(status, 1).pid == agents[2].process.pid
+    gated.open_gate(job)
+
+    assert sorted(agent.wait() for agent in agents) == [0, 0, 75]
+    job.check_history()
+    assert_ranks_have_the_recorded_features(job, 3)
+    actual = read_files(job.output_path)
+    step_count = str(gated.read_step_count(job))
+    reference = job.start_command("run", "--fresh", *arguments, GATE_STEP_COUNT=step_count)
+    assert reference.wait() == 0, reference.stderr
+    assert_ranks_have_the_recorded_features(job, 5)
+    assert len(actual) == 2
+    assert actual == read_files(job.output_path)
