@@ -155,3 +155,35 @@ state size.
 the current launch, the default takeover method has its own scenario again, and the guarantees were corrected.
 A root that keeps its own unseeded value outside the state remains a documented limit: a start time that is
 broadcast for a log is legitimate, so a difference in replay cannot be an error.
+
+## Third check
+
+The check was repeated on commit `bd5af37`, which seeds unseeded set-up, compares step 0 on every load, and
+probes the hosts that a new coordinator waits for. All jobs shared twelve cores of a busy machine.
+
+| Run | Step reports | Result |
+|---|---|---|
+| Seed 31 | 40,854 | No promise violated, but exit code 1: the job finished correctly while its 16th fault was still being observed |
+| Seed 31, `--steps 1600`, to cover that fault | 54,613 | No violation |
+| Seed 32, `--takeover live` | 40,885 | No violation |
+| Seed 33, `--replicas 3` | 40,914 | No violation |
+| Simulator, seeds 7300000 to 7301999 | | No failure |
+
+These small programs gave the right result:
+
+- Case 2, with `default_rng()`, `RandomState()` and both global generators, after a takeover, a rollback, a
+  relaunch and a resume. Ranks, jobs and forked children draw different numbers.
+- A step 0 that creates generators, padded structured and `longdouble` arrays, a list from a set of strings,
+  and pickled arrays of several layouts, with `job.discard`: no false alarm.
+- The `v` collectives with gaps, `IN_PLACE`, probes, statuses and persistent requests, in set-up and every step.
+- The coordinator and another host killed together, with that host's replica paused for 0, 3 or 8 s: a rollback
+  to the newest commit and no revocation. A probe shortens only the wait for adoption, not that for a revocation.
+
+### New violations
+
+| | Case | Effect | Cause |
+|---|---|---|---|
+| 11 | A deterministic program iterates over a set that an object collective returned, such as `allgather({7, 15, 23})[0]` | From set-up: another result after one loss, with exit code 0. In a step: a false alarm, even with no fault. | The log holds the result pickled again, not the received bytes. Each round trip can reorder a set's colliding items. |
+| 12 | Set-up calls `random.seed(None)`, or draws from `default_rng()` in a forked pool, and keeps the value outside the state | Another result after one loss, with exit code 0 | Both use system entropy, although the guarantees call unseeded draws safe |
+| 13 | Set-up creates a scratch directory with a name from `random` | `FileExistsError` fails the job after one loss | Every process of a rank now draws the same name, in a relaunch too |
+| 14 | Step 0 stores a start time, or a partly written `numpy.empty` array, in the state | Outside the contract. Without a spare it is reported only at the first load, and with the start time every resume fails too. | The comparison of step 0 cannot be overridden, and its advice is to keep the value in the state |
