@@ -32,3 +32,40 @@ The digest and all output files equalled those of `mpiexec` on another machine, 
 - The paused coordinator woke, saw its members' connections close, and reported them all as lost before it
   read the log. It now reads the log first (`simulator.md`).
 - A silent loss costs the 5 s failure timeout before anything else happens. That is most of a recovery.
+
+## Second run, with live takeover
+
+Commit `bd5af37`, on the same layout, with `--takeover live` and a checkpoint every 3 s. The stencil ran
+with `--land --uneven --block-size 48 --steps 32000 --output-interval 2000`: about 10 ms a step, and 19 MB
+of state on one node and 2 MB on each of the others. A loop restarted an agent 6 s after its exit, and
+destroyed machines were not replaced. All figures are measured, in one run, on virtual machines whose
+speeds vary.
+
+| Time | Fault | Result |
+|---|---|---|
+| 16 s | Notice | Live takeover; the job held for 0.03 s |
+| 31 s | Notice to the coordinator, and 0.8 s later to its successor | Two handovers and two live takeovers; holds of 0.04 s and 0.35 s |
+| 50 s | The coordinator and another host killed together | Rollback; running again after 1.0 s |
+| 74 s | Power loss of the store, back after 14 s | The job computed on |
+| 78 s | Notice during that outage | Live takeover; a hold of 0.04 s |
+| 117 s | The coordinator paused for 15 s | New term, rollback; running after 8.3 s. The old one came back as a spare. |
+| 144 s | Three nodes cut off for 20 s, with the store in reach | The job waited for capacity, and ran 1.2 s after the partition ended |
+| 181 s | One node's outgoing packets dropped for 16 s | Rollback; running after 5.3 s |
+| 208 s | One node cut off from all nodes and the store for 14 s | Rollback; running after 5.1 s |
+| 264 s | A takeover's source destroyed 2 s after its notice, with 300 ms of delay on the spares | Rollback onto the target; running after 7.0 s |
+| 289 s | The coordinator's machine destroyed | New term, rollback; running after 9.7 s |
+| 318 s | The coordinator and another host killed together, with no spare left | Recovery began after 0.75 s; running after 11.4 s, once both agents had restarted |
+
+The digest and all 257 output files equalled those of `mpiexec` on another machine. The job took 413 s, with
+108 checkpoints, 4 takeovers, 8 rollbacks, 1,074 recomputed steps, no relaunch and no revocation. It lost
+0.8 s to checkpoints, 0.5 s to takeovers, 43 s to recoveries, 11 s to recomputation and 26 s to capacity.
+
+- The probes work across machines: the double kill did not wait for the 5 s failure timeout.
+- A silent coordinator costs 1.5 failure timeouts: the new term began after 7.4 s and 7.7 s.
+- `tideover check` found no violation. As in the first run, the node that exited during the store's outage
+  never wrote its last entries, so one commit, one switch and two captures could not be verified.
+- That agent exited with code 1 instead of 75, because `--summary` could not read the store.
+- `promise_audit --history` passed without examining any event: "0 committed bundles verified". It read
+  `events/*/*.jsonl`, and the agents write one level deeper. On a copy with that level removed it verified
+  982 of 984 bundles and 9 generations, with no violation.
+- The destroyed source's shadow had not started yet, so a loss during replay remains untested here.
