@@ -87,5 +87,5 @@ One run on one 32-core machine had the same ranks, sleeping steps of 0.25 s and 
 plus 8.1 s of recomputation. Start-up took 35 s. All 4 ranks ended with the expected state.
 
 In that run the checkpoint of step 60 was restarted with "passed that step without a capture". The
-likely cause, from reading the code and not confirmed: one rank had captured and was blocked in the
-next step, while another waited longer than the failure timeout for its buffer to be allocated.
+coordinator took any blocked rank at that step for one without a capture, so a rank that had captured and
+a peer that still waited for its buffer looked the same. The agent now reports a missed cut per rank.

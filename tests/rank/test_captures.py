@@ -4,6 +4,7 @@ import os
 from unittest.mock import Mock
 
 from tideover.node.captures import Captures
+from tideover.rank import messages
 from tideover.rank.shared_words import STEP, create_shared_words
 
 
@@ -21,3 +22,23 @@ def test_limit_lies_beyond_a_cancelled_cut():
     captures.set_limit("second")
 
     assert words.limit[0] > cancelled_step > 9
+
+
+def test_rank_that_waits_for_its_buffer_is_due_and_has_not_missed_the_cut():
+    """Its peer has captured and is blocked in the next step, which is no deadlock either."""
+    words, descriptor = create_shared_words(2)
+    os.close(descriptor)
+    ranks = [Mock(index=index, words=words.ranks[index], has_exited=False) for index in range(2)]
+    context = Mock()
+    context.cache.pool.take_free.side_effect = [Mock(), None]
+    context.tasks.start.side_effect = lambda allocation: allocation.close()
+    captures = Captures(context, "instance", 0, words, ranks, Mock())
+    captures.start(Mock(checkpoint_id="id", step=60))
+    for rank, blocked_call in zip(ranks, ["Allreduce", None], strict=True):
+        rank.words[STEP], rank.blocked_call = 60, blocked_call
+    assert captures.has_missed(ranks[0])
+
+    captures.handle(ranks[0], messages.Captured("id", 60, False, 0, 1, 0.0, 0))
+
+    assert list(map(captures.is_due, ranks)) == [False, True]
+    assert list(map(captures.has_missed, ranks)) == [False, False]

@@ -39,7 +39,7 @@ class Instance:
         self._inbox = {}
         self._balances = {}
         self._limit = None
-        self._capture = None
+        self._capture = self._missed_step = None
         self._is_held_by_cut = False
         self._has_reported_end = False
         self._interruption_count = 0
@@ -61,12 +61,12 @@ class Instance:
         self._capture, self._limit = order, None
         can_pass = self.phase != "held" and order.step < self._world.scenario.step_count
         if self.misses_next_capture and can_pass:
-            self.misses_next_capture, self._capture = False, None
+            self.misses_next_capture, self._capture, self._missed_step = False, None, order.step
         if self.phase in ("boundary", "end", "exited", "held"):
             self._reach_boundary()
 
     def cancel_cut(self):
-        self._capture = self._limit = None
+        self._capture = self._limit = self._missed_step = None
         if self._is_held_by_cut:
             self._is_held_by_cut, self._held_capture_id = False, None
             self.phase = "boundary"
@@ -149,6 +149,8 @@ class Instance:
             busy_ranks=(first_rank,) if is_busy else (),
             blocked_calls=("allreduce",) if self.phase == "exchange" else (),
             in_flight_balance=self._balances.get(self.generation, 0),
+            has_missed_cut=self._missed_step is not None
+            and self.step + (self.phase == "exchange") > self._missed_step,
         )
 
     def _call_later(self, delay, callback, *arguments):

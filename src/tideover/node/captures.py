@@ -1,5 +1,6 @@
 """Agrees on a step with the ranks of one instance, and collects their pieces."""
 
+import math
 import time
 from collections.abc import Callable, Iterable
 
@@ -103,10 +104,12 @@ class Captures:
         self._limit_id = None
 
     def is_due(self, rank: RankProcess) -> bool:
-        """Return whether the rank is at the cut and has yet to capture."""
-        request = self._request
-        is_requested = request is not None and (request.checkpoint_id, rank.index) in self._lent
-        return request is not None and is_requested and rank.words[STEP] >= request.step
+        """Return whether the rank is at the cut and has yet to capture, or to get its buffer."""
+        return rank.words[STEP] >= self._get_due_step(rank)
+
+    def has_missed(self, rank: RankProcess) -> bool:
+        """Return whether the rank went on without a capture. A blocked rank has begun its step."""
+        return rank.words[STEP] + bool(rank.blocked_call) > self._get_due_step(rank)
 
     def release_lent_buffers(self) -> None:
         """Take the buffers back after all ranks have exited."""
@@ -142,6 +145,10 @@ class Captures:
         if is_current and request is not None and isinstance(message, messages.BufferTooSmall):
             rank.piece_bytes = message.byte_count
             self._lend_buffer(rank, request)
+
+    def _get_due_step(self, rank: RankProcess) -> float:
+        request = self._request
+        return math.inf if request is None or rank.index in self._results else request.step
 
     def _lend_buffer(self, rank: RankProcess, request: instructions.Capture) -> None:
         pool, user = self._context.cache.pool, (self._instance_id, rank.index)

@@ -140,6 +140,7 @@ class Instance:
             ),
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             in_flight_balance=sum(rank.words[IN_FLIGHT_BALANCE] for rank in self.ranks),
+            has_missed_cut=any(map(self.captures.has_missed, self.ranks)),
         )
 
     def flush_lines(self) -> None:
@@ -196,6 +197,7 @@ class Instance:
                 staging_directory=str(self._staging_directory),
                 replay_bytes=entry.byte_count if entry else None,
                 replay_digest=entry.digest if entry else None,
+                is_divergence_fatal=context.settings.is_divergence_fatal,
             )
             self.ranks.append(
                 RankProcess(

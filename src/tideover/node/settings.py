@@ -46,3 +46,4 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     memory_share: float = 1.0
     link_bytes_per_second: float | None = None
     start_index: int | None = None
+    is_divergence_fatal: bool = True

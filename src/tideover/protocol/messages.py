@@ -201,6 +201,7 @@ class Progress(Value, frozen=True):
         busy_ranks: Ranks that are neither blocked in a call nor waiting at a step boundary.
         blocked_calls: Descriptions of a few blocked communication calls.
         in_flight_balance: Messages sent minus messages arrived; meaningful if no rank is busy.
+        has_missed_cut: A rank has begun the step of the requested cut without a capture.
     """
 
     instance_id: str
@@ -208,6 +209,7 @@ class Progress(Value, frozen=True):
     busy_ranks: tuple[int, ...] = ()
     blocked_calls: tuple[str, ...] = ()
     in_flight_balance: int = 0
+    has_missed_cut: bool = False
 
 
 class Measurements(Value, frozen=True):

@@ -19,6 +19,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     staging_directory: str
     replay_bytes: int | None
     replay_digest: str | None
+    is_divergence_fatal: bool = True
 
 
 class ChannelMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -150,13 +150,10 @@ class Checkpoints:
         attempt, context = self.attempt, self._context
         if attempt is None or attempt.step is None or attempt.is_captured or attempt.is_output:
             return
-        # A rank that is blocked in a call has begun its step.
         groups = [
             group
             for group, sample in enumerate(samples)
-            if sample
-            and group not in attempt.summaries
-            and sample.step + bool(sample.blocked_calls) > attempt.step
+            if sample and sample.has_missed_cut and group not in attempt.summaries
         ]
         if not groups:
             attempt.missed_since = None
