@@ -30,6 +30,7 @@ class Host:
         self.routes = ()
         self.cache = {}
         self.corrupt_keys = set()
+        self.fetch_orders = {}
         self._operations = {}
         self._store_error_time = -math.inf
         self._deferred_calls = []
@@ -218,8 +219,8 @@ class Host:
             case instructions.ReturnFromRun():
                 instance.return_from_run()
 
-    def _start_operation(self, kind, key, attempt, *arguments):
-        """Call `attempt` after a transfer time, and again while it returns False."""
+    def _start_operation(self, kind, key, delay, attempt, *arguments):
+        """Call `attempt` after `delay`, and again while it returns False."""
         token = self._operations[kind, key] = object()
 
         def run():
@@ -230,16 +231,46 @@ class Host:
             else:
                 del self._operations[kind, key]
 
-        scenario = self.world.scenario
-        seconds = scenario.transfer_seconds if kind == "fetch" else scenario.upload_seconds
-        self.call_later(self.world.draw(seconds), run)
+        self.call_later(delay, run)
 
     def _cancel_operation(self, kind, key):
         self._operations.pop((kind, key), None)
+        if kind == "fetch":
+            self.fetch_orders.pop(key, None)
 
     def _start_fetch(self, order):
+        scenario = self.world.scenario
+        is_bootstrap = order.key[0] == self.machine.agent.plan.header.launch_id
+        if scenario.is_link_shared and order.source is not None and not is_bootstrap:
+            self.fetch_orders[order.key] = order
+            self._share_links(order, scenario.transfer_seconds)
+        else:
+            self._verify_fetch(
+                order,
+                self.world.draw(
+                    0.0 if scenario.is_link_shared and is_bootstrap else scenario.transfer_seconds
+                ),
+            )
+
+    def _share_links(self, order, remaining_seconds):
+        if self.fetch_orders.get(order.key) is not order:
+            return
+        if remaining_seconds <= 0:
+            del self.fetch_orders[order.key]
+            self._verify_fetch(order, 0.0)
+            return
+        outbound_count = sum(
+            other.source == order.source
+            for host in self.world.get_live_hosts()
+            for other in host.fetch_orders.values()
+        )
+        slice_seconds = self.world.scenario.transfer_seconds / 8
+        remaining_seconds -= slice_seconds / max(outbound_count, len(self.fetch_orders))
+        self.call_later(slice_seconds, self._share_links, order, remaining_seconds)
+
+    def _verify_fetch(self, order, delay):
         deadline = self.world.now + self.world.parameters.failure_timeout_seconds
-        self._start_operation("fetch", order.key, self._fetch, order, deadline)
+        self._start_operation("fetch", order.key, delay, self._fetch, order, deadline)
 
     def _fetch(self, key, order, deadline):
         if order.source is None:
@@ -288,14 +319,20 @@ class Host:
     def _start_upload(self, order):
         bundle = self.cache[order.key]
         write, event = self.world.store.put_bundle, events.UploadDone(order.key)
-        self._start_operation("upload", order.key, self._write_to_store, bundle, write, event)
+        delay = self.world.draw(self.world.scenario.upload_seconds)
+        self._start_operation(
+            "upload", order.key, delay, self._write_to_store, bundle, write, event
+        )
 
     def _publish_output(self, order):
         def write(key, bundle):
             self.world.invariants.check_publication(bundle, order.is_final)
 
         bundle, event = self.cache[order.key], events.PublishDone(order.key)
-        self._start_operation("publish", order.key, self._write_to_store, bundle, write, event)
+        delay = self.world.draw(self.world.scenario.upload_seconds)
+        self._start_operation(
+            "publish", order.key, delay, self._write_to_store, bundle, write, event
+        )
 
     def _release_bundle(self, order):
         if self.cache.pop(order.key, None) and order.key not in self.corrupt_keys:

@@ -65,7 +65,8 @@ class Scenario:
     """Fault times count from the first step. The summary must have 0 for `forbidden_counts`.
 
     A step writes a file, which ends its shadow, with `write_probability`. A shadow's step takes
-    `replay_time_factor` times as long as its primary's.
+    `replay_time_factor` times as long as its primary's. With `is_link_shared`, concurrent fetches
+    divide the rate of their source's and their target's link.
     """
 
     seed: int = 0
@@ -77,6 +78,7 @@ class Scenario:
     setup_seconds: float = 0.3
     capture_seconds: float = 0.02
     transfer_seconds: float = 0.2
+    is_link_shared: bool = False
     upload_seconds: float = 0.4
     boot_seconds: float = 1.0
     write_probability: float = 0.0
@@ -148,6 +150,7 @@ def generate_scenario(seed):
             "pack_delay_seconds": choose([None, 1.0, 6.0]),
             "flush_bytes_per_second": choose([None, 1e7]),
         },
+        is_link_shared=choose([False, True]),
         faults=tuple(faults),
         forbidden_counts=forbidden_counts,
     )

@@ -282,3 +282,22 @@ def test_new_coordinator_does_not_wait_out_a_node_that_died_with_the_old_one():
     )
     for world in worlds:
         assert select_entries(world, history.RecoveryFinished)[1].time < timeout_seconds / 2
+
+
+@pytest.mark.parametrize("notice_times", [(12, 13.5), (12, 18), (12, 15, 19)])
+def test_overlapping_notices_on_shared_links_repeat_no_step(notice_times):
+    """The lab's times divided by 10, on so few nodes that copies must take turns."""
+    worlds = run_seeds(
+        *(Fault(time, "reclaim", f"node-{index}", 12) for index, time in enumerate(notice_times)),
+        group_count=4,
+        failure_domain_count=2,
+        step_count=150,
+        step_seconds=0.2,
+        setup_seconds=4.5,
+        transfer_seconds=1.3,
+        is_link_shared=True,
+        boot_seconds=15,
+        poll_seconds=0.12,
+        settings={"checkpoint_interval_seconds": 8.0, "pack_delay_seconds": None},
+    )
+    assert list_counts(worlds, "recomputed_step_count") == [0] * SEED_COUNT

@@ -22,6 +22,7 @@ class Context:
     Attributes:
         costs: The highest costs that the members measured.
         has_safe_member: Otherwise only the store can save a checkpoint.
+        first_copy_rounds: How many bundles of warned nodes one safe node has to receive.
         outcome: How the job is going to end, once that is decided.
         surveyed_since: When the last completed survey of all heartbeats was issued.
         woke_at: When this process last continued after a suspension.
@@ -40,6 +41,7 @@ class Context:
         self.heartbeats = HeartbeatTracker(parameters.failure_timeout_seconds)
         self.costs = Measurements()
         self.has_safe_member = True
+        self.first_copy_rounds = 1
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count
         self.surveyed_since = -math.inf
@@ -77,6 +79,15 @@ class Context:
         if self._log_read_since < self.woke_at:
             return seconds < 2 * parameters.failure_timeout_seconds
         return seconds < parameters.reconnection_seconds
+
+    def update_estimates(self) -> None:
+        """Derive the costs and the capacity for copies from the members' reports."""
+        members = self.members.by_node.values()
+        safe_count = sum(member.is_safe for member in members)
+        warned_count = sum(len(member.instances) for member in members if not member.is_safe)
+        self.costs = self.members.get_highest_costs()
+        self.has_safe_member = safe_count > 0
+        self.first_copy_rounds = max(1, math.ceil(warned_count / safe_count)) if safe_count else 1
 
     def create_epoch(self) -> Epoch:
         """Return an epoch above all earlier ones."""

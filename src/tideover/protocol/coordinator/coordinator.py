@@ -195,8 +195,7 @@ class Coordinator:
             self._pinged_at = now
             ping = Ping(context.is_store_unreachable)
             context.output += [Send(key, ping) for key in context.members.by_connection]
-        context.costs = context.members.get_highest_costs()
-        context.has_safe_member = any(item.is_safe for item in context.members.by_node.values())
+        context.update_estimates()
         if context.log.pending is None:
             self._log_idle_at = now
             if context.log.tail.leader != self.leader and context.log.tail.outcome is None:
@@ -306,6 +305,7 @@ class Coordinator:
             is_last=context.outcome is not None or (newest is not None and newest.is_final),
         )
         self._orders.order_uploads(self._flush)
+        self._transfers.finish_round()
         self._collect_garbage()
         self._record_outcome()
         self._directives.send(self._list_retained_ids(), may_return=self._recovery.is_returning)
@@ -365,12 +365,13 @@ class Coordinator:
             or takeovers.relaunch_reason
             or self._is_stop_requested()
         ):
-            # An attempt that is still being copied is worth finishing, unless it is stuck.
+            # An attempt that is still being copied is worth finishing, unless it is stuck or late.
             overdue_seconds = 2 * context.latency_seconds + context.parameters.heartbeat_seconds
             if checkpoints.hold is None and (
                 attempt is None
                 or attempt.is_saved
                 or not attempt.is_captured
+                or takeovers.is_last_hold_due()
                 or (is_standby_ready and context.now - attempt.started_at > overdue_seconds)
             ):
                 checkpoints.start(is_hold=True)

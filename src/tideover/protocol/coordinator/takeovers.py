@@ -12,8 +12,9 @@ from tideover.protocol.coordinator.shadows import Shadows
 from tideover.protocol.messages import InstanceOrder, Route
 from tideover.protocol.records import Outcome
 
-# The last safe moment leaves this many commit latencies, and this share of the notice.
-LATENCY_MARGIN = 2
+# Beyond the time for the first copies, the last safe moment leaves this many commit latencies, and
+# this share of the notice.
+LATENCY_MARGIN = 1
 NOTICE_MARGIN = 0.1
 MAX_STANDBY_CRASHES = 2
 REHEARSAL_GROUP = 0
@@ -65,6 +66,12 @@ class Takeovers:
     def must_pause(self) -> bool:
         """Return whether a node is about to go with ranks on it."""
         return bool(self.list_departing_owners())
+
+    def is_last_hold_due(self) -> bool:
+        """Return whether a node is about to go, and a hold that starts now can still leave it."""
+        context = self._context
+        copied_at = context.now + context.first_copy_rounds * context.latency_seconds
+        return any(copied_at < _get_deadline(owner) for owner in self.list_departing_owners())
 
     def list_departing_owners(self) -> list[Member]:
         """Return the owner of each group whose node has reached its last safe moment."""
@@ -209,7 +216,8 @@ class Takeovers:
         latency_seconds = self._context.latency_seconds
         if not self._context.has_safe_member:
             latency_seconds += self._checkpoints.upload_seconds
-        return LATENCY_MARGIN * latency_seconds + NOTICE_MARGIN * notice_seconds
+        latency_count = self._context.first_copy_rounds + LATENCY_MARGIN
+        return latency_count * latency_seconds + NOTICE_MARGIN * notice_seconds
 
     def _list_warned_owners(self) -> list[tuple[int, Member]]:
         warned = {

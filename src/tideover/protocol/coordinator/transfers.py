@@ -1,6 +1,6 @@
 """Decides which node fetches, uploads and publishes which bundle."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from tideover.protocol.coordinator.context import Context
@@ -19,6 +19,9 @@ class Transfers:
 
     A copy, upload or publication that is under way keeps its node in later rounds, so a change
     in the membership aborts none of them. Only a node that cannot reach the store is replaced.
+
+    A *first copy* is one of a bundle that only warned nodes hold. It shares its target's link only
+    with other first copies, bootstrap logs and the loads that ranks wait for.
 
     Attributes:
         needed_ids: Nodes that an unfinished transfer or an unprotected bundle depends on.
@@ -42,15 +45,37 @@ class Transfers:
         self._workers: dict[tuple[str, BundleKey], str] = {}
         self._previous_workers: dict[tuple[str, BundleKey], str] = {}
         self._has_urgent_upload = False
+        self._first_copy_counts: Counter[str] = Counter()
+        self._deferrable: set[tuple[str, BundleKey]] = set()
 
     def start_round(self) -> None:
         """Forget the orders, and remember who carried them out."""
-        for orders in (self.fetches, self.uploads, self.publications, self.needed_ids):
+        for orders in (
+            self.fetches,
+            self.uploads,
+            self.publications,
+            self.needed_ids,
+            self._deferrable,
+        ):
             orders.clear()
         self._previous_targets, self._targets = self._targets, {}
         self._previous_workers, self._workers = self._workers, {}
         self._safe = self._context.members.list_safe()
         self._is_placement_current = self._has_urgent_upload = False
+        self._first_copy_counts = Counter(
+            node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
+        )
+
+    def finish_round(self) -> None:
+        """Withdraw the copies that would share a link with a first copy."""
+        target_ids = {
+            node_id
+            for node_id, orders in self.fetches.items()
+            if any(map(self._lacks_safe_copy, orders))
+        }
+        for node_id, key in self._deferrable:
+            if node_id in target_ids:
+                self.fetches[node_id].pop(key, None)
 
     def fetch(self, node_id: str, key: BundleKey, digest: str | None) -> None:
         """Have the node obtain the bundle, unless it has it."""
@@ -93,11 +118,12 @@ class Transfers:
             self._assign_worker("upload", key, holders, self.uploads)
         targets = self._targets[key] = self._choose_targets(key, digest, target_count)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
-        if targets and not any(member.is_safe for member in context.members.get_copies(key)):
-            previous_id = self._previous_workers.get(("first copy", key))
-            targets = [previous_id] if previous_id in targets else targets[-1:]
-            self._workers["first copy", key] = targets[0]
+        if targets and self._lacks_safe_copy(key):
+            self.fetch(self._choose_first_target(key, targets), key, digest)
+            return False
         for node_id in targets:
+            if key not in self.fetches[node_id] and key[0] != self._map.header.launch_id:
+                self._deferrable.add((node_id, key))
             self.fetch(node_id, key, digest)
         return False
 
@@ -144,6 +170,26 @@ class Transfers:
         self._workers[task, key] = worker.node_id
         self.needed_ids.add(worker.node_id)
         orders[worker.node_id].append(key)
+
+    def _lacks_safe_copy(self, key: BundleKey) -> bool:
+        context = self._context
+        is_held = any(member.is_safe for member in context.members.get_copies(key))
+        return not (is_held or context.is_stored(key))
+
+    def _choose_first_target(self, key: BundleKey, targets: list[str]) -> str:
+        """Return the safe node with the fewest first copies to receive, ideally in `targets`."""
+        task, counts = ("first copy", key), self._first_copy_counts
+        node_id = self._workers.get(task) or self._previous_workers.get(task)
+        safe_ids = [member.node_id for member in self._safe]
+        if node_id is None or node_id not in safe_ids:
+            standby_ids = {route.node_id for route in self._map.standbys.values()}
+            node_id = min(
+                [*reversed(targets), *safe_ids],
+                key=lambda item: (counts[item], item in standby_ids),
+            )
+            counts[node_id] += 1
+        self._workers[task] = node_id
+        return node_id
 
     def _choose_targets(self, key: BundleKey, digest: str | None, count: int) -> list[str]:
         """Return the safe nodes that should hold the bundle, those that already do included."""
