@@ -137,3 +137,30 @@ def test_log_that_ends_early_is_a_mismatch(recording):
         with pytest.raises(ReplayMismatchError, match="the log has ended"):
             replay(comm._endpoint, lambda: run_calls(comm), log[:length])
         comm._endpoint.stop_replay()
+
+
+def test_order_of_a_received_set_depends_on_neither_the_log_nor_the_layout():
+    def observe_orders(comm):
+        items = {7, 15, 23}  # They collide in the hash table, so each pickling reorders them.
+        own_items = {item + 32 * comm.rank for item in items}
+        received = [
+            comm.bcast(items),
+            comm.scatter([items] * comm.size),
+            *(comm.gather(items) or []),
+            *comm.allgather(items),
+            *comm.alltoall([items] * comm.size),
+            comm.allreduce(own_items, set.union),
+            comm.reduce(own_items, set.union, root=1) or (),
+            comm.scan(own_items, set.union),
+            comm.exscan(own_items, set.union) or (),
+        ]
+        return [list(item) for item in received]
+
+    def run_live_recorded_and_replayed(comm, host):
+        live = observe_orders(comm)
+        recorded, log = record(host.endpoint, lambda: observe_orders(comm))
+        return live, recorded, replay(host.endpoint, lambda: observe_orders(comm), log)
+
+    results = [run_ranks(run_live_recorded_and_replayed, 4, size) for size in (1, 2, 4)]
+    assert all(live == recorded == replayed for live, recorded, replayed in results[0])
+    assert results[0] == results[1] == results[2]

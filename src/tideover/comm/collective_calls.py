@@ -21,13 +21,14 @@ from tideover.comm.datatypes import (
 )
 from tideover.comm.messages import OperationCode, Payload, create_signature
 from tideover.comm.operations import (
-    IMMUTABLE_TYPES,
     SUM,
     SYNCHRONIZATION,
     Op,
     create_bytes_reduction,
     create_object_reduction,
     encode_object,
+    pack_operand,
+    unpack_operand,
 )
 from tideover.comm.point_to_point import PointToPoint
 from tideover.errors import ProgramError
@@ -58,10 +59,10 @@ class CollectiveCalls(PointToPoint):
 
     def bcast(self, obj: Any = None, root: int = 0) -> Any:
         payload = encode_object(obj) if self._is_root(root) else None
-        result = None
+        blocks = []
         if self._collectives.begin(create_signature("bcast", root)):
-            result = pickle.loads(self._collectives.broadcast(payload, root))
-        return self._collectives.finish_object(result)
+            blocks = [self._collectives.broadcast(payload, root)]
+        return self._collectives.finish_pickles(blocks)[0]
 
     def Allreduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
         view, output, datatype = _parse_reduction_buffers("Allreduce", sendbuf, recvbuf)
@@ -129,15 +130,15 @@ class CollectiveCalls(PointToPoint):
     def allreduce(self, sendobj: Any, op: ObjectOperation = SUM) -> Any:
         result = None
         if reduction := self._begin_object_reduction("allreduce", -1, op):
-            result = self._collectives.allreduce(_copy_object(sendobj), reduction)
-        return self._collectives.finish_object(result)
+            result = self._collectives.allreduce(pack_operand(sendobj), reduction)
+        return unpack_operand(self._collectives.finish_object(result))
 
     def reduce(self, sendobj: Any, op: ObjectOperation = SUM, root: int = 0) -> Any:
         self._is_root(root)
         result = None
         if reduction := self._begin_object_reduction("reduce", root, op):
-            result = self._collectives.reduce(_copy_object(sendobj), reduction, root)
-        return self._collectives.finish_object(result)
+            result = self._collectives.reduce(pack_operand(sendobj), reduction, root)
+        return unpack_operand(self._collectives.finish_object(result))
 
     def scan(self, sendobj: Any, op: ObjectOperation = SUM) -> Any:
         return self._scan_objects("scan", sendobj, op)
@@ -171,31 +172,31 @@ class CollectiveCalls(PointToPoint):
 
     def gather(self, sendobj: Any, root: int = 0) -> Any:
         is_root = self._is_root(root)
-        result = None
+        blocks = []
         if self._collectives.begin(create_signature("gather", root)):
             blocks = self._collectives.gather(encode_object(sendobj), root)
-            result = _decode_blocks(blocks) if is_root else None
-        return self._collectives.finish_object(result)
+        objects = self._collectives.finish_pickles(blocks)
+        return objects if is_root else None
 
     def allgather(self, sendobj: Any) -> Any:
-        result = None
+        blocks = []
         if self._collectives.begin(create_signature("allgather")):
-            result = _decode_blocks(self._collectives.allgather(encode_object(sendobj)))
-        return self._collectives.finish_object(result)
+            blocks = self._collectives.allgather(encode_object(sendobj))
+        return self._collectives.finish_pickles(blocks)
 
     def scatter(self, sendobj: Iterable[Any] | None, root: int = 0) -> Any:
         items = self._list_one_per_rank("scatter", sendobj) if self._is_root(root) else []
-        result = None
+        blocks = []
         if self._collectives.begin(create_signature("scatter", root)):
-            result = pickle.loads(self._collectives.scatter([*map(encode_object, items)], root))
-        return self._collectives.finish_object(result)
+            blocks = [self._collectives.scatter([*map(encode_object, items)], root)]
+        return self._collectives.finish_pickles(blocks)[0]
 
     def alltoall(self, sendobj: Iterable[Any] | None) -> Any:
         items = self._list_one_per_rank("alltoall", sendobj)
-        result = None
+        blocks = []
         if self._collectives.begin(create_signature("alltoall")):
-            result = _decode_blocks(self._collectives.alltoall([*map(encode_object, items)]))
-        return self._collectives.finish_object(result)
+            blocks = self._collectives.alltoall([*map(encode_object, items)])
+        return self._collectives.finish_pickles(blocks)
 
     def _synchronize(self, signature: bytes) -> None:
         if self._collectives.begin(signature):
@@ -243,8 +244,8 @@ class CollectiveCalls(PointToPoint):
     def _scan_objects(self, call_name: str, sendobj: Any, op: ObjectOperation) -> Any:
         result = None
         if reduction := self._begin_object_reduction(call_name, -1, op):
-            result = self._collectives.scan(_copy_object(sendobj), reduction, call_name == "scan")
-        return self._collectives.finish_object(result)
+            result = self._collectives.scan(pack_operand(sendobj), reduction, call_name == "scan")
+        return unpack_operand(self._collectives.finish_object(result))
 
     def _gather_buffers(
         self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any, root: int | None
@@ -350,12 +351,3 @@ def _parse_reduction_buffers(
 
 def _store(array: Any, output: memoryview) -> None:
     output[:] = pickle.PickleBuffer(array).raw()
-
-
-def _copy_object(value: Any) -> Any:
-    """An operation may modify its operands, and must see local and received ones alike."""
-    return value if type(value) in IMMUTABLE_TYPES else pickle.loads(encode_object(value))
-
-
-def _decode_blocks(blocks: Sequence[Payload]) -> list[Any]:
-    return [pickle.loads(block) for block in blocks]

@@ -1,5 +1,6 @@
 """Collective algorithms on bytes and opaque values. Ranks are communicator ranks."""
 
+import pickle
 from array import array
 from collections.abc import Callable, Sequence
 from functools import cached_property
@@ -71,10 +72,16 @@ class Collectives:
             self._endpoint.log.transfer_buffers(self._signature, self._context, outputs=outputs)
 
     def finish_object(self, result: Any) -> Any:
-        """Record and return `result`, or return the logged one."""
+        """Record and return `result`, or return the logged one. Pickling must not change it."""
         if self._endpoint.log is not None:
             return self._endpoint.log.transfer_object(self._signature, self._context, result)
         return result
+
+    def finish_pickles(self, pickles: Sequence[Payload]) -> list[Any]:
+        """Return the objects. Their bytes are logged, since pickling again could reorder a set."""
+        if self._endpoint.log is not None:
+            pickles = self.finish_object([bytes(item) for item in pickles])
+        return [pickle.loads(item) for item in pickles]
 
     def allreduce(self, value: Any, reduction: Reduction) -> Any:
         merges, parent, children = self._allreduce_plan

@@ -21,7 +21,7 @@ _FLOAT_MARKER, _FLOAT64_MARKER, _NUMPY_SCALAR_MARKER = range(3)
 _MARKED_DOUBLE = struct.Struct("=Bd")
 _DOUBLE = struct.Struct("=d")
 _NUMPY_SCALAR_TYPECHARS = {np.dtype(typechar).type: typechar for typechar in "?bhilqBHILQefgFDG"}
-IMMUTABLE_TYPES = frozenset({bool, int, float, complex, np.float64, *_NUMPY_SCALAR_TYPECHARS})
+_SCALAR_TYPES = frozenset({bool, int, float, complex, np.float64, *_NUMPY_SCALAR_TYPECHARS})
 
 
 def encode_object(value: Any) -> bytes:
@@ -74,8 +74,27 @@ SYNCHRONIZATION = Reduction(
 )
 
 
+def pack_operand(value: Any) -> Any:
+    """Return a scalar as it is, and any other object as its pickle.
+
+    An operation then sees a private copy that was pickled once, wherever its operand came from.
+    """
+    return value if type(value) in _SCALAR_TYPES else encode_object(value)
+
+
+def unpack_operand(operand: Any) -> Any:
+    return pickle.loads(operand) if type(operand) is bytes else operand
+
+
 def create_object_reduction(combine: Combine) -> Reduction:
-    return Reduction(combine, _encode_objects, _decode_objects)
+    """The reduction's values are those of `pack_operand`."""
+
+    def combine_operands(left: Any, right: Any) -> Any:
+        if type(left) is bytes or type(right) is bytes:
+            left, right = unpack_operand(left), unpack_operand(right)
+        return pack_operand(combine(left, right))
+
+    return Reduction(combine_operands, _encode_objects, _decode_objects)
 
 
 class Op:
