@@ -24,9 +24,11 @@ def get_subject(record: dict) -> dict:
 def check_history(job_directory: Path, notes: list[str]) -> Iterator[str]:
     """Yield the violations. What cannot be verified is added to `notes`."""
     log = read_log(job_directory)
-    paths = job_directory.glob("events/*/*.jsonl")
+    paths = job_directory.glob("events/**/*.jsonl")
     events = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
     events.sort(key=lambda event: event["time"])
+    if not events:
+        yield f"no event log below {job_directory}, so nothing can be verified"
     if [record["index"] for record in log] != list(range(1, len(log) + 1)):
         yield "P2: the commit log has a gap"
     for previous, record in pairwise(log):

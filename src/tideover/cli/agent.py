@@ -10,8 +10,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tideover.cli.console import print_message
 from tideover.cli.options import JobOptions, add_job_options, create_option, parse_listen_address
-from tideover.errors import ConfigurationError
+from tideover.errors import ConfigurationError, StoreError
 
 if TYPE_CHECKING:
     from tideover.node.settings import NodeSettings
@@ -153,5 +154,8 @@ def _write_summary(path: Path, settings: "NodeSettings") -> None:
     from tideover.store.event_log import read_events
     from tideover.store.location import open_store
 
-    store = open_store(settings.store_location, settings.job_name, settings.token)
-    write_summary_file(path, summarize(read_events(store), read_stored_status(store).state))
+    try:
+        store = open_store(settings.store_location, settings.job_name, settings.token)
+        write_summary_file(path, summarize(read_events(store), read_stored_status(store).state))
+    except StoreError as error:  # The exit code must still tell a scheduler how the job stands.
+        print_message(f"--summary {path} was not written: {error}")
