@@ -108,3 +108,10 @@ Paths are relative to `tests/`.
 
 The suite injects one-way partitions only in the simulator, and ambiguous replies only there and in
 `store/`. The [run on separate machines](separate-machines.md) had one real one-way partition.
+
+## Two nodes lost at once, one of them the coordinator
+
+`test_damaged_cache_is_replaced_by_the_other_copy[truncate_file]` timed out in 1 of 96 runs. A cut made the
+coordinator notice its truncated cache and exit just as the test killed another node. The successor then waited
+for that node for the test's whole failure timeout of 400 s, although its port refused connections. A new
+coordinator now probes the hosts that are a heartbeat late. Between machines such a double kill takes 1.0 s.

@@ -153,8 +153,13 @@ state size.
 
 `job.discard` refuses integer and small dtypes, the checker's exception for a corrupt bootstrap log covers only
 the current launch, the default takeover method has its own scenario again, and the guarantees were corrected.
-A root that keeps its own unseeded value outside the state remains a documented limit: a start time that is
-broadcast for a log is legitimate, so a difference in replay cannot be an error.
+Case 2 had three candidate fixes:
+
+| Option | Verdict |
+|---|---|
+| Compare what a replay sends with the original | Rejected. A broadcast start time or a gathered host name is legitimate, and a value that is never sent is missed. |
+| Seed set-up's unseeded generators from the job and the rank | Chosen. It also covers a relaunch, which replays nothing. |
+| Compare step 0's result if its state and messages were equal | Chosen, for the clock and other sources. It costs two hashes of the state per process. |
 
 ## Third check
 
@@ -187,3 +192,12 @@ These small programs gave the right result:
 | 12 | Set-up calls `random.seed(None)`, or draws from `default_rng()` in a forked pool, and keeps the value outside the state | Another result after one loss, with exit code 0 | Both use system entropy, although the guarantees call unseeded draws safe |
 | 13 | Set-up creates a scratch directory with a name from `random` | `FileExistsError` fails the job after one loss | Every process of a rank now draws the same name, in a relaunch too |
 | 14 | Step 0 stores a start time, or a partly written `numpy.empty` array, in the state | Outside the contract. Without a spare it is reported only at the first load, and with the start time every resume fails too. | The comparison of step 0 cannot be overridden, and its advice is to keep the value in the state |
+
+### What was done about them
+
+| Case | Change |
+|---|---|
+| 11 | The log holds the received bytes. An object reduction carries its operands as pickles, so the order does not depend on the rank layout either. |
+| 12 | `random.seed(None)` is covered. A child process's draws cannot be, and the guarantees say so. |
+| 13 | Kept: a clear error is better than case 2's wrong result. The guarantees point to `tempfile`. |
+| 14 | `--ignore-divergence` resumes such a job, and the error names it. |

@@ -88,3 +88,8 @@ def test_clock_value_outside_the_state_stops_the_job(job, fault):
     assert job.launcher.wait() == 1
     assert "rank 1 computed a different state in step 0" in job.launcher.stderr
     job.check_history()
+
+    gated.open_gate(job)
+    gated.start_gated(job, 2, 1, "--ignore-divergence", *options)
+    job.finish()
+    assert job.read_events(history.RecoveryFinished)[-1].step > 1

@@ -75,6 +75,7 @@ def create_node_settings(options: JobOptions, parameters: Parameters, token: str
         failure_domain="",
         notice_seconds=options.notice,
         work_directory=tempfile.gettempdir(),
+        is_divergence_fatal=not options.ignore_divergence,
         cache_memory_bytes=options.cache_memory,
         cache_directory=prepare_directory(options.cache_directory, "--cache-directory"),
     )

@@ -190,6 +190,12 @@ class JobOptions:
         TakeoverMethod,
         typer.Option(help="How ranks move to a replacement: while they run, or during a stop."),
     ] = "auto"
+    # Off by default, since a divergence usually means a wrong result. It lets a job resume whose
+    # difference is known to be harmless. See journal/promise-check.md.
+    ignore_divergence: Annotated[
+        bool,
+        typer.Option("--ignore-divergence", help="Go on if a repeated step gives another state."),
+    ] = False
     pack_delay: Annotated[
         float | None,
         create_option(

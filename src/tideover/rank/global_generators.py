@@ -21,7 +21,13 @@ def seed_default_generators(job_id: str, rank: int) -> None:
     # `SeedSequence` calls this when it has no seed, as in `default_rng()`.
     vars(np.random.bit_generator)["randbits"] = entropy.getrandbits
     os.register_at_fork(after_in_child=use_system_entropy)
-    random.seed(entropy.getrandbits(128))
+    original_seed = random.seed
+
+    def seed(a: Any = None, version: int = 2) -> None:
+        original_seed(vars(np.random.bit_generator)["randbits"](128) if a is None else a, version)
+
+    random.seed = seed
+    random.seed()
     np.random.seed()
 
 

@@ -62,7 +62,8 @@ class ProtectedJob(Job):
             location = f"after step {step - 1}" if step > 0 else "in set-up"
         message = f"rank {self._specification.rank} failed {location}: {describe_failure(error)}"
         if isinstance(error, DivergenceError):
-            self._link.send(messages.Failed("divergence", str(error)))
+            advice = "If the difference is harmless, resume with --ignore-divergence"
+            self._link.send(messages.Failed("divergence", f"{error}. {advice}"))
         elif self._specification.replay_bytes is not None and step < 1:
             self._link.send(messages.Failed("mismatch", message))
         else:

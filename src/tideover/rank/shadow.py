@@ -74,7 +74,8 @@ class Shadow:
     def explain_divergence(self, piece: PieceReader) -> None:
         """Raise `DivergenceError` if `piece` is from the cut at which this rank differed."""
         diverged_id, self._diverged_id = self._diverged_id, None
-        if piece.header.label.checkpoint_id != diverged_id:
+        is_fatal = self._stepper.specification.is_divergence_fatal
+        if piece.header.label.checkpoint_id != diverged_id or not is_fatal:
             return
         encoded_state = self._stepper.encode_state()
         own_state = memoryview(bytearray(encoded_state.byte_count))

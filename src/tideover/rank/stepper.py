@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import psutil
 import xxhash
 
 from tideover.comm.messages import SETUP_STEP
@@ -75,13 +76,15 @@ class Stepper:
     def run_first_step(self, log: BootstrapLog) -> None:
         """Run step 0, which every process runs before it loads a piece."""
         swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
-        log.hasher = hasher = xxhash.xxh3_128(save_global_generators())
-        hasher.update(self.compute_digest().encode())
+        # A state beyond the memory is about to be refused, which must not wait for its digest.
+        if self.encode_state().byte_count < psutil.virtual_memory().total:
+            log.hasher = xxhash.xxh3_128(save_global_generators() + self.compute_digest().encode())
         self.run_step()
         use_system_entropy()
         swap_check.verify()
         record_origins(self._state, self._origins)
-        self._first_step = FirstStep(hasher.hexdigest(), self.compute_digest())
+        if log.hasher is not None:
+            self._first_step = FirstStep(log.hasher.hexdigest(), self.compute_digest())
 
     def run_step(self) -> None:
         """Run one step. A load request ends it early, and the state is then invalid."""
@@ -146,13 +149,15 @@ class Stepper:
 
     def _compare_first_step(self, original: FirstStep | None) -> None:
         own = self._first_step
+        if not self.specification.is_divergence_fatal:
+            return
         if own and original and own.input_digest == original.input_digest and own != original:
             raise DivergenceError(
                 f"rank {self.specification.rank} computed a different state in step 0 when another "
                 "process repeated it from the same state and messages. Either the step uses a "
                 "value outside the state that differs between runs of set-up (a seed from the "
                 "clock, a process id), or it is not deterministic (uninitialised memory, a timer). "
-                "Keep such a value in the state"
+                "Create such a value in set-up and keep it in the state"
             )
 
     def _end_step(self) -> None:

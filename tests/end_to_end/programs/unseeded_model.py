@@ -15,6 +15,9 @@ import tideover
 job = tideover.init()
 comm = job.comm
 own_values = (np.random.default_rng().random(), np.random.rand(), random.random())
+random.seed(None)
+np.random.seed(None)
+own_values += (np.random.rand(), random.random())
 if comm.rank == 0:
     root_values = own_values
     comm.bcast(root_values)
