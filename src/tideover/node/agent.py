@@ -34,6 +34,7 @@ from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import Measurements, NodeDescription
 from tideover.protocol.node import Node
 from tideover.protocol.records import JobDescription, Outcome
+from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.throttle import TokenBucket
 
@@ -95,6 +96,15 @@ class Agent:
         self._publications = Publications(
             context, self._store_access.log, self._transfers.flush_bucket, self._ranks.mark_stored
         )
+
+    @property
+    def context(self) -> NodeContext:
+        """The node's services, for tasks that run beside the agent."""
+        return self._context
+
+    def get_status(self) -> JobStatus | None:
+        """Return the job's status if this node coordinates."""
+        return self._node.get_status(time.monotonic())
 
     async def run(self) -> Outcome | None:
         """Serve until the job ends or the node is dismissed."""
@@ -215,8 +225,7 @@ class Agent:
             case requests.ManifestRequest() | requests.ChunkRequest():
                 await self._ranks.serve_output(connection, request)
             case requests.StatusRequest():
-                status = self._node.get_status(time.monotonic())
-                await self._context.network.reply(connection, status)
+                await self._context.network.reply(connection, self.get_status())
 
     async def _sample_periodically(self) -> None:
         free_bytes, memory_sampled_at = 0, -MEMORY_SAMPLE_SECONDS
@@ -279,7 +288,7 @@ class Agent:
 
     def _record(self, entry: history.Entry) -> None:
         is_notable = isinstance(entry, history.PhaseStarted | history.JobEnded)
-        if is_notable and (status := self._node.get_status(time.monotonic())):
+        if is_notable and (status := self.get_status()):
             self._reporter.report_status(status)
         stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
         self._reporter.record(cast(history.AnyEntry, stamped))

@@ -60,6 +60,8 @@ class AgentState:
                 if self.deadline is None or now + seconds < self.deadline or self.deadline < now:
                     self.deadline, self._notice_seconds = now + seconds, seconds
                     self._output.append(history.NoticeReceived(notice_seconds=seconds))
+            case events.NoticeWithdrawn() if self.deadline is not None:
+                self._end_notice()
             case events.StopRequested():
                 self._is_stop_requested = True
             case events.ErrorRaised():
@@ -88,8 +90,7 @@ class AgentState:
         if self.deadline is not None and self._notice_seconds is not None:
             grace_seconds = max(self._notice_seconds / 2, self._parameters.failure_timeout_seconds)
             if now > self.deadline + grace_seconds:
-                self.deadline = self._notice_seconds = None
-                self._output.append(history.NoticeExpired())
+                self._end_notice()
         self._reconcile(now)
         self.store_probe.poll(now, is_writing=self.cache.is_writing_to_store)
 
@@ -114,6 +115,10 @@ class AgentState:
         """Return a report with the latest sample."""
         seconds_to_deadline = None if self.deadline is None else self.deadline - now
         return Report(state, self._sample.progress, self._sample.measurements, seconds_to_deadline)
+
+    def _end_notice(self) -> None:
+        self.deadline = self._notice_seconds = None
+        self._output.append(history.NoticeExpired())
 
     def _reconcile(self, now: float) -> None:
         launch_id = self.plan.header.launch_id

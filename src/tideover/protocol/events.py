@@ -57,6 +57,10 @@ class Noticed(Event, frozen=True):
     notice_seconds: float
 
 
+class NoticeWithdrawn(Event, frozen=True):
+    """The reclaim was cancelled."""
+
+
 class StopRequested(Event, frozen=True):
     """The user asked to save and stop the job."""
 
