@@ -1,6 +1,5 @@
 """Copies bundles between the cache and the store, in threads."""
 
-import threading
 import time
 from collections.abc import Callable, Sequence
 
@@ -10,6 +9,7 @@ from tideover.node.context import NodeContext
 from tideover.node.tasks import gather_all, run_in_thread
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
+from tideover.store.s3_settings import PART_SIZE
 from tideover.store.throttle import TokenBucket
 
 STREAM_COUNT = 4
@@ -69,7 +69,6 @@ class Upload:
         self._bundle = bundle
         self._flush_bucket = flush_bucket
         self._is_cancelled = False
-        self._thread_state = threading.local()
 
     def cancel(self) -> None:
         """Make `run` raise `TransferCancelledError` soon."""
@@ -88,22 +87,31 @@ class Upload:
         await call_store(self._write_index, entries)
 
     def _upload_piece(self, index: int, digest: str) -> None:
-        self._thread_state.resumed_at = time.monotonic()
-        self._pace(0)
         view = self._bundle.get_view(index)
-        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, self._pace)
+        offset, resumed_at = 0, time.monotonic()
+
+        def pace(byte_count: int) -> None:
+            """Wait for the start of a whole part's time, since a client sends only whole parts."""
+            nonlocal offset, resumed_at
+            self._check_cancellation()
+            delay_seconds = self._context.outbound.reserve(byte_count)
+            if (rate := self._flush_bucket.bytes_per_second) is None:
+                idle_seconds = UNPACED_IDLE_SHARE * (time.monotonic() - resumed_at)
+                delay_seconds = max(delay_seconds, idle_seconds)
+            elif offset % PART_SIZE == 0:
+                part_bytes = min(PART_SIZE, len(view) - offset)
+                start_seconds = self._flush_bucket.reserve(part_bytes) - part_bytes / rate
+                delay_seconds = max(delay_seconds, start_seconds)
+            time.sleep(delay_seconds)
+            offset, resumed_at = offset + byte_count, time.monotonic()
+
+        self._check_cancellation()
+        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)
 
     def _write_index(self, entries: list[PieceEntry]) -> None:
-        self._pace(0)
+        self._check_cancellation()
         self._checkpoints.write_index(self._bundle.key, entries)
 
-    def _pace(self, byte_count: int) -> None:
+    def _check_cancellation(self) -> None:
         if self._is_cancelled:
             raise TransferCancelledError
-        now = time.monotonic()
-        delay_seconds = self._flush_bucket.reserve(byte_count)
-        if self._flush_bucket.bytes_per_second is None:
-            busy_seconds = now - getattr(self._thread_state, "resumed_at", now)
-            delay_seconds = UNPACED_IDLE_SHARE * busy_seconds
-        time.sleep(max(delay_seconds, self._context.outbound.reserve(byte_count)))
-        self._thread_state.resumed_at = time.monotonic()
