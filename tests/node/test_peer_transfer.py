@@ -23,7 +23,9 @@ class NodePair:
     def __init__(self, directory):
         self.senders = []
         network = SimpleNamespace(connect=self.connect, timeout_seconds=60)
-        self.source, self.target = (Mock(network=network, events=[]) for _ in range(2))
+        self.source, self.target = (
+            Mock(network=network, events=[], received_bytes=0) for _ in range(2)
+        )
         for node in (self.source, self.target):
             node.cache = BundleCache(BufferPool(1 << 30, directory), node.events.append)
 

@@ -29,6 +29,7 @@ class NodeContext:
         submit: Passes an event to the state machines.
         record: Adds an entry to the event log.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
+        received_bytes: About how many bytes of pieces have arrived from peers.
     """
 
     settings: NodeSettings
@@ -41,6 +42,7 @@ class NodeContext:
     record: Callable[[history.Entry], None]
     outbound: TokenBucket
     inbound: TokenBucket
+    received_bytes: int = field(default=0, init=False)
     _store_problem_at: float = field(default=-math.inf, init=False)
 
     async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:

@@ -105,7 +105,6 @@ class PeerFetch:
     Attributes:
         buffers: The buffers acquired so far, by piece index. The caller owns them.
         part_digests: Those of the parts in the buffers.
-        reused_bytes: The bytes that came from the base and not over the link.
     """
 
     def __init__(
@@ -113,7 +112,6 @@ class PeerFetch:
     ) -> None:
         self.buffers: dict[int, Buffer] = {}
         self.part_digests: dict[Part, bytes] = {}
-        self.reused_bytes = 0
         self._context = context
         self._key = key
         self._source = source
@@ -154,16 +152,15 @@ class PeerFetch:
                         self.buffers[index] = self._context.cache.pool.acquire(byte_count)
                 return get_part(self.buffers[index].view[:byte_count], part[1])
 
-            async def receive_share(share_index: int) -> tuple[list[PieceEntry], int]:
+            async def receive_share(share_index: int) -> list[PieceEntry]:
                 connection = (await self._open_stream(share_index))[0] if share_index else first
                 return await run_in_thread(
                     self._receive, connection, shares[share_index], base, get_target
                 )
 
             results = await gather_all(map(receive_share, range(len(shares))))
-            self.reused_bytes = sum(byte_count for _, byte_count in results)
             entries = create_entries(byte_counts, self.part_digests)
-            is_valid = entries == results[0][0]
+            is_valid = entries == results[0]
             for connection in self._connections:
                 with contextlib.suppress(OSError):  # The sender may have stopped waiting.
                     connection.sendall(encode_frame(is_valid or connection is not first))
@@ -194,11 +191,11 @@ class PeerFetch:
         parts: list[Part],
         base: Bundle | None,
         get_target: Callable[[Part], memoryview],
-    ) -> tuple[list[PieceEntry], int]:
-        """Return the sender's entries, and the number of bytes taken from `base`."""
+    ) -> list[PieceEntry]:
+        """Return the sender's entries."""
         base_digests = [base.part_digests.get(part, b"") if base else b"" for part in parts]
         connection.sendall(encode_frame(base_digests))
-        digest, reused_bytes = bytearray(PART_DIGEST_BYTES), 0
+        digest = bytearray(PART_DIGEST_BYTES)
         for part, base_digest in zip(parts, base_digests, strict=True):
             target = get_target(part)
             receive_into_blocking(connection, memoryview(digest))
@@ -209,12 +206,12 @@ class PeerFetch:
                     if compute_part_digest(target) != digest:
                         raise _BaseCorruptError
                 self.part_digests[part] = base_digest
-                reused_bytes += len(target)
             else:
                 self._context.inbound.consume(len(target))
                 receive_into_blocking(connection, target)
+                self._context.received_bytes += len(target)
                 self.part_digests[part] = compute_part_digest(target)
-        return receive_frame_blocking(connection, _entries_decoder), reused_bytes
+        return receive_frame_blocking(connection, _entries_decoder)
 
 
 def _make_blocking(connection: socket.socket, timeout_seconds: float) -> None:

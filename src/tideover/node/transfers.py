@@ -68,6 +68,7 @@ class Transfers:
         self, fetch: Fetch, instruction: instructions.StartFetch, is_bootstrap: bool
     ) -> None:
         context, key, start_time = self._context, instruction.key, time.monotonic()
+        start_bytes = context.received_bytes
 
         def verify_entries(entries: list[PieceEntry]) -> None:
             is_complete = len(entries) == context.settings.parameters.group_size
@@ -95,9 +96,10 @@ class Transfers:
             bundle = Bundle(key, buffers, byte_counts)
             if isinstance(fetch, PeerFetch) and not is_bootstrap:
                 bundle.part_digests = fetch.part_digests
-                sent_share = 1 - fetch.reused_bytes / sum(byte_counts)
-                if sent_share >= 0.5:  # Otherwise the time says little about the link.
-                    self._transfer_samples.append((time.monotonic() - start_time) / sent_share)
+                # Concurrent fetches share the link, and reused parts do not cross it.
+                link_share = (context.received_bytes - start_bytes) / sum(byte_counts)
+                if link_share >= 0.5:  # Otherwise the time says little about the link.
+                    self._transfer_samples.append((time.monotonic() - start_time) / link_share)
             context.cache.add_verified(bundle, entries)
             return
         for buffer in fetch.buffers.values():
