@@ -22,8 +22,6 @@ from tideover.rank.main import STACK_DUMP_SIGNAL
 PLAN_TIMEOUTS = 4
 STEP_ENTRY_SECONDS = 1.0
 MAX_STALL_WARNING_SECONDS = 120.0
-# A spare allocates the bundle that it will load, and the one that it will capture next.
-SPARE_BUNDLE_COUNT = 2
 
 
 class RankSupervisor:
@@ -51,10 +49,11 @@ class RankSupervisor:
             return
         self._has_reserved = True
         pool, parameters = self._context.cache.pool, self._context.settings.parameters
+        used_count = 2 * parameters.replica_count
         # Uneven pieces may fit none of them, and must not spill to disk because of that.
-        bundle_count = 2 * parameters.replica_count + SPARE_BUNDLE_COUNT
-        if bundle_count * group_bytes <= pool.memory_budget_bytes:
-            piece_count = SPARE_BUNDLE_COUNT * parameters.group_size
+        bundle_count = min(used_count, pool.memory_budget_bytes // group_bytes - used_count)
+        if bundle_count > 0:
+            piece_count = bundle_count * parameters.group_size
             byte_counts = [group_bytes // parameters.group_size] * piece_count
             self._context.tasks.start(self._reserve(byte_counts))
 
