@@ -1,11 +1,17 @@
 """Applies the faults of a scenario."""
 
+from tests.simulation.invariants import require
 from tests.simulation.network import STORE
 from tideover.protocol import events, history
 
+LOSSLESS_KINDS = ("drain", "cancelled_drain", "save_request", "capacity_outage", "store_outage")
+
 
 class FaultInjector:
-    """`quiet_time` is when the last fault that has fired so far ends."""
+    """`quiet_time` is when the last fault that has fired so far ends.
+
+    `saves` has the time and the step of each fulfilled request for a checkpoint.
+    """
 
     def __init__(self, world):
         self._world = world
@@ -14,6 +20,7 @@ class FaultInjector:
         self._source_ids = self._target_ids = ()
         self._coordinator_id = None
         self.quiet_time = 0.0
+        self.saves = []
         for fault in world.scenario.faults:
             if fault.time < 0:
                 world.call_later(1 + fault.time, self._arm, fault)
@@ -227,6 +234,49 @@ class FaultInjector:
     def _inject_stop(self, hosts, duration):
         for host in hosts:
             host.run(host.deliver, events.StopRequested())
+
+    def _inject_drain(self, hosts, duration):
+        for host in hosts:
+            host.is_warned = True
+            host.run(host.deliver, events.DrainRequested())
+        self._world.provision()
+
+    def _inject_cancelled_drain(self, hosts, duration):
+        def cancel(host):
+            host.is_warned = host.machine.agent.deadline is not None
+            host.deliver(events.DrainRequested(is_cancelled=True))
+
+        self._inject_drain(hosts, duration)
+        for host in hosts:
+            host.call_later(duration / 4, cancel, host)
+
+    def _inject_save_request(self, hosts, duration):
+        """Repeat the request to the recorded coordinator, as `tideover checkpoint` does."""
+        world = self._world
+        instances = [item for host in world.get_live_hosts() for item in host.instances.values()]
+        steps = [item.step for item in instances if item.is_alive and item.generation]
+
+        def repeat(epoch):
+            tail, progress = world.store.records[-1], None
+            if tail.outcome is not None:
+                return
+            host = world.hosts[tail.leader.node_id] if tail.leader else None
+            if host and host.is_alive and not host.pause_count:
+                progress = host.machine.request_save(epoch)
+            if progress is None or progress.stored_step is None:
+                world.call_later(0.2, repeat, progress.epoch if progress else epoch)
+                return
+            step = progress.stored_step
+            stored = (record.newest_store_commit for record in world.store.records)
+            require(step in [item.step for item in stored if item], f"step {step} is not stored")
+            is_undisturbed = all(fault.kind in LOSSLESS_KINDS for fault in world.scenario.faults)
+            require(
+                not is_undisturbed or step >= min(steps, default=0),
+                f"a request at the steps {steps} is answered with step {step}",
+            )
+            self.saves.append((world.now, step))
+
+        repeat(None)
 
     def _select_instance(self, host):
         instances = host.instances.values() if not host.pause_count else ()

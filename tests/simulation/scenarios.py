@@ -1,7 +1,7 @@
 """What a simulation runs: the job, its environment and its faults."""
 
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from tideover.protocol.parameters import Parameters
 
@@ -10,6 +10,7 @@ SELECTORS = ("random", "random", "coordinator", "coordinator", "source", "target
 WIDE_SELECTORS = ("node_and_replica", "failure_domain", "all")
 TRIGGERS = ("snapshot", "commit", "store_flush", "takeover", "restore", "final_output")
 LOSS_COUNTS = ("rollback_count", "relaunch_count", "revocation_count", "recomputed_step_count")
+OPERATION_KINDS = ("drain", "drain", "cancelled_drain", "save_request")
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -105,7 +106,34 @@ class Scenario:
 
 
 def generate_scenario(seed):
-    """Every fourth seed has only full notices, and every sixteenth one fault on one node."""
+    """Every fourth seed has only full notices, and every sixteenth one fault on one node.
+
+    Three seeds in 23 also have a user's operations.
+    """
+    scenario = _generate_fault_scenario(seed)
+    if seed % 23 not in (0, 7, 12):
+        return scenario
+    generator = random.Random(f"operations {seed}")
+    operations = tuple(_generate_operations(generator, scenario))
+    if generator.random() < 0.3:
+        outage = Fault(0, "capacity_outage", duration=generator.choice([0, 8, 60]))
+        return replace(scenario, faults=(outage, *operations), forbidden_counts=LOSS_COUNTS)
+    return replace(scenario, faults=scenario.faults + operations)
+
+
+def _generate_operations(generator, scenario):
+    choose = generator.choice
+    for _ in range(choose([1, 2, 4])):
+        yield Fault(
+            generator.uniform(0, scenario.step_count * scenario.step_seconds + 1),
+            choose(OPERATION_KINDS),
+            choose(SELECTORS + WIDE_SELECTORS),
+            duration=generator.uniform(0, 12),
+            trigger=choose(TRIGGERS) if generator.random() < 0.2 else None,
+        )
+
+
+def _generate_fault_scenario(seed):
     generator = random.Random(seed)
     choose = generator.choice
     is_lossless = seed % 4 == 0

@@ -1,52 +1,81 @@
 """`tideover status`."""
 
-from collections.abc import Sequence
+import sys
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
-from tideover.errors import ConfigurationError
+from tideover.errors import ConfigurationError, StoreError
 from tideover.units import format_duration, format_size
 
 if TYPE_CHECKING:
+    from tideover.node.client import JobClient
     from tideover.protocol.status import JobStatus, NodeStatus
+
+WATCH_PERIOD_SECONDS = 1.0
 
 
 def status(
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON, not a table.")] = False,
+    is_watching: Annotated[
+        bool, typer.Option("--watch", help="Refresh every second until the job ends.")
+    ] = False,
     token_file: TokenFileOption = None,
 ) -> None:
     """Show a job's progress and its nodes."""
     import msgspec
+    from rich.live import Live
+    from rich.text import Text
 
+    job_name, client = open_job(store, job, token_file)
+    statuses = _watch_status(client) if is_watching else [client.read_status()]
+    if is_watching and not is_json and sys.stdout.isatty():
+        with Live(auto_refresh=False) as live:
+            for job_status in statuses:
+                live.update(Text(format_status(job_name, job_status)), refresh=True)
+        return
+    for job_status in statuses:
+        if is_json:
+            text = msgspec.json.encode(job_status).decode()
+            print(text if is_watching else msgspec.json.format(text), flush=True)
+        else:
+            text = format_status(job_name, job_status)
+            print(f"{text}\n" if is_watching else text, flush=True)
+
+
+def _watch_status(client: "JobClient") -> Iterator["JobStatus"]:
+    """Yield the status periodically. During a store outage, repeat the last one with the error."""
+    from msgspec.structs import replace
+
+    yield (job_status := client.read_status())
+    while job_status.state not in ("finished", "failed", "stopped"):
+        time.sleep(WATCH_PERIOD_SECONDS)
+        try:
+            job_status = client.read_status()
+        except StoreError as error:
+            job_status = replace(job_status, message=f"this status is out of date: {error}")
+        yield job_status
+
+
+def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[str, JobClient]":
+    """Return the name of an existing job, and a client for it."""
     from tideover.job_token import load_token
-    from tideover.node.client import query_status, read_stored_status
+    from tideover.node.client import JobClient
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
 
     token = load_token(token_file)
-    job_name = find_only_job(store) if job is None else job
-    job_store = open_store(store, job_name, token)
-    tail = CommitLog(job_store).read_tail()
-    if tail is None:
-        raise ConfigurationError(f"the store {store} holds no job named {job_name!r}")
-    job_status = None
-    if tail.outcome is None:
-        if token is None:
-            raise ConfigurationError(
-                "the status of an unfinished job needs its token: set TIDEOVER_TOKEN or "
-                "--token-file"
-            )
-        job_status = query_status(job_store, token)
-    job_status = job_status or read_stored_status(job_store)
-    if is_json:
-        print(msgspec.json.format(msgspec.json.encode(job_status).decode()))
-    else:
-        print(format_status(job_name, job_status))
+    job_name = find_only_job(location) if job is None else job
+    store = open_store(location, job_name, token)
+    if CommitLog(store).read_job() is None:
+        raise ConfigurationError(f"the store {location} holds no job named {job_name!r}")
+    return job_name, JobClient(store, token)
 
 
 def find_only_job(location: str) -> str:
@@ -107,6 +136,8 @@ def _format_node(node: "NodeStatus") -> tuple[str, ...]:
     notes = ["coordinator"] if node.is_coordinator else []
     if node.incoming_ranks:
         notes.append(f"receiving ranks {format_ranks(node.incoming_ranks)}")
+    if node.is_draining:
+        notes.append("draining")
     if node.seconds_to_deadline is not None:
         notes.append(f"reclaimed in {format_duration(max(0.0, node.seconds_to_deadline))}")
     return (

@@ -259,7 +259,8 @@ class Cluster:
 
     def _count_failure(self, node: Node, exit_code: int) -> None:
         is_sudden_loss = exit_code == -signal.SIGKILL and node.has_joined
-        if is_sudden_loss or node.is_killed or node.is_warned or self.is_stopping:
+        is_leaving = node.is_killed or node.is_warned or node.is_draining
+        if is_sudden_loss or is_leaving or self.is_stopping:
             return
         if self.status.committed_step > node.committed_step:
             node.slot.failure_count = 0
@@ -323,6 +324,9 @@ class Cluster:
             case history.NoticeExpired():
                 with self._track_usability(node):
                     node.handle_notice_expiry()
+            case history.DrainChanged():
+                with self._track_usability(node):
+                    node.is_draining = entry.is_draining
             case history.CoordinatorStarted() if entry.ballot > self._coordinator.ballot:
                 self._coordinator = replace(entry, node_id=node.id)
                 self._coordinator_start_time = time.monotonic()

@@ -52,6 +52,7 @@ class Node:
         self.committed_step = committed_step
         self.has_joined = False
         self.is_warned = False
+        self.is_draining = False
         self.is_lost = False
         self.is_killed = False
         self.has_exited = False
@@ -64,7 +65,7 @@ class Node:
     @property
     def is_usable(self) -> bool:
         """Whether the node counts towards the cluster's size."""
-        return not (self.is_warned or self.is_lost or self.has_exited)
+        return not (self.is_warned or self.is_draining or self.is_lost or self.has_exited)
 
     @property
     def is_partitioned(self) -> bool:

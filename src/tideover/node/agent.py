@@ -226,6 +226,15 @@ class Agent:
                 await self._ranks.serve_output(connection, request)
             case requests.StatusRequest():
                 await self._context.network.reply(connection, self.get_status())
+            case requests.StopRequest():
+                self._submit(events.StopRequested())
+                await self._context.network.reply(connection, self.get_status())
+            case requests.SaveRequest():
+                progress = self._node.request_save(request.epoch)
+                await self._context.network.reply(connection, progress)
+            case requests.DrainRequest():
+                self._submit(events.DrainRequested(request.is_cancelled))
+                await self._context.network.reply(connection, None)
 
     async def _sample_periodically(self) -> None:
         free_bytes, memory_sampled_at = 0, -MEMORY_SAMPLE_SECONDS

@@ -18,6 +18,25 @@ class StatusRequest(Request, frozen=True):
     """Answered by the job's status, or by None if the node does not coordinate."""
 
 
+class StopRequest(Request, frozen=True):
+    """Saves and stops the job. Answered like a `StatusRequest`."""
+
+
+class SaveRequest(Request, frozen=True):
+    """Answered by a `SaveProgress`, or by None if the node does not coordinate.
+
+    `epoch` is None for a new request, and that of the answer for a repeated one.
+    """
+
+    epoch: Epoch | None
+
+
+class DrainRequest(Request, frozen=True):
+    """Asks the receiving node to leave the job, or withdraws that. Answered by None."""
+
+    is_cancelled: bool
+
+
 class RankRequest(Request, frozen=True):
     """The connection is handed to the target rank, once it is in `generation`."""
 
@@ -63,6 +82,9 @@ class ChunkRequest(Request, frozen=True):
 AnyRequest = (
     ControlRequest
     | StatusRequest
+    | StopRequest
+    | SaveRequest
+    | DrainRequest
     | RankRequest
     | PiecesRequest
     | WaveRequest

@@ -40,7 +40,7 @@ class AgentState:
         self._owned_groups: list[int] = []
         self._sample = events.Sampled((), Measurements())
         self._notice_seconds: float | None = None
-        self._is_stop_requested = False
+        self._is_stop_requested = self._is_draining = False
         self._error: str | None = None
 
     def handle(self, event: events.Event, now: float) -> None:
@@ -64,6 +64,9 @@ class AgentState:
                 self._end_notice()
             case events.StopRequested():
                 self._is_stop_requested = True
+            case events.DrainRequested() if event.is_cancelled == self._is_draining:
+                self._is_draining = not event.is_cancelled
+                self._output.append(history.DrainChanged(is_draining=self._is_draining))
             case events.ErrorRaised():
                 self._error = self._error or event.message
 
@@ -109,6 +112,7 @@ class AgentState:
             is_stop_requested=self._is_stop_requested,
             error=self._error,
             is_store_unreachable=self.store_probe.is_unreachable,
+            is_draining=self._is_draining,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:

@@ -65,6 +65,12 @@ class StopRequested(Event, frozen=True):
     """The user asked to save and stop the job."""
 
 
+class DrainRequested(Event, frozen=True):
+    """The user asked this node to leave the job, or withdrew that."""
+
+    is_cancelled: bool = False
+
+
 class ErrorRaised(Event, frozen=True):
     """Background work failed in a way that no retry can fix."""
 

@@ -42,6 +42,12 @@ class NoticeExpired(Entry, frozen=True):
     """The deadline passed and the node is still alive, so it is usable again."""
 
 
+class DrainChanged(Entry, frozen=True):
+    """The user asked the node to leave the job, or withdrew that."""
+
+    is_draining: bool
+
+
 class NodeExited(Entry, frozen=True):
     reason: str
 
@@ -265,6 +271,7 @@ AnyEntry = (
     NodeStarted
     | NoticeReceived
     | NoticeExpired
+    | DrainChanged
     | NodeExited
     | InstanceStarted
     | SetupFinished

@@ -233,6 +233,7 @@ class NodeState(Value, frozen=True):
         notice_seconds: The length of the notice that this node received.
         error: A failure on this node that must stop the job.
         is_store_unreachable: Another holder should do this node's uploads and publications.
+        is_draining: The user asked this node to leave as soon as the job can do without it.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -246,6 +247,7 @@ class NodeState(Value, frozen=True):
     is_stop_requested: bool = False
     error: str | None = None
     is_store_unreachable: bool = False
+    is_draining: bool = False
 
 
 class Report(Message, frozen=True):

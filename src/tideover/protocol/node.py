@@ -6,7 +6,7 @@ from tideover.protocol import events, history, instructions
 from tideover.protocol.agent import AgentState
 from tideover.protocol.coordinator.coordinator import Coordinator
 from tideover.protocol.election import SURVEY_ID, Election
-from tideover.protocol.identifiers import NO_BALLOT
+from tideover.protocol.identifiers import NO_BALLOT, Epoch
 from tideover.protocol.instructions import Connect, Disconnect, Output, Send
 from tideover.protocol.messages import (
     ControlMessage,
@@ -23,7 +23,7 @@ from tideover.protocol.messages import (
 )
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Leader, Outcome, Record
-from tideover.protocol.status import JobStatus
+from tideover.protocol.status import JobStatus, SaveProgress
 from tideover.protocol.store_probe import PROBE_ID
 
 # The two ends of the agent's connection to a coordinator on its own node have these prefixes.
@@ -60,6 +60,10 @@ class Node:
     def get_status(self, now: float) -> JobStatus | None:
         """Return the job's status if this node coordinates."""
         return self.coordinator.get_status(now) if self.coordinator else None
+
+    def request_save(self, epoch: Epoch | None) -> SaveProgress | None:
+        """Start or continue a request for a checkpoint in the store, if this node coordinates."""
+        return self.coordinator.request_save(epoch) if self.coordinator else None
 
     def handle(self, event: events.Event, now: float) -> None:
         """Apply one event. Its instructions come with the next `poll`."""

@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from tideover.protocol.identifiers import Epoch
+
 JobState = Literal[
     "starting",
     "running",
@@ -23,6 +25,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         incoming_ranks: Ranks that are being moved to this node.
         replica_nodes: The other holders of this node's pieces of the newest commit.
+        is_draining: The node leaves as soon as the job has enough nodes without it.
     """
 
     id: str
@@ -35,6 +38,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     replica_nodes: tuple[str, ...]
     seconds_to_deadline: float | None
     state_bytes: int
+    is_draining: bool = False
 
 
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,3 +60,15 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     store_interval_seconds: float | None = None
     message: str = ""
     nodes: tuple[NodeStatus, ...] = ()
+
+
+class SaveProgress(msgspec.Struct, frozen=True):
+    """The answer to a request for a fresh checkpoint in the store.
+
+    Attributes:
+        epoch: Names the request when it is repeated.
+        stored_step: The checkpoint's step, or None while it is not in the store.
+    """
+
+    epoch: Epoch
+    stored_step: int | None

@@ -11,17 +11,20 @@ from tideover.protocol import events, history, instructions
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.directives import Directives
+from tideover.protocol.coordinator.drains import Drains
 from tideover.protocol.coordinator.expected_hosts import ExpectedHosts
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
+from tideover.protocol.coordinator.save_requests import SaveRequests
 from tideover.protocol.coordinator.status import create_status
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.transfer_orders import TransferOrders
 from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.coordinator.watchdog import Watchdog
+from tideover.protocol.identifiers import Epoch
 from tideover.protocol.instructions import Disconnect, Output, Send
 from tideover.protocol.messages import (
     Delegation,
@@ -34,7 +37,7 @@ from tideover.protocol.messages import (
 )
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Commit, Leader, Outcome, Record
-from tideover.protocol.status import JobState, JobStatus
+from tideover.protocol.status import JobState, JobStatus, SaveProgress
 
 # After this many failure timeouts without an answer from the store, another node gets to try.
 STORE_TIMEOUTS = 10
@@ -74,6 +77,8 @@ class Coordinator:
         self._orders = TransferOrders(*parts)
         self._directives = Directives(*parts)
         self._flush = Flush(context)
+        self._drains = Drains(context, self._map)
+        self._save_requests = SaveRequests(context, self._map, self._checkpoints)
         self._watchdog = Watchdog(
             context, self._map, self._checkpoints, self._recovery, self._takeovers
         )
@@ -118,6 +123,10 @@ class Coordinator:
             self._context, self._get_job_state(), self._map, self._checkpoints, self._flush, now
         )
 
+    def request_save(self, epoch: Epoch | None) -> SaveProgress:
+        """Start or continue a request for a fresh checkpoint in the store."""
+        return self._save_requests.add(epoch, has_adopted=self._has_adopted)
+
     def add_member(self, connection_id: str, hello: Hello, now: float) -> None:
         """Accept an agent. One that reconnects keeps its instances."""
         context = self._context
@@ -148,7 +157,7 @@ class Coordinator:
         members = context.members.by_connection
         match event:
             case events.Received(message=Report() as report) if event.connection_id in members:
-                context.members.update(members[event.connection_id], report, now)
+                self._drains.update_member(members[event.connection_id], report)
                 if report.state is None:
                     return
                 context.note_node_state(report.state)
@@ -205,8 +214,10 @@ class Coordinator:
                 self._has_ended = True
                 context.output.append(history.JobEnded(outcome=context.log.tail.outcome))
             self._directives.send_outcome(context.log.tail.outcome)
-        elif self._adopt() and not self._delegate():
-            self._reconcile()
+        elif self._adopt():
+            self._drains.poll()
+            if not self._delegate():
+                self._reconcile()
         context.poll_survey(self._list_retained_ids())
 
     def _adopt(self) -> bool:
@@ -300,8 +311,9 @@ class Coordinator:
         newest = context.log.tail.newest_commit
         # A spare can find a new coordinator a little later than the nodes that run ranks.
         has_met_spares = context.now - self._started_at >= context.parameters.heartbeat_seconds
+        is_paused = self._is_waiting and checkpoints.attempt is None and has_met_spares
         self._flush.advance(
-            is_paused=self._is_waiting and checkpoints.attempt is None and has_met_spares,
+            is_urgent=self._save_requests.needs_flush() or is_paused,
             is_last=context.outcome is not None or (newest is not None and newest.is_final),
         )
         self._orders.order_uploads(self._flush)
@@ -385,6 +397,7 @@ class Coordinator:
             context.log.tail.newest_commit is None
             or context.now - checkpoints.started_at >= checkpoints.get_interval()
             or takeovers.needs_early_checkpoint()
+            or self._save_requests.needs_checkpoint()
             or any(instance and instance.end_step is not None for instance in instances)
         ):
             checkpoints.start(is_hold=False)

@@ -46,8 +46,13 @@ class Flush:
             return []
         return [((commit.checkpoint_id, group), item) for group, item in enumerate(commit.digests)]
 
-    def advance(self, *, is_paused: bool, is_last: bool) -> None:
-        """Start, abandon or record a flush. `is_last`: no further commit will follow."""
+    def advance(self, *, is_urgent: bool, is_last: bool) -> None:
+        """Start, abandon or record a flush.
+
+        Args:
+            is_urgent: Start without waiting for the interval.
+            is_last: No further commit will follow.
+        """
         context = self._context
         tail = context.log.tail
         newest = tail.newest_commit
@@ -60,7 +65,7 @@ class Flush:
             is_revoked = newest is None or self.commit.step > newest.step
             if is_superseded or is_obsolete or is_revoked or not self._is_possible(self.commit):
                 self.commit = None
-        is_due = is_paused or is_last or context.now - self.started_at >= self.get_interval()
+        is_due = is_urgent or is_last or context.now - self.started_at >= self.get_interval()
         if self.commit is None and is_due and not context.log.pending and self.is_behind():
             self.commit, self.started_at = newest, context.now
             context.output.append(history.PhaseStarted(phase="store_flush"))

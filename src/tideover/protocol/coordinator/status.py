@@ -5,6 +5,7 @@ from collections import defaultdict
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.flush import Flush
+from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.status import JobState, JobStatus, NodeStatus
 
@@ -60,6 +61,10 @@ def _list_nodes(
         }
         return tuple(sorted(holder_ids - {node_id}))
 
+    def get_seconds_to_deadline(member: Member) -> float | None:
+        is_drain = member.state.notice_seconds is None
+        return None if member.deadline is None or is_drain else member.deadline - now
+
     members = sorted(
         context.members.by_node.values(), key=lambda item: (len(item.node_id), item.node_id)
     )
@@ -73,7 +78,8 @@ def _list_nodes(
             incoming_ranks=list_ranks(incoming[member.node_id]),
             is_coordinator=member.node_id == context.leader.node_id,
             replica_nodes=list_replica_nodes(member.node_id),
-            seconds_to_deadline=None if member.deadline is None else member.deadline - now,
+            seconds_to_deadline=get_seconds_to_deadline(member),
+            is_draining=member.state.is_draining,
             state_bytes=sum(checkpoints.group_bytes.get(item, 0) for item in owned[member.node_id]),
         )
         for member in members

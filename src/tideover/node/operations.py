@@ -1,0 +1,138 @@
+"""Stops a job, saves it or drains a node. Each request is repeated until it has taken effect."""
+
+import math
+import time
+from collections.abc import Callable, Iterator
+
+from tideover.errors import ConfigurationError, StoreError, TideoverError
+from tideover.node.client import JobClient
+from tideover.node.requests import DrainRequest, SaveRequest, StopRequest
+from tideover.protocol.records import Record
+from tideover.protocol.status import JobStatus, NodeStatus, SaveProgress
+from tideover.units import format_duration
+
+MIN_POLL_SECONDS = 0.05
+MAX_POLL_SECONDS = 1.0
+# Several times what an election takes with the default --failure-timeout.
+COORDINATOR_TIMEOUT_SECONDS = 60.0
+
+
+class Operation:
+    """One command's work on a job. It follows the coordinator through the commit log.
+
+    Args:
+        timeout_seconds: The limit on the whole operation. With None it ends only when no
+            coordinator has answered for `COORDINATOR_TIMEOUT_SECONDS`.
+        show_message: Tells the user what the operation waits for.
+    """
+
+    def __init__(
+        self, client: JobClient, timeout_seconds: float | None, show_message: Callable[[str], None]
+    ) -> None:
+        self._client = client
+        self._timeout_seconds = timeout_seconds
+        self._show_message = show_message
+        self._shown_messages: set[str] = set()
+        self._started_at = self._answered_at = time.monotonic()
+
+    def stop_job(self) -> Record:
+        """Save and stop the job. Return the record of its outcome."""
+        tails = self._follow_log()
+        while (tail := next(tails)).outcome is None:
+            self._note_answer(self._client.call_leader(tail, StopRequest(), JobStatus))
+        return tail
+
+    def save_checkpoint(self) -> int:
+        """Return the step of a checkpoint in the store that holds all work done before the call."""
+        tails, epoch = self._follow_log(), None
+        while (tail := next(tails)).outcome is None:
+            progress = self._client.call_leader(tail, SaveRequest(epoch), SaveProgress)
+            self._note_answer(progress)
+            if progress is not None:
+                if progress.stored_step is not None:
+                    return progress.stored_step
+                epoch = progress.epoch
+        stored = tail.newest_store_commit
+        if tail.outcome.state == "failed" or stored is None or stored != tail.newest_commit:
+            raise TideoverError(
+                f"the job has {tail.outcome.state}, so it takes no checkpoint; the store has the "
+                f"steps below {stored.step if stored else 0}"
+            )
+        return stored.step
+
+    def drain_node(self, node_id: str, *, is_cancelled: bool = False) -> None:
+        """Return when the node has left the job, or with `is_cancelled` when it is staying."""
+        node = None
+        for tail in self._follow_log():
+            if tail.outcome is not None:
+                if node is not None and tail.outcome.state != "failed":
+                    return
+                raise TideoverError(f"the job has {tail.outcome.state}, so it has no nodes")
+            status = self._client.query_status(tail)
+            self._note_answer(status)
+            if status is None:
+                continue
+            members = {member.id: member for member in status.nodes}
+            # A coordinator that has just started may not have met every node.
+            if node_id not in members and node is None and status.state != "recovering":
+                raise ConfigurationError(
+                    f"the job has no node {node_id!r}; `tideover status` lists its nodes"
+                )
+            if (node := members.get(node_id, node)) is None:
+                continue
+            try:
+                request = DrainRequest(is_cancelled)
+                self._client.call_node(node.id, node.address, request, bool)
+            except OSError:
+                if node_id not in members and not is_cancelled:
+                    return
+            else:
+                if is_cancelled:
+                    return
+                self._report_shortage(node, status)
+
+    def _report_shortage(self, node: NodeStatus, status: JobStatus) -> None:
+        staying_count = sum(
+            item.seconds_to_deadline is None and item.id != node.id for item in status.nodes
+        )
+        if status.state == "running" and staying_count < self._client.job.group_count:
+            self._show_once(
+                f"waiting for a replacement; {node.id} keeps its ranks until one joins, also if "
+                "this command ends. --cancel withdraws the drain."
+            )
+
+    def _follow_log(self) -> Iterator[Record]:
+        """Yield the tail repeatedly. An outcome is not skipped if the job resumes at once."""
+        tail = self._client.read_tail()
+        while True:
+            yield tail
+            now = time.monotonic()
+            self._check_timeouts(now)
+            time.sleep(min(MAX_POLL_SECONDS, MIN_POLL_SECONDS + (now - self._started_at) / 20))
+            try:
+                while tail.outcome is None and (record := self._client.log.read(tail.index + 1)):
+                    tail = record
+            except StoreError as error:
+                self._show_once(f"waiting for the store: {error}", "store")
+
+    def _check_timeouts(self, now: float) -> None:
+        if self._timeout_seconds is None and now - self._answered_at > COORDINATOR_TIMEOUT_SECONDS:
+            raise TideoverError(
+                f"no coordinator has answered for {format_duration(COORDINATOR_TIMEOUT_SECONDS)}: "
+                "the job has no live node, or this machine cannot reach the nodes' addresses"
+            )
+        if now - self._started_at > (self._timeout_seconds or math.inf):
+            raise TideoverError(
+                "--timeout has expired; a request that the job has received stays in force"
+            )
+
+    def _note_answer(self, answer: object) -> None:
+        if answer is not None:
+            self._answered_at = time.monotonic()
+        elif time.monotonic() - self._answered_at > 2 * MAX_POLL_SECONDS:
+            self._show_once("waiting for a coordinator")
+
+    def _show_once(self, message: str, topic: str | None = None) -> None:
+        if (topic or message) not in self._shown_messages:
+            self._shown_messages.add(topic or message)
+            self._show_message(message)

@@ -1,0 +1,103 @@
+"""Drains and requested checkpoints. `node-0` to `node-2` run the ranks at first."""
+
+import pytest
+
+from tests.simulation.scenarios import LOSS_COUNTS, Fault
+from tests.simulation.test_scenarios import SEED_COUNT, list_counts, run_seeds, select_entries
+from tideover.protocol import history
+
+RARE_CHECKPOINTS = {
+    "checkpoint_interval_seconds": 100.0,
+    "store_interval_seconds": 100.0,
+    "max_loss_seconds": 600.0,
+}
+
+
+def list_dismissed_ids(world):
+    exits = select_entries(world, history.NodeExited)
+    return [entry.node_id for entry in exits if entry.reason == "dismissed"]
+
+
+@pytest.mark.parametrize("selector", ["coordinator", "follower"])
+@pytest.mark.parametrize("method", ["live", "copy"])
+def test_drained_node_exits_and_no_step_is_repeated(selector, method):
+    worlds = run_seeds(
+        Fault(3, "drain", selector),
+        spare_count=0,
+        step_count=50,
+        settings={"takeover_method": method},
+        forbidden_counts=LOSS_COUNTS,
+    )
+    assert list_counts(worlds, "takeover_count") == [1] * SEED_COUNT
+    for world in worlds:
+        assert list_dismissed_ids(world) == [select_entries(world, history.DrainChanged)[0].node_id]
+
+
+def test_drain_without_a_replacement_neither_holds_the_job_nor_uses_the_store():
+    for world in run_seeds(
+        Fault(0, "capacity_outage", duration=100),
+        Fault(2, "drain", "all"),
+        group_count=2,
+        spare_count=0,
+        settings={"store_interval_seconds": 100.0, "max_loss_seconds": 6.0},
+        forbidden_counts=LOSS_COUNTS,
+    ):
+        assert not list_dismissed_ids(world)
+        assert not any(entry.is_hold for entry in select_entries(world, history.Captured))
+        commits = [item.newest_commit for item in world.store.records if item.kind == "commit"]
+        assert all(commit.level == "memory" or commit.is_final for commit in commits)
+
+
+def test_notice_takes_the_only_spare_from_a_drain():
+    for world in run_seeds(
+        Fault(0, "capacity_outage", duration=100),
+        Fault(4, "drain", "node-1"),
+        Fault(4.05, "reclaim", "node-2", 12),
+        setup_seconds=2.0,
+        step_count=60,
+        settings={"takeover_method": "copy"},
+        forbidden_counts=LOSS_COUNTS,
+    ):
+        assert "node-1" not in list_dismissed_ids(world)
+        assert not select_entries(world, history.CapacityChanged)
+
+
+def test_drain_does_not_wait_for_ever_for_a_slow_shadow():
+    for world in run_seeds(
+        Fault(8, "drain", "follower"),
+        replay_time_factor=2.0,
+        step_count=100,
+        settings={"takeover_method": "live", "max_loss_seconds": 10.0},
+        forbidden_counts=LOSS_COUNTS,
+    ):
+        assert len(list_dismissed_ids(world)) == 1
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        (),
+        (Fault(4, "kill", "coordinator", trigger="store_flush"),),
+        (Fault(4, "drain", "coordinator"),),
+        (Fault(4, "store_outage", duration=5),),
+    ],
+)
+def test_requested_checkpoint_reaches_the_store(faults):
+    for world in run_seeds(
+        Fault(4.1, "save_request"), *faults, step_count=80, settings=RARE_CHECKPOINTS
+    ):
+        [(_, step)] = world._injector.saves
+        assert 5 < step < 80
+
+
+def test_checkpoint_request_returns_while_the_job_is_paused():
+    for world in run_seeds(
+        Fault(0, "capacity_outage", duration=40),
+        Fault(2, "reclaim", "follower", 6),
+        Fault(15, "save_request"),
+        spare_count=0,
+        step_count=50,
+        settings=RARE_CHECKPOINTS,
+    ):
+        [(time, _)] = world._injector.saves
+        assert time < 40
