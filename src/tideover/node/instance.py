@@ -33,6 +33,7 @@ from tideover.rank.output_path import get_directory_name
 from tideover.rank.piece import PieceLabel, PieceWriter
 from tideover.rank.shared_words import (
     IN_FLIGHT_BALANCE,
+    LOG_BYTES,
     NO_LIMIT,
     STEP,
     STEP_NANOSECONDS,
@@ -91,6 +92,12 @@ class Instance:
     def step_seconds(self) -> float:
         """The recent duration of a step."""
         return max(words[STEP_NANOSECONDS] for words in self._words.ranks) / 1e9
+
+    @property
+    def log_share(self) -> float:
+        """The size of one step's receive logs over the size of the group's pieces."""
+        piece_bytes = sum(rank.piece_bytes for rank in self.ranks)
+        return sum(words[LOG_BYTES] for words in self._words.ranks) / max(1, piece_bytes)
 
     def execute(self, instruction: instructions.InstanceInstruction) -> None:
         """Start to carry out an instruction."""

@@ -1,9 +1,11 @@
 """The step loop of a rank under the runtime: serves the agent's requests at step boundaries."""
 
+import contextlib
+import gc
 import os
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NoReturn
 
 from tideover.comm.install import install_mpi4py
@@ -23,6 +25,18 @@ from tideover.rank.state_format import Array
 from tideover.rank.stepper import Stepper
 
 
+@contextlib.contextmanager
+def _suspend_garbage_collection() -> Iterator[None]:
+    """A header's many short-lived objects would trigger collections of the program's whole heap."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 class ProtectedJob(Job):
     """A rank's job under `tideover run` or `tideover agent`. `limit` is the group's shared word."""
 
@@ -40,7 +54,7 @@ class ProtectedJob(Job):
         self._pins = Pins(link, limit)
         # The limit stays at a cut until all ranks have captured, but does not bind one that has.
         self._passed_limit = NO_LIMIT
-        self._has_reported_end = False
+        self._has_reported_end = self._is_measurement_due = False
 
     def start_setup(self, log_descriptor: int) -> None:
         """Prepare for the program's first line."""
@@ -89,6 +103,9 @@ class ProtectedJob(Job):
             while not self._pass_boundary(is_ended):
                 if forwarder.is_active:
                     forwarder.run_step()
+                elif self._is_measurement_due:
+                    self._is_measurement_due = False
+                    stepper.run_measured_step()
                 else:
                     stepper.run_step()
         except BaseException as error:
@@ -147,11 +164,12 @@ class ProtectedJob(Job):
             return not link.is_held and (link.may_return or not self._has_reported_end)
         return self._may_step()
 
+    @_suspend_garbage_collection()
     def _capture(
         self, is_final: bool, request: messages.CaptureRequest, buffer: memoryview
     ) -> None:
         link, step, start_time = self._link, self._stepper.step, time.monotonic()
-        link.capture_request = None
+        link.capture_request, self._is_measurement_due = None, True
         placements = self._pins.get_placements(request.buffer_id)
         state = self._stepper.encode_state(placements)
         piece = self._stepper.create_piece(request.checkpoint_id, state)

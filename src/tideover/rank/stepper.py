@@ -23,7 +23,7 @@ from tideover.rank.global_generators import (
 )
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
-from tideover.rank.shared_words import STEP, STEP_NANOSECONDS
+from tideover.rank.shared_words import LOG_BYTES, STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state import (
     EncodedState,
@@ -103,6 +103,14 @@ class Stepper:
         if step and link.load_request is None:
             mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
             self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
+
+    def run_measured_step(self) -> None:
+        """Run one step, and publish the number of bytes that a shadow would need for it."""
+        sizes: list[int] = []
+        self._endpoint.start_recording(lambda data: sizes.append(len(data)))
+        self.run_step()
+        self._endpoint.stop_recording()
+        self._words[LOG_BYTES] = sum(sizes)
 
     def encode_state(self, placements: Placements | None = None) -> EncodedState:
         """Describe the state as it is now."""
