@@ -40,6 +40,7 @@ STREAM_COUNT = 4
 PACED_BYTES = 512 << 10
 # The receiver may have to allocate its buffers before it reads.
 SENDER_TIMEOUTS = 12
+_TC_PRIO_BULK = 2  # See tc-prio(8).
 
 _Layout = tuple[list[int], int]
 _layout_decoder: msgspec.msgpack.Decoder[_Layout | None] = msgspec.msgpack.Decoder(_Layout | None)
@@ -94,6 +95,7 @@ async def send_pieces(
 
     with connection, context.cache.unpinning(bundle):
         _make_blocking(connection, SENDER_TIMEOUTS * context.network.timeout_seconds)
+        lower_priority(connection)
         await run_in_thread(send_bytes)
         if not await run_in_thread(exchange_digests, await bundle.entries):
             await context.cache.verify(bundle)
@@ -212,6 +214,11 @@ class PeerFetch:
                 self._context.received_bytes += len(target)
                 self.part_digests[part] = compute_part_digest(target)
         return receive_frame_blocking(connection, _entries_decoder)
+
+
+def lower_priority(connection: socket.socket) -> None:
+    """Let the ranks' messages pass this connection's packets in a queue that has priorities."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, _TC_PRIO_BULK)
 
 
 def _make_blocking(connection: socket.socket, timeout_seconds: float) -> None:

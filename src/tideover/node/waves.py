@@ -6,6 +6,7 @@ import socket
 from tideover.node.buffers import Buffer
 from tideover.node.bundles import Bundle
 from tideover.node.context import NodeContext
+from tideover.node.peer_transfer import lower_priority
 from tideover.node.rank_process import RankProcess
 from tideover.node.tasks import run_in_thread
 from tideover.protocol.identifiers import BundleKey
@@ -27,6 +28,8 @@ class Waves:
         """Have the rank capture at its next step boundary, and forward on `connection`."""
         pool, user = self._context.cache.pool, (self._instance_id, rank.index)
         self._end(rank.index)
+        # With the ranks' priority, a log that fills the link would starve the transfers.
+        lower_priority(connection)
         self._latest[rank.index] = latest = ((wave_id, self._group), connection)
         buffer = pool.take_free(rank.piece_bytes, user) or await run_in_thread(
             pool.acquire, rank.piece_bytes, user
