@@ -38,6 +38,7 @@ class Takeovers:
         self._context = context
         self._map = rank_map
         self._checkpoints = checkpoints
+        self._created_at = context.now
         self._crash_counts: Counter[int] = Counter()
 
     def is_urgent(self, member: Member) -> bool:
@@ -81,10 +82,12 @@ class Takeovers:
         """Return whether a takeover may finish late, and no cut has followed its notice."""
         context = self._context
         takeover_seconds = context.costs.setup_seconds + context.latency_seconds
+        # A spare can find a new coordinator a little later than the nodes that run ranks.
+        has_met_spares = context.now - self._created_at >= context.parameters.heartbeat_seconds
         return any(
             self._checkpoints.started_at < owner.noticed_at
             and (
-                group not in self._map.standbys
+                (has_met_spares and group not in self._map.standbys)
                 or _get_deadline(owner) - owner.noticed_at
                 < 1.25 * takeover_seconds + self._get_margin(owner)
             )
