@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
-from tideover.errors import ConfigurationError
+from tideover.listener import create_listener as create_listener
 from tideover.node.framing import encode_frame, receive_frame
 from tideover.node.handshake import Credentials
 from tideover.node.partition import Partition
@@ -20,17 +20,6 @@ Decoded = TypeVar("Decoded")
 
 _request_decoder: msgspec.msgpack.Decoder[AnyRequest] = msgspec.msgpack.Decoder(AnyRequest)
 _ACCEPT_RETRY_SECONDS = 0.05
-
-
-def create_listener(host: str, port: int) -> socket.socket:
-    """Return a non-blocking listening socket."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        listener = socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
-    except OSError as error:
-        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-    listener.setblocking(False)
-    return listener
 
 
 class Network:

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import socket
 import time
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -10,6 +9,7 @@ from pathlib import Path
 from aiohttp import web
 
 from tideover.errors import ConfigurationError
+from tideover.listener import create_listener
 from tideover.store.directory import DirectoryStore
 from tideover.store.server_requests import RequestHandler, ServerState
 from tideover.store.signature import derive_secret_key
@@ -59,7 +59,7 @@ class FileServer:
     async def start(self, host: str = "127.0.0.1", port: int = 0) -> str:
         """Create the directory if it is missing, listen, and return the URL."""
         async with AsyncExitStack() as stack:
-            listener = stack.enter_context(await asyncio.to_thread(_create_listener, host, port))
+            listener = stack.enter_context(await asyncio.to_thread(create_listener, host, port))
             await asyncio.to_thread(DirectoryStore(self._directory).create_root)
             state = ServerState(
                 self._directory, self._secret_key, self._throttle, lambda: self.is_available
@@ -84,14 +84,6 @@ class FileServer:
     async def stop(self) -> None:
         """Close all connections and discard incomplete uploads."""
         await self._exit_stack.aclose()
-
-
-def _create_listener(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        return socket.create_server((host, port), family=family)
-    except (OSError, OverflowError) as error:
-        raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error
 
 
 async def _expire_uploads(state: ServerState) -> None:
