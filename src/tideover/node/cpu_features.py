@@ -9,16 +9,24 @@ import platform
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
+import psutil
 import xxhash
 
 from tideover.errors import ConfigurationError
-from tideover.node.rank_environment import NUMPY_CORE_MODULE, get_rank_environment
+from tideover.node.rank_environment import (
+    NUMPY_CORE_MODULE,
+    THREAD_COUNT_VARIABLES,
+    get_rank_environment,
+)
 
 LEVEL_KEY = "--cpu-level"
 # LLVM's floating-point and vector extensions for x86-64 and AArch64.
 _ARITHMETIC_FEATURE = re.compile(r"\+(s?sse|avx|fma|f16c|xop|neon|sve|fp|fullfp16|bf16)")
+_CPUS_WITHOUT_NUMBA_AVX = ("core-avx-i", "corei7-avx", "ivybridge", "nocona", "sandybridge")
+_NUMBA_FILE = Path(".numba_config.yaml")
 _OPENBLAS_CORE_SYMBOLS = [
     f"{prefix}openblas_get_corename{suffix}" for prefix in ("scipy_", "") for suffix in ("64_", "")
 ]
@@ -27,14 +35,20 @@ _OPENBLAS_CORE_SYMBOLS = [
 def probe_cpu_features(cpu_level: str) -> dict[str, str]:
     """Return the description that holds in a rank at `cpu_level`.
 
-    The libraries select their code when they are loaded, so this needs a new interpreter.
+    The libraries select their code when they are loaded, so this needs a new interpreter unless
+    this one was started with a rank's variables, as an agent's is.
 
     Raises:
         ConfigurationError: This machine does not support `cpu_level`, or a library does not load.
     """
+    environment = {**os.environ, **get_rank_environment(cpu_level)}
+    # An OpenMP thread pool would not survive the fork of the ranks.
+    is_single_threaded = all(environment[name] == "1" for name in THREAD_COUNT_VARIABLES)
+    if is_single_threaded and environment == psutil.Process().environ():
+        return {LEVEL_KEY: cpu_level, **describe_cpu_features()}
     process = subprocess.run(
         [sys.executable, "-P", "-m", __name__],
-        env={**os.environ, **get_rank_environment(cpu_level)},
+        env=environment,
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
@@ -71,13 +85,26 @@ def describe_cpu_features() -> dict[str, str]:
 
 
 def _describe_numba_target() -> dict[str, str]:
-    """The CPU's name selects LLVM's cost model, and so the order of a vectorized sum."""
-    from numba.core import codegen, config
+    """Apply numba's selection rules, since importing it would triple the probe's duration.
 
-    _, cpu_name, features = codegen.JITCPUCodegen("probe").magic_tuple()
-    if config.CPU_FEATURES is None:
-        features = ",".join(filter(_ARITHMETIC_FEATURE.match, features.split(",")))
-    return {"numba CPU": cpu_name, "numba features": features}
+    The CPU's name selects LLVM's cost model, and so the order of a vectorized sum.
+    """
+    from llvmlite import binding
+
+    cpu_name = os.environ.get("NUMBA_CPU_NAME", binding.get_host_cpu_name())
+    features = os.environ.get("NUMBA_CPU_FEATURES", "" if cpu_name.lower() == "generic" else None)
+    if features is None:
+        default_avx = "0" if cpu_name in _CPUS_WITHOUT_NUMBA_AVX else "1"
+        has_avx = os.environ.get("NUMBA_ENABLE_AVX", default_avx).strip() != "0"
+        features = ",".join(
+            feature
+            for feature in binding.get_host_cpu_features().flatten().split(",")
+            if _ARITHMETIC_FEATURE.match(feature) and (has_avx or not feature.startswith("+avx"))
+        )
+    target = {"numba CPU": cpu_name, "numba features": features}
+    if _NUMBA_FILE.is_file():
+        target[f"{_NUMBA_FILE} digest"] = xxhash.xxh3_64_hexdigest(_NUMBA_FILE.read_bytes())
+    return target
 
 
 def _get_openblas_core(numpy_library: ctypes.CDLL) -> str:
