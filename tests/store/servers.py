@@ -77,7 +77,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
-    do_GET = do_POST = do_PUT = send_next_response
+    do_DELETE = do_GET = do_POST = do_PUT = send_next_response
 
     def log_message(self, *_):
         pass

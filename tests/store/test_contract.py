@@ -1,6 +1,7 @@
 """The behaviour that every back end shares.
 
-To include an S3 service, set STORE_TEST_S3_URL to `s3://bucket/prefix`, and the AWS_* variables.
+To include another S3 service, set STORE_TEST_S3_URL to `s3://bucket/prefix`, and the AWS_*
+variables.
 """
 
 import os
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from tests.store.minio import BUCKET
 from tideover.errors import StoreError
 from tideover.store.location import open_store
 from tideover.store.s3_settings import PART_SIZE
@@ -20,12 +22,15 @@ S3_URL = os.environ.get("STORE_TEST_S3_URL")
 AWS_VARIABLES = {name: value for name, value in os.environ.items() if name.startswith("AWS_")}
 
 
-@pytest.fixture(params=["directory", "file_server", *(["s3"] if S3_URL else [])])
+@pytest.fixture(params=["directory", "file_server", "minio", *(["s3"] if S3_URL else [])])
 def store(request, tmp_path, monkeypatch):
     if request.param == "directory":
         yield open_store(str(tmp_path), "job", create=True)
     elif request.param == "file_server":
         yield request.getfixturevalue("file_server").open_store()
+    elif request.param == "minio":
+        request.getfixturevalue("minio")
+        yield open_store(f"s3://{BUCKET}/prefix", uuid.uuid4().hex)
     else:
         for name, value in AWS_VARIABLES.items():
             monkeypatch.setenv(name, value)
@@ -105,6 +110,11 @@ def test_create_keeps_the_first_value(store):
     assert store.create("log/0", bytearray(b"first")) == b"first"
     assert store.create("log/0", b"second") == b"first"
     assert store.get("log/0") == b"first"
+
+
+def test_access_check_passes_and_leaves_no_object(store):
+    store.check_access()
+    assert store.list_keys("") == store.list_directories("") == []
 
 
 def test_concurrent_creates_agree(store):

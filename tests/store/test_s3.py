@@ -7,11 +7,14 @@ import pytest
 from tests.store.servers import TOKEN, ScriptedServer, create_error_response
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store import s3
+from tideover.store.base import RejectedRequestError
 from tideover.store.location import open_store
+from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, read_s3_settings
 
 CONFLICT = create_error_response(409, "ConditionalRequestConflict")
 EXISTS = create_error_response(412, "PreconditionFailed")
 NO_SUCH_KEY = create_error_response(404, "NoSuchKey")
+DELETED = (200, b"<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>")
 INTERNAL_ERROR = create_error_response(500, "InternalError")
 
 
@@ -61,12 +64,57 @@ def test_missing_bucket_does_not_look_empty(open_bucket, method, response):
         getattr(open_bucket(server), method)("a")
 
 
-def test_rejected_credentials_are_a_configuration_error(open_bucket):
+@pytest.mark.parametrize(
+    ("status", "code", "hint"),
+    [
+        (403, "InvalidAccessKeyId", "credentials"),
+        (400, "ExpiredToken", "credentials"),
+        (400, "AuthorizationHeaderMalformed", "AWS_REGION"),
+        (301, "PermanentRedirect", "AWS_REGION"),
+        (404, "NoSuchBucket", "--store"),
+    ],
+)
+def test_rejection_names_the_correction(open_bucket, status, code, hint):
     with (
-        ScriptedServer([create_error_response(403, "InvalidAccessKeyId")]) as server,
-        pytest.raises(ConfigurationError, match=r"InvalidAccessKeyId.*AWS_"),
+        ScriptedServer([create_error_response(status, code)]) as server,
+        pytest.raises(RejectedRequestError, match=hint),
     ):
         open_bucket(server).get("a")
+
+
+def test_retries_are_bounded_and_an_outage_is_no_rejection(open_bucket):
+    with (
+        ScriptedServer([create_error_response(503, "SlowDown")] * 10) as server,
+        pytest.raises(StoreError) as caught,
+    ):
+        open_bucket(server).get("a")
+    assert type(caught.value) is StoreError
+    assert len(server.requests) <= 4
+
+
+def test_stalled_upload_times_out_and_the_next_waits_longer(open_bucket, monkeypatch):
+    monkeypatch.setattr(s3, "BULK_LIMITS", dataclasses.replace(s3.BULK_LIMITS, retry_count=0))
+    with ScriptedServer([None, None]) as server:
+        open_bucket(server)
+        settings = dataclasses.replace(read_s3_settings(), upload_timeout_seconds=0.1)
+        store = s3.S3Store("bucket", "job", settings)
+        for expected_seconds in (0.2, 0.4):
+            with pytest.raises(StoreError, match="TimedOut"):
+                store.put("a", bytes(SMALL_OBJECT_SIZE + 1))
+            assert store._get_write_limits(PART_SIZE).read_timeout_seconds == expected_seconds
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [[(200, b""), (200, b""), DELETED], [create_error_response(501, "NotImplemented")] * 4],
+    ids=["ignored", "unsupported"],
+)
+def test_service_without_atomic_create_is_refused(open_bucket, responses):
+    with (
+        ScriptedServer(responses) as server,
+        pytest.raises(RejectedRequestError, match="no atomic create"),
+    ):
+        open_bucket(server).check_access()
 
 
 def test_silent_server_times_out(open_bucket, monkeypatch):
@@ -112,7 +160,6 @@ def test_file_server_client_ignores_variables_for_other_services(monkeypatch):
     "copy_responses", [[NO_SUCH_KEY], [create_error_response(400, "InvalidArgument"), NO_SUCH_KEY]]
 )
 def test_copy_of_a_deleted_staged_object_means_fenced(open_bucket, copy_responses):
-    delete_response = (200, b"<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>")
-    with ScriptedServer([(200, b""), *copy_responses, delete_response]) as server:
+    with ScriptedServer([(200, b""), *copy_responses, DELETED]) as server:
         assert not open_bucket(server).put_guarded("a", [b"1"], lambda: True)
     assert server.responses == []

@@ -9,6 +9,7 @@ import pytest
 from tests.store.servers import TOKEN, ScriptedServer, ServerThread
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store import server, server_requests
+from tideover.store.base import RejectedRequestError
 from tideover.store.keys import STAGING_DIRECTORY_NAME, InvalidKeyError
 from tideover.store.location import open_store
 from tideover.store.s3_settings import PART_SIZE
@@ -51,7 +52,7 @@ def test_url_and_directory_are_the_same_store(file_server):
     assert list_staged_files(file_server) == []
 
 
-def test_wrong_token_is_a_configuration_error(file_server):
+def test_wrong_token_is_rejected(file_server):
     file_server.open_store().put("a", b"1")
     store = open_store(file_server.url, "job", "wrong-token")
     for operation in [
@@ -64,8 +65,10 @@ def test_wrong_token_is_a_configuration_error(file_server):
         lambda key: store.put(key, bytes(PART_SIZE)),
         lambda key: store.create_root(),
     ]:
-        with pytest.raises(ConfigurationError, match=r"different token.*TIDEOVER_TOKEN"):
+        with pytest.raises(RejectedRequestError, match=r"different token.*TIDEOVER_TOKEN"):
             operation("a")
+    with pytest.raises(ConfigurationError, match="different token"):
+        open_store(file_server.url, "job", "wrong-token", create=True)
     assert file_server.open_store().get("a") == b"1"
 
 

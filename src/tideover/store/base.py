@@ -4,7 +4,25 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 
+from tideover.errors import ConfigurationError, StoreError
+
 Bytes = bytes | bytearray | memoryview
+
+
+class RejectedRequestError(StoreError):
+    """The store is reachable, but its location, credentials or features are wrong.
+
+    A running job retries as in an outage, so that a mistaken policy change costs no node.
+    """
+
+
+@contextmanager
+def refuse_rejected_requests() -> Iterator[None]:
+    """Raise `ConfigurationError` in place of `RejectedRequestError`, for a node that starts."""
+    try:
+        yield
+    except RejectedRequestError as error:
+        raise ConfigurationError(str(error)) from error
 
 
 class Store(ABC):
@@ -61,6 +79,9 @@ class Store(ABC):
     @abstractmethod
     def delete_prefix(self, prefix: str) -> None:
         """Delete every object below the directory `prefix`; the empty prefix means all."""
+
+    def check_access(self) -> None:  # noqa: B027
+        """Raise `RejectedRequestError` unless the store accepts writes and has atomic create."""
 
     def put(self, key: str, data: Bytes) -> None:
         """Write or replace a small object."""

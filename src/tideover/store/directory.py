@@ -14,7 +14,7 @@ from io import FileIO
 from pathlib import Path
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, Store
+from tideover.store.base import Bytes, RejectedRequestError, Store
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -32,6 +32,7 @@ from tideover.store.staging import (
 
 _READ_SIZE = 4 << 20
 _MAX_ATTEMPT_COUNT = 100
+_NO_LINK_ERRNOS = (errno.ENOSYS, errno.EOPNOTSUPP, errno.EPERM)
 _ABSENT_ERRORS = (FileNotFoundError, NotADirectoryError)
 
 
@@ -53,6 +54,22 @@ class DirectoryStore(Store):
         """Create the root directory if it is missing. No other method does."""
         with translate_os_errors("create the store directory", self.root):
             create_directory(self.root)
+
+    def check_access(self) -> None:
+        with self.create_staged_file() as file, translate_os_errors("link", file.path):
+            link_path = file.path.with_suffix(".link")
+            try:
+                with suppress(FileExistsError):  # NFS can report this after a success.
+                    os.link(file.path, link_path)
+            except OSError as error:
+                if error.errno not in _NO_LINK_ERRNOS:
+                    raise
+                raise RejectedRequestError(
+                    f"{self.root} has no atomic create, which the commit log needs: its file "
+                    f"system cannot make hard links ({error.strerror}). Use another directory, or "
+                    "s3:// for a mounted bucket."
+                ) from error
+            link_path.unlink()
 
     def get(self, key: str) -> bytes | None:
         file = self.open_object(key)

@@ -5,13 +5,14 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from tideover.errors import ConfigurationError
-from tideover.store.base import Store
+from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.directory import DirectoryStore
 from tideover.store.keys import InvalidKeyError, normalize_prefix, validate_job_name
 
 _EXPECTED_FORMS = "expected a directory, s3://BUCKET/PREFIX or http://HOST:PORT"
 
 
+@refuse_rejected_requests()
 def open_store(
     location: str, job_name: str, token: str | None = None, *, create: bool = False
 ) -> Store:

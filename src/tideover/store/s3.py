@@ -8,7 +8,7 @@ import uuid
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import timedelta
 from typing import Any
 
@@ -16,19 +16,28 @@ import obstore
 from obstore import exceptions
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store.base import Bytes, Store
+from tideover.store.base import Bytes, RejectedRequestError, Store
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
     normalize_prefix,
     validate_key,
 )
-from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
+from tideover.store.s3_settings import (
+    MAX_UPLOAD_TIMEOUT_SECONDS,
+    PART_SIZE,
+    SMALL_OBJECT_SIZE,
+    S3Settings,
+)
 from tideover.store.staging import GUARDED_PREFIX, view_bytes
 
 _CONCURRENT_PART_COUNT = 4
 _DOWNLOAD_CHUNK_SIZE = 1 << 20
 _CONFLICT_DELAYS_SECONDS = [0, 0.02, 0.05, 0.1, 0.2, 0.4, 0.8]
+_RAISED_TIMEOUT_LIFETIME_SECONDS = 1800
+# S3 answers 400 to an expired session and to a signature for another region.
+_DENIAL = re.compile(r"status code: 40[13]\b|<Code>(Expired|Invalid)Token<")
+_WRONG_REGION = re.compile(r"<Code>AuthorizationHeaderMalformed<|status code: 301\b|BareRedirect")
 
 
 @dataclass(frozen=True)
@@ -40,17 +49,18 @@ class RequestLimits:
     retry_count: int
     retry_window_seconds: float
     """No retry starts later than this after the first attempt."""
+    is_pooled: bool = True
+    """Whether a connection serves further requests."""
 
 
 SMALL_LIMITS = RequestLimits(read_timeout_seconds=5, retry_count=3, retry_window_seconds=2)
-DOWNLOAD_LIMITS = RequestLimits(read_timeout_seconds=60, retry_count=3, retry_window_seconds=60)
-UPLOAD_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=3, retry_window_seconds=60)
+BULK_LIMITS = RequestLimits(read_timeout_seconds=30, retry_count=3, retry_window_seconds=30)
 # The file server's copy consumes its source, so a retry would report a success as fenced.
 COPY_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=0, retry_window_seconds=0)
 
 
 class S3Store(Store):
-    """Objects under `prefix` in `bucket`. Rejected credentials raise `ConfigurationError`.
+    """Objects under `prefix` in `bucket`.
 
     obstore's threads do not survive `fork`: do not use a store in the child of a process that
     has used one.
@@ -62,9 +72,28 @@ class S3Store(Store):
         self._prefix = f"{prefix}/" if prefix else ""
         self._settings = settings
         self._clients: dict[RequestLimits, obstore.store.S3Store] = {}
+        self._raised_timeout_seconds = 0.0
+        self._raised_timeout_expiry = 0.0
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}({self.name!r})"
+
+    def check_access(self) -> None:
+        key = f"{STAGING_DIRECTORY_NAME}/probe-{uuid.uuid4().hex}"
+        path = self._prefix + key
+        try:
+            is_replaced = self._try_create(key, path, b"1") and self._try_create(key, path, b"2")
+        except StoreError as error:
+            if "status code: 501" not in str(error.__cause__):
+                raise
+            is_replaced = True
+        else:
+            self._delete_paths(key, [path])
+        if is_replaced:
+            raise RejectedRequestError(
+                f"{self.name} has no atomic create, which the commit log needs: the service does "
+                "not enforce `If-None-Match: *` on PUT. Upgrade it, or use another store."
+            )
 
     def get(self, key: str) -> bytes | None:
         with suppress(FileNotFoundError), self._request("read", key, may_be_absent=True) as client:
@@ -72,7 +101,7 @@ class S3Store(Store):
         return None
 
     def get_stream(self, key: str) -> Iterator[Bytes]:
-        with self._request("read", key, DOWNLOAD_LIMITS, may_be_absent=True) as client:
+        with self._request("read", key, BULK_LIMITS, may_be_absent=True) as client:
             for chunk in client.get(self._get_path(key)).stream(_DOWNLOAD_CHUNK_SIZE):
                 yield memoryview(chunk)
 
@@ -95,13 +124,7 @@ class S3Store(Store):
         data = bytes(data)
         for delay_seconds in _CONFLICT_DELAYS_SECONDS:
             time.sleep(delay_seconds)
-            # obstore raises AlreadyExistsError for 412 (the key exists) and for 409 (a concurrent
-            # write, which may yet fail).
-            with (
-                self._request("create", key, _get_write_limits(data)) as client,
-                suppress(exceptions.AlreadyExistsError),
-            ):
-                client.put(path, data, mode="create")
+            if self._try_create(key, path, data):
                 return data
             existing_data = self.get(key)
             if existing_data is not None:
@@ -128,8 +151,12 @@ class S3Store(Store):
                 self._delete_paths(key, [staged_path])
 
     def fence_guarded_writes(self) -> None:
-        paths = self._list_paths(f"{self._prefix}{STAGING_DIRECTORY_NAME}/")
-        self._delete_paths(STAGING_DIRECTORY_NAME, paths)
+        directory = f"{self._prefix}{STAGING_DIRECTORY_NAME}/"
+        paths = self._list_paths(directory)
+        self._delete_paths(
+            STAGING_DIRECTORY_NAME,
+            [path for path in paths if path.startswith(directory + GUARDED_PREFIX)],
+        )
 
     def list_keys(self, prefix: str) -> list[str]:
         paths = self._list_paths(self._get_prefix_path(prefix))
@@ -147,11 +174,32 @@ class S3Store(Store):
     def delete_prefix(self, prefix: str) -> None:
         self._delete_paths(prefix, [self._prefix + key for key in self.list_keys(prefix)])
 
+    def _try_create(self, key: str, path: str, data: bytes) -> bool:
+        """Return False for 412 (the key exists) and 409 (a concurrent write, which may fail)."""
+        # MinIO abandons a connection after a 412, and the next request on it fails or hangs.
+        limits = replace(self._get_write_limits(len(data)), is_pooled=False)
+        with (
+            self._request("create", key, limits) as client,
+            suppress(exceptions.AlreadyExistsError),
+        ):
+            client.put(path, data, mode="create")
+            return True
+        return False
+
+    def _get_write_limits(self, byte_count: int) -> RequestLimits:
+        if byte_count <= SMALL_OBJECT_SIZE:
+            return SMALL_LIMITS
+        is_raised = time.monotonic() < self._raised_timeout_expiry
+        seconds = (
+            self._raised_timeout_seconds if is_raised else self._settings.upload_timeout_seconds
+        )
+        return replace(BULK_LIMITS, read_timeout_seconds=seconds)
+
     def _upload(self, key: str, path: str, parts: Iterable[Bytes]) -> None:
         chunks = _split_into_chunks(parts)
         first_chunk = next(chunks, b"")
         if len(first_chunk) < PART_SIZE:
-            with self._request("write", key, _get_write_limits(first_chunk)) as client:
+            with self._request_upload(key, len(first_chunk)) as client:
                 client.put(path, first_chunk, use_multipart=False)
             return
 
@@ -171,7 +219,7 @@ class S3Store(Store):
         try:
             with (
                 ThreadPoolExecutor(1) as executor,
-                self._request("write", key, UPLOAD_LIMITS) as client,
+                self._request_upload(key, PART_SIZE) as client,
             ):
                 client.put(
                     path,
@@ -220,6 +268,21 @@ class S3Store(Store):
         return f"{self._prefix}{normalize_prefix(prefix)}/" if prefix else self._prefix
 
     @contextmanager
+    def _request_upload(self, key: str, byte_count: int) -> Iterator[obstore.store.S3Store]:
+        """A stalled upload looks like a slow link, so each timeout doubles the next one."""
+        limits = self._get_write_limits(byte_count)
+        try:
+            with self._request("write", key, limits) as client:
+                yield client
+        except StoreError as error:
+            if byte_count > SMALL_OBJECT_SIZE and "TimedOut" in str(error.__cause__):
+                self._raised_timeout_seconds = min(
+                    2 * limits.read_timeout_seconds, MAX_UPLOAD_TIMEOUT_SECONDS
+                )
+                self._raised_timeout_expiry = time.monotonic() + _RAISED_TIMEOUT_LIFETIME_SECONDS
+            raise
+
+    @contextmanager
     def _request(
         self,
         action: str,
@@ -241,11 +304,19 @@ class S3Store(Store):
                 raise FileNotFoundError(errno.ENOENT, "no such object", key) from None
             reason = _find_element("Message", error) or code or _summarize_error(error)
             message = f"cannot {action} {key!r} in {self.name}: {reason}"
-            if re.search(r"status code: 40[13]\b", str(error)):
-                raise ConfigurationError(
-                    f"{message}; {self._settings.access_denied_hint}"
-                ) from error
+            if hint := self._explain_rejection(error):
+                raise RejectedRequestError(f"{message}; {hint}") from error
             raise (InvalidKeyError if code == "InvalidKey" else StoreError)(message) from error
+
+    def _explain_rejection(self, error: Exception) -> str | None:
+        """Return what the user must correct, or None if the failure may pass by itself."""
+        if _DENIAL.search(str(error)):
+            return self._settings.access_denied_hint
+        if _WRONG_REGION.search(str(error)):
+            return "set AWS_REGION to the bucket's region"
+        if _find_element("Code", error) == "NoSuchBucket":
+            return "check the location in --store"
+        return None
 
     def _get_client(self, limits: RequestLimits) -> obstore.store.S3Store:
         if limits not in self._clients:
@@ -253,6 +324,7 @@ class S3Store(Store):
                 "connect_timeout": timedelta(seconds=3),
                 "read_timeout": timedelta(seconds=limits.read_timeout_seconds),
                 "timeout": timedelta(days=1),
+                **({} if limits.is_pooled else {"pool_max_idle_per_host": "0"}),
                 **self._settings.client_options,
             }
             try:
@@ -275,10 +347,6 @@ class S3Store(Store):
                     f"invalid AWS_* variables for {self.name}: {_summarize_error(error)}"
                 ) from error
         return self._clients[limits]
-
-
-def _get_write_limits(data: bytes) -> RequestLimits:
-    return SMALL_LIMITS if len(data) <= SMALL_OBJECT_SIZE else UPLOAD_LIMITS
 
 
 def _split_into_chunks(parts: Iterable[Bytes]) -> Iterator[bytes]:

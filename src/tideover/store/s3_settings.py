@@ -13,6 +13,8 @@ PART_SIZE = 8 << 20
 SMALL_OBJECT_SIZE = 128 << 10
 """Writes up to this size have a short timeout, and priority on the file server."""
 
+MAX_UPLOAD_TIMEOUT_SECONDS = 600
+
 CREATE_JOB_KEY = f"{STAGING_DIRECTORY_NAME}/create-job"
 """A write to this key makes the file server create the job's directory."""
 
@@ -33,6 +35,8 @@ class S3Settings:
     config: dict[str, Any] = field(repr=False)
     client_options: dict[str, Any]
     access_denied_hint: str
+    upload_timeout_seconds: float = 30
+    """The initial timeout of one part. The default leaves time for retries within a notice."""
 
 
 def read_s3_settings() -> S3Settings:

@@ -3,7 +3,7 @@
 from urllib.parse import urlsplit
 
 from tideover.store.s3 import S3Store
-from tideover.store.s3_settings import CREATE_JOB_KEY, S3Settings
+from tideover.store.s3_settings import CREATE_JOB_KEY, MAX_UPLOAD_TIMEOUT_SECONDS, S3Settings
 from tideover.store.signature import ACCESS_KEY_ID, derive_secret_key
 
 
@@ -38,8 +38,13 @@ class FileServerStore(S3Store):
             "proxy_excludes": urlsplit(url).hostname,
         }
         hint = "TIDEOVER_TOKEN or the token file must hold the file server's token"
-        super().__init__(job_name, "", S3Settings(config, client_options, hint))
+        # The throttle makes slow parts normal.
+        settings = S3Settings(config, client_options, hint, MAX_UPLOAD_TIMEOUT_SECONDS)
+        super().__init__(job_name, "", settings)
         self.name = f"{url}/{job_name}"
+
+    def check_access(self) -> None:
+        """Any accepted request proves the token, and the server's create is atomic."""
 
     def create_root(self) -> None:
         """Create the job's directory on the server if it is missing."""

@@ -1,5 +1,6 @@
 """Incomplete writes of a directory store, and the system calls that make writes durable."""
 
+import errno
 import os
 import shutil
 import time
@@ -10,7 +11,7 @@ from pathlib import Path
 from typing import Self
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes
+from tideover.store.base import Bytes, RejectedRequestError
 from tideover.store.keys import STAGING_DIRECTORY_NAME
 
 DIRECTORY_MODE = 0o700
@@ -18,6 +19,7 @@ FILE_MODE = 0o600
 ABANDONED_AFTER_SECONDS = 3600
 _CLEANUP_INTERVAL_SECONDS = 600
 GUARDED_PREFIX = "guarded-"
+_REJECTION_ERRNOS = (errno.EACCES, errno.EEXIST, errno.ENOTDIR, errno.EPERM, errno.EROFS)
 
 
 @contextmanager
@@ -26,7 +28,8 @@ def translate_os_errors(action: str, path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise StoreError(f"cannot {action} {path}: {error.strerror or error}") from error
+        error_type = RejectedRequestError if error.errno in _REJECTION_ERRNOS else StoreError
+        raise error_type(f"cannot {action} {path}: {error.strerror or error}") from error
 
 
 def view_bytes(data: Bytes) -> memoryview:
