@@ -66,7 +66,7 @@ def _create_token_file(path: Path) -> None:
 
 def _read_token(path: Path) -> str | None:
     try:
-        with path.open(encoding="utf-8") as file:
+        with path.open(encoding="utf-8-sig") as file:
             status = os.fstat(file.fileno())
             if status.st_uid != os.geteuid():
                 raise ConfigurationError(

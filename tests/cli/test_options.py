@@ -1,10 +1,13 @@
 import json
+import resource
 import sys
 from pathlib import Path
 
 import pytest
+import typer
 
-from tideover.cli.main import main
+from tideover.cli.configuration import read_defaults
+from tideover.cli.main import app, main
 from tideover.cluster import launcher
 from tideover.node.program import Program
 
@@ -66,7 +69,7 @@ def test_option_overrides_variable_which_overrides_file(get_settings, monkeypatc
     )
     monkeypatch.setenv("TIDEOVER_NODES", "4")
     monkeypatch.setenv("TIDEOVER_SPARES", "4")
-    monkeypatch.setenv("TIDEOVER_FRESH", "1")
+    monkeypatch.setenv("TIDEOVER_SERVICE_HOST", "set by Kubernetes")
     settings = get_settings("--nodes 3 model.py")
     parameters = settings.node.parameters
     assert (parameters.group_count, settings.spare_count, parameters.group_size) == (3, 4, 5)
@@ -104,6 +107,8 @@ def test_time_scale_divides_defaults_and_the_trace_only(get_settings):
         ("--checkpoint-interval 5m --max-loss 1m", "exceeds --max-loss 1m"),
         ("--time-scale nan", "--time-scale"),
         ("--cache-memory lots", "'lots'"),
+        ("--cache-memory 64", "the unit is missing"),
+        ("--cache-memory 900TB", "not enough memory for 3 node(s)"),
         ("--cache-directory model.py", "--cache-directory"),
         ("--summary missing/summary.json", "does not exist"),
         ("--faults missing.json", "missing.json"),
@@ -121,6 +126,11 @@ def test_impossible_value_is_named(get_error, arguments, expected):
         ("nodes = true", "'nodes' must be a string or a number"),
         ("nodes = 2.5", "'2.5'"),
         ("max-loss = 5", "(set in tideover.toml)"),
+        ("takeover = 'fast'", "(set in tideover.toml)"),
+        ("ignore-divergence = 'no'", "must be true or false"),
+        ("max-loss = '1m'\nmax_loss = '2m'", "are the same key"),
+        ("[run]\nnodes = 4", "no tables"),
+        ("token = 'secret'", "TIDEOVER_TOKEN"),
         ("fresh = true", "only on the command line"),
         ("nodes =", "cannot read tideover.toml"),
     ],
@@ -128,6 +138,49 @@ def test_impossible_value_is_named(get_error, arguments, expected):
 def test_invalid_configuration_file_is_named(get_error, text, expected):
     Path("tideover.toml").write_text(text)
     assert expected in get_error("model.py")
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "expected"),
+    [
+        ("TIDEOVER_MAXLOSS", "5m", "did you mean TIDEOVER_MAX_LOSS?"),
+        ("TIDEOVER_MAX_LOSS", "5", "(set in TIDEOVER_MAX_LOSS)"),
+        ("TIDEOVER_FRESH", "1", "only on the command line"),
+    ],
+)
+def test_invalid_variable_is_named(get_error, monkeypatch, name, value, expected):
+    monkeypatch.setenv(name, value)
+    assert expected in get_error("model.py")
+
+
+def test_file_takes_flags_any_case_and_home_paths(get_settings, monkeypatch, tmp_path):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    Path("tideover.toml").write_text(
+        'ignore-divergence = true\ntakeover = "LIVE"\nstore-interval = "Auto"\n'
+        'token-file = "~/token"\ninput = ["~/model.py"]'
+    )
+    node = get_settings("model.py").node
+    assert (node.is_divergence_fatal, node.parameters.takeover_method) == (False, "live")
+    assert node.token == (tmp_path / "token").read_text().strip()
+    assert node.input_files == (str(tmp_path / "model.py"),)
+    monkeypatch.setenv("TIDEOVER_IGNORE_DIVERGENCE", "false")
+    assert get_settings("model.py").node.is_divergence_fatal
+
+
+def test_other_commands_share_common_keys_and_prefix_their_own():
+    Path("tideover.toml").write_text(
+        'listen = "agent:1"\nstore-serve-listen = "server:2"\ntoken-file = "token"\n'
+        "status-json = true"
+    )
+    defaults = read_defaults(typer.main.get_command(app))
+    assert defaults["agent"] == {"listen": "agent:1", "token_file": "token"}
+    assert defaults["store"]["serve"] == {"listen": "server:2", "token_file": "token"}
+    assert defaults["status"] == {"is_json": True, "token_file": "token"}
+
+
+def test_low_descriptor_limit_is_refused(get_error, monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (256, 256))
+    assert "(`ulimit -Hn`) is 256" in get_error("--ranks-per-node 48 model.py")
 
 
 def test_too_many_ranks_per_node_are_refused(get_error):

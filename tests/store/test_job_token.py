@@ -49,6 +49,13 @@ def test_invalid_file_is_refused_and_kept(tmp_path, content, mode, message):
     assert path.read_bytes() == content
 
 
+def test_byte_order_mark_and_line_ending_are_not_part_of_the_token(tmp_path):
+    path = tmp_path / "token"
+    path.write_bytes(b"\xef\xbb\xbfsecret\r\n")
+    path.chmod(0o600)
+    assert load_token(path) == "secret"
+
+
 def test_missing_explicit_file_is_an_error(tmp_path):
     with pytest.raises(ConfigurationError, match="does not exist"):
         load_token(tmp_path / "missing")

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
+from tideover.node.preflight import check_descriptor_limit, check_memory
 from tideover.node.program import Program, get_default_job_name
 from tideover.node.settings import NodeSettings
 from tideover.protocol.parameters import Parameters
@@ -54,8 +55,13 @@ def create_parameters(
     )
 
 
-def create_node_settings(options: JobOptions, parameters: Parameters, token: str) -> NodeSettings:
-    """Return a template. The caller sets the node's id, failure domain and own directories."""
+def create_node_settings(
+    options: JobOptions, parameters: Parameters, token: str, local_node_count: int = 1
+) -> NodeSettings:
+    """Return a template, if this machine can run `local_node_count` such nodes.
+
+    The caller sets the node's id, failure domain and own directories.
+    """
     target, *arguments = options.command
     for argument in options.command:
         if not is_encodable(argument):
@@ -63,7 +69,7 @@ def create_node_settings(options: JobOptions, parameters: Parameters, token: str
     if not options.is_module:
         target = os.path.abspath(target)
     program = Program(target, options.is_module, tuple(arguments))
-    return NodeSettings(
+    settings = NodeSettings(
         program=program,
         input_files=tuple(str(path.absolute()) for path in options.input_files or ()),
         cpu_level=options.cpu_level,
@@ -78,7 +84,11 @@ def create_node_settings(options: JobOptions, parameters: Parameters, token: str
         is_divergence_fatal=not options.ignore_divergence,
         cache_memory_bytes=options.cache_memory,
         cache_directory=prepare_directory(options.cache_directory, "--cache-directory"),
+        memory_share=1 / local_node_count,
     )
+    check_memory(settings, local_node_count)
+    check_descriptor_limit(settings, options.nodes + options.spares)
+    return settings
 
 
 def is_encodable(text: str) -> bool:

@@ -12,7 +12,6 @@ from typing import Annotated, Any, Literal
 import typer
 
 from tideover import units
-from tideover.cli.configuration import CONFIGURATION_FILE, FileValue
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import TakeoverMethod
 
@@ -31,8 +30,7 @@ def create_option(
             # Typer also passes the default, which is parsed already.
             return parse(value) if isinstance(value, str) else value
         except ConfigurationError as error:
-            source = f" (set in {CONFIGURATION_FILE})" if isinstance(value, FileValue) else ""
-            raise typer.BadParameter(f"{error}{source}") from None
+            raise typer.BadParameter(str(error)) from None
 
     return typer.Option(*names, parser=parse_value, metavar=metavar, help=help_text, **arguments)
 
@@ -58,12 +56,20 @@ def parse_positive_duration(text: str) -> float:
 
 def parse_interval(text: str) -> float | None:
     """Return seconds, or None for `auto`."""
-    return None if text == "auto" else parse_positive_duration(text)
+    return None if text.strip().lower() == "auto" else parse_positive_duration(text)
 
 
 def parse_delay(text: str) -> float:
     """Return seconds, or infinity for `never`."""
-    return math.inf if text == "never" else units.parse_duration(text)
+    return math.inf if text.strip().lower() == "never" else units.parse_duration(text)
+
+
+def parse_memory_size(text: str) -> int:
+    """Return the bytes of a size. Only zero may omit the unit, since `64` rarely means bytes."""
+    byte_count = units.parse_size(text)
+    if byte_count and not text.rstrip()[-1].isalpha():
+        raise ConfigurationError(f"invalid size {text!r}: the unit is missing, as in 40GB")
+    return byte_count
 
 
 def parse_factor(text: str) -> float:
@@ -130,7 +136,10 @@ class JobOptions:
     ] = None
     cpu_level: Annotated[
         Literal["native", "x86-64-v2", "x86-64-v3", "x86-64-v4"],
-        typer.Option(help="Pin the numerical libraries, so that a job can mix CPU types."),
+        typer.Option(
+            help="Pin the numerical libraries, so that a job can mix CPU types.",
+            case_sensitive=False,
+        ),
     ] = "native"
     is_fresh: Annotated[
         bool, typer.Option("--fresh", help="Discard the job's state and output first.")
@@ -188,7 +197,10 @@ class JobOptions:
     ] = 600.0
     takeover: Annotated[
         TakeoverMethod,
-        typer.Option(help="How ranks move to a replacement: while they run, or during a stop."),
+        typer.Option(
+            help="How ranks move to a replacement: while they run, or during a stop.",
+            case_sensitive=False,
+        ),
     ] = "auto"
     # Off by default, since a divergence usually means a wrong result. It lets a job resume whose
     # difference is known to be harmless. See journal/promise-check.md.
@@ -213,7 +225,7 @@ class JobOptions:
         int | None,
         create_option(
             "SIZE",
-            units.parse_size,
+            parse_memory_size,
             "The memory budget of each node's piece cache.",
             show_default="from free memory",
         ),

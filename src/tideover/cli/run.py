@@ -124,13 +124,10 @@ def create_cluster_settings(
         options,
         create_parameters(options, time_scale, store_bytes_per_second),
         token or load_or_create_token(options.token_file),
+        local_node_count=options.nodes + options.spares,
     )
     settings = ClusterSettings(
-        node=replace(
-            node,
-            memory_share=1 / (options.nodes + options.spares),
-            link_bytes_per_second=link_bytes_per_second,
-        ),
+        node=replace(node, link_bytes_per_second=link_bytes_per_second),
         spare_count=options.spares,
         failure_domain_count=failure_domain_count
         or trace.failure_domain_count

@@ -60,6 +60,7 @@ def discard_idle_job(settings: NodeSettings) -> None:
 def discard_job(store: Store) -> None:
     """Delete a job. Its log goes last, so that an interrupted deletion can be repeated."""
     check_prefix(store)
+    store.check_access()
     for directory in store.list_directories(""):
         if directory != "log":
             store.delete_prefix(directory)

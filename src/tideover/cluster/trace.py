@@ -1,5 +1,6 @@
 """The fault trace format. Field names are those of the JSON file."""
 
+import json
 import math
 from pathlib import Path
 from typing import Annotated, Literal
@@ -9,7 +10,7 @@ import msgspec
 from tideover.errors import ConfigurationError
 from tideover.protocol.history import Phase
 
-Seconds = Annotated[float, msgspec.Meta(ge=0)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # The bound excludes infinity.
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Selector = Literal[
     "random",
@@ -123,8 +124,10 @@ class Trace(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 def load_trace(path: Path) -> Trace:
     """Read and validate a trace file."""
     try:
-        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=Trace)
+        # Unlike msgspec, `json` names the line of a syntax error.
+        document = json.loads(path.read_text(encoding="utf-8-sig"))
+        return msgspec.convert(document, Trace, strict=False)
     except OSError as error:
         raise ConfigurationError(f"cannot read the fault trace {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.ValidationError, ValueError) as error:
         raise ConfigurationError(f"the fault trace {path} is invalid: {error}") from error

@@ -3,9 +3,8 @@
 import shutil
 from collections.abc import Sequence
 
-import psutil
-
 from tideover.node.context import NodeContext
+from tideover.node.memory import read_memory
 from tideover.node.settings import NodeSettings
 from tideover.units import format_size
 
@@ -15,7 +14,7 @@ MEMORY_RESERVE_SHARE = 0.15
 
 def get_free_memory(settings: NodeSettings) -> int:
     """Return this node's share of the memory that is available now."""
-    return int(psutil.virtual_memory().available * settings.memory_share)
+    return int(read_memory().available_bytes * settings.memory_share)
 
 
 def get_initial_budget(settings: NodeSettings) -> int:

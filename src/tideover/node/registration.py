@@ -1,20 +1,27 @@
 """Creates a job in the store, or checks that a program may resume it."""
 
+import contextlib
 import secrets
 from pathlib import Path
 
-from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.node.cpu_features import LEVEL_KEY
+from tideover.node.preflight import check_address
 from tideover.node.program import compute_identity, describe_differences
 from tideover.node.rank_environment import NATIVE_LEVEL, list_supported_levels
 from tideover.node.settings import NodeSettings
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
-from tideover.store.base import Store
+from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 
 
 def describe_job(settings: NodeSettings) -> JobDescription:
-    """Return the description of a new job. This reads the program and every input file."""
+    """Return the description of a new job. This reads the program and every input file.
+
+    Raises:
+        ConfigurationError: A file is missing, or the node is unreachable at its own address.
+    """
+    check_address(settings)
     return JobDescription(
         format_version=FORMAT_VERSION,
         job_id=secrets.token_hex(16),
@@ -25,18 +32,25 @@ def describe_job(settings: NodeSettings) -> JobDescription:
     )
 
 
+@refuse_rejected_requests()
 def register_job(store: Store, proposed: JobDescription) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
     Raises:
-        ConfigurationError: The job has another program, rank layout or CPU features, or its
-            prefix holds files that are not a job's.
+        ConfigurationError: The job has another program, rank layout or CPU features, its
+            prefix holds files that are not a job's, or the store cannot be used.
+        StoreError: The store is unavailable for now.
     """
     log = CommitLog(store)
     job = log.read_job()
     if job is None:
         check_prefix(store)
+        store.check_access()
         job = log.append(Record(index=0, kind="job", job=proposed)).job
+    else:
+        # A store that is merely full or slow must not keep a replacement from its takeover.
+        with contextlib.suppress(StoreError), refuse_rejected_requests():
+            store.check_access()
     if job is None:
         raise CorruptDataError("record 0 of the commit log does not describe a job")
     differences = describe_differences(job.identity, proposed.identity)
