@@ -1,8 +1,8 @@
 """`tideover agent`."""
 
 import os
-import re
 import secrets
+import shlex
 import socket
 import sys
 from pathlib import Path
@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tideover.cli import fleet_options
 from tideover.cli.console import print_message
 from tideover.cli.options import JobOptions, add_job_options, create_option, parse_listen_address
 from tideover.errors import ConfigurationError, StoreError
@@ -17,14 +18,7 @@ from tideover.errors import ConfigurationError, StoreError
 if TYPE_CHECKING:
     from tideover.node.settings import NodeSettings
 
-
-def parse_node_prefix(text: str) -> str:
-    """Return `text` if it can be part of a key in the store."""
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,99}", text):
-        raise ConfigurationError(
-            f"expected up to 100 letters, digits, '.', '_' and '-', not {text!r}"
-        )
-    return text
+DEFAULT_RUN_ID = "1"
 
 
 @add_job_options
@@ -46,14 +40,14 @@ def agent(
         typer.Option(
             metavar="NAME",
             help="Nodes that tend to be lost together share a name.",
-            show_default="the host name",
+            show_default="from --notice-source, or the host name",
         ),
     ] = None,
     node_id: Annotated[
         str | None,
         create_option(
             "PREFIX",
-            parse_node_prefix,
+            fleet_options.parse_name,
             "The node's id is PREFIX and a random suffix.",
             show_default="the host name",
         ),
@@ -66,6 +60,16 @@ def agent(
             show_default="the temporary directory",
         ),
     ] = None,
+    run_id: fleet_options.RunIdOption = None,
+    notice_source: fleet_options.NoticeSourceOption = None,
+    metadata_url: fleet_options.MetadataUrlOption = None,
+    preemption_notice: fleet_options.PreemptionNoticeOption = 30.0,
+    request_command: fleet_options.RequestCommandOption = None,
+    release_command: fleet_options.ReleaseCommandOption = None,
+    fallback_command: fleet_options.FallbackCommandOption = None,
+    fallback_delay: fleet_options.FallbackDelayOption = 600.0,
+    boot_timeout: fleet_options.BootTimeoutOption = 600.0,
+    max_nodes: fleet_options.MaxNodesOption = None,
 ) -> None:
     """Run one node of a real cluster. It finds the other nodes through the store."""
     import tempfile
@@ -81,7 +85,29 @@ def agent(
     from tideover.cli.summary_file import check_summary_file
     from tideover.node.cpu_features import probe_cpu_features
     from tideover.node.main import run_agent
+    from tideover.node.settings import NoticeSettings, ProvisioningSettings
 
+    notice = provisioning = None
+    if notice_source:
+        notice = NoticeSettings(
+            source=notice_source, url=metadata_url, preemption_seconds=preemption_notice
+        )
+    elif metadata_url:
+        raise ConfigurationError("--metadata-url needs --notice-source")
+    if request_command and release_command:
+        if max_nodes is not None and max_nodes < options.nodes:
+            raise ConfigurationError(f"--max-nodes {max_nodes} is below --nodes {options.nodes}")
+        provisioning = ProvisioningSettings(
+            request_command=tuple(shlex.split(request_command)),
+            release_command=tuple(shlex.split(release_command)),
+            fallback_command=tuple(shlex.split(fallback_command or "")),
+            fallback_delay_seconds=fallback_delay,
+            boot_timeout_seconds=boot_timeout,
+            spare_count=options.spares,
+            max_node_count=max_nodes or 2 * (options.nodes + options.spares),
+        )
+    elif request_command or release_command or fallback_command or max_nodes:
+        raise ConfigurationError("provisioning needs both --request-command and --release-command")
     _apply_rank_environment(options.cpu_level)
     listen_host, listen_port = parse_listen_address(listen)
     check_summary_file(options.summary)
@@ -102,7 +128,10 @@ def agent(
         settings = replace(
             settings,
             node_id=f"{node_id or host_name.partition('.')[0]}-{secrets.token_hex(4)}",
-            failure_domain=failure_domain or host_name,
+            failure_domain=failure_domain or ("" if notice else host_name),
+            run_id=run_id or (DEFAULT_RUN_ID if notice or provisioning else None),
+            notice_source=notice,
+            provisioning=provisioning,
             listen_host=listen_host,
             listen_port=listen_port,
             advertised_host=advertise

@@ -13,13 +13,16 @@ from types import ModuleType
 
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from tideover.errors import StoreError, TideoverError
 from tideover.node.agent import Agent
 from tideover.node.fork_server import start_fork_server
 from tideover.node.framing import encode_frame
 from tideover.node.program import Program, list_imported_packages
+from tideover.node.provisioning.provisioner import Provisioner
 from tideover.node.registration import describe_job, register_job
+from tideover.node.runs import join_run
 from tideover.node.settings import NodeSettings
 from tideover.node.supervisor_messages import AgentFailed
 from tideover.protocol.records import JobDescription, Outcome
@@ -31,6 +34,7 @@ FORK_SAFE_PACKAGES = ("numba", "scipy")
 DESCRIPTOR_TABLE_SIZE = 16384
 
 EXIT_FAILED = 1
+EXIT_RUN_ENDED = 3  # The job had stopped or failed under this node's run id before it started.
 EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without this node.
 
 
@@ -64,22 +68,62 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         if supervisor is None:
             preload_modules(settings.program)
         fork_connection = start_fork_server(settings.program, has_own_group=supervisor is None)
-        store, job = _join_job(settings, is_supervised=supervisor is not None)
-
-        async def serve() -> Outcome | None:
-            return await Agent(settings, job, store, fork_connection, supervisor).run()
-
-        outcome = uvloop.run(serve())
+        store, job, start_index, outcome = _join_job(settings, is_supervised=supervisor is not None)
+        settings = replace(settings, start_index=start_index)
+        provisioner = None
+        if settings.provisioning:
+            provisioner = Provisioner(settings.provisioning, settings, store, job.job_id)
+        is_late = may_release = outcome is not None
+        if not is_late:
+            outcome, may_release = uvloop.run(
+                _serve(settings, job, store, fork_connection, supervisor, provisioner)
+            )
     except TideoverError as error:
         if supervisor is None:
             raise
         supervisor.sendall(encode_frame(AgentFailed(str(error))))
         return EXIT_FAILED
-    if outcome is None or outcome.state == "stopped":
-        return EXIT_NOT_FINISHED
-    if outcome.state == "failed" and supervisor is None:
+    if outcome and outcome.state == "failed" and supervisor is None:
         print(f"tideover: the job failed: {outcome.message}", file=sys.stderr)
-    return 0 if outcome.state == "finished" else EXIT_FAILED
+    if provisioner and may_release:
+        provisioner.release_all()
+    if outcome and outcome.state == "finished":
+        return 0
+    if outcome and is_late:
+        print(
+            f"tideover: run {settings.run_id} of this job has {outcome.state}. To resume the job, "
+            "start the agents with a new --run-id.",
+            file=sys.stderr,
+        )
+        return EXIT_RUN_ENDED
+    return EXIT_FAILED if outcome and outcome.state == "failed" else EXIT_NOT_FINISHED
+
+
+async def _serve(
+    settings: NodeSettings,
+    job: JobDescription,
+    store: Store,
+    fork_connection: socket.socket,
+    supervisor: socket.socket | None,
+    provisioner: Provisioner | None,
+) -> tuple[Outcome | None, bool]:
+    """Return the outcome, and whether this node was the coordinator at its end."""
+    async with contextlib.AsyncExitStack() as stack:
+        source = None
+        if settings.notice_source:
+            # Imported here, since aiohttp would slow down the start of every other agent.
+            from tideover.node.notices.watcher import NoticeWatcher, open_source
+
+            source, domain = await stack.enter_async_context(open_source(settings.notice_source))
+            settings = replace(settings, failure_domain=settings.failure_domain or domain)
+        agent = Agent(settings, job, store, fork_connection, supervisor)
+        # These tasks begin once `agent.run` has installed its signal handlers.
+        context = agent.context
+        if source:
+            stack.callback(context.tasks.start(NoticeWatcher(source, context).run()).cancel)
+        if provisioner:
+            stack.callback(context.tasks.start(provisioner.run(context, agent.get_status)).cancel)
+        return await agent.run(), agent.get_status() is not None
 
 
 def _grow_descriptor_table(size: int) -> None:
@@ -88,8 +132,13 @@ def _grow_descriptor_table(size: int) -> None:
         os.close(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, size - 1))
 
 
-def _join_job(settings: NodeSettings, *, is_supervised: bool) -> tuple[Store, JobDescription]:
-    """Wait for the store: a node that boots during an outage joins after it."""
+def _join_job(
+    settings: NodeSettings, *, is_supervised: bool
+) -> tuple[Store, JobDescription, int | None, Outcome | None]:
+    """Wait for the store: a node that boots during an outage joins after it.
+
+    Also return the run's start index, and its outcome if it has ended already.
+    """
     proposed = describe_job(settings)
     has_reported = is_supervised
     while True:
@@ -97,7 +146,10 @@ def _join_job(settings: NodeSettings, *, is_supervised: bool) -> tuple[Store, Jo
             store = open_store(
                 settings.store_location, settings.job_name, settings.token, create=not is_supervised
             )
-            return store, register_job(store, proposed)
+            job = register_job(store, proposed)
+            if settings.run_id is None:
+                return store, job, settings.start_index, None
+            return store, job, *join_run(store, job.job_id, settings.run_id)
         except StoreError as error:
             if not has_reported:
                 print(f"tideover: waiting for the store: {error}", file=sys.stderr, flush=True)

@@ -7,6 +7,32 @@ from tideover.node.rank_environment import NATIVE_LEVEL
 from tideover.protocol.parameters import Parameters
 
 
+class NoticeSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """A cloud's metadata service.
+
+    Attributes:
+        source: A key of `notices.sources.SOURCES`.
+        url: None for the cloud's own address.
+        preemption_seconds: The length of a notice that carries no deadline.
+    """
+
+    source: str
+    url: str | None
+    preemption_seconds: float
+
+
+class ProvisioningSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """The commands that start and delete machines. `fallback_command` may be empty."""
+
+    request_command: tuple[str, ...]
+    release_command: tuple[str, ...]
+    fallback_command: tuple[str, ...]
+    fallback_delay_seconds: float
+    boot_timeout_seconds: float
+    spare_count: int
+    max_node_count: int
+
+
 class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The settings of one agent.
 
@@ -16,6 +42,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
         node_id: Unique in the job's whole history.
+        failure_domain: Empty for the one that `notice_source` reports.
         advertised_host: The name or address under which other nodes reach this one.
         work_directory: An existing, private, node-local directory for the ranks' output.
         cache_memory_bytes: The cache's memory budget; None to derive it from free memory.
@@ -24,6 +51,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         link_bytes_per_second: A cap on the node's piece transfers, in each direction.
         start_index: An outcome in the commit log up to this index belongs to an earlier run. None
             for the tail at the time when the agent starts.
+        run_id: Agents with the same id share the `start_index` of the first of them.
     """
 
     program: Program
@@ -47,3 +75,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     link_bytes_per_second: float | None = None
     start_index: int | None = None
     is_divergence_fatal: bool = True
+    run_id: str | None = None
+    notice_source: NoticeSettings | None = None
+    provisioning: ProvisioningSettings | None = None

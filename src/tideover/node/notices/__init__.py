@@ -1,0 +1,1 @@
+"""Reclaim notices from a cloud's metadata service."""

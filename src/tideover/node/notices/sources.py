@@ -1,0 +1,200 @@
+"""Clients of the metadata services. A deadline is in seconds since the Unix epoch."""
+
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from datetime import datetime
+from email.utils import parsedate_to_datetime
+from typing import Annotated, ClassVar
+
+import aiohttp
+import msgspec
+
+from tideover.node.settings import NoticeSettings
+
+# A failed request, or a reply that cannot be parsed.
+SOURCE_ERRORS = (aiohttp.ClientError, TimeoutError, ValueError, msgspec.DecodeError)
+REQUEST_TIMEOUT_SECONDS = 2.0
+LINK_LOCAL_URL = "http://169.254.169.254"
+# A rebalance recommendation is a notice that is withdrawn long before its deadline, so ranks move
+# to a spare if there is one, and the job never pauses for it.
+REBALANCE_NOTICE_SECONDS = 3600.0
+REBALANCE_WINDOW_SECONDS = 600.0
+# Azure enables Scheduled Events on the first request, which can take two minutes.
+AZURE_FIRST_TIMEOUT_SECONDS = 130.0
+
+
+class NoticeSource(ABC):
+    """One metadata service. Methods raise `SOURCE_ERRORS`."""
+
+    default_url: ClassVar[str] = LINK_LOCAL_URL
+
+    def __init__(self, settings: NoticeSettings, session: aiohttp.ClientSession) -> None:
+        self.url = self.default_url if settings.url is None else settings.url
+        self._settings, self._session = settings, session
+
+    @abstractmethod
+    async def read_failure_domain(self) -> str:
+        """Return this machine's zone and type. Call this before `read_deadline`."""
+
+    @abstractmethod
+    async def read_deadline(self) -> float | None:
+        """Return the announced end of this machine. It is constant while the notice is."""
+
+    async def _request(
+        self,
+        path: str,
+        headers: Mapping[str, str],
+        method: str = "GET",
+        timeout_seconds: float | None = None,
+    ) -> str:
+        async with self._session.request(
+            method,
+            self.url + path,
+            headers=headers,
+            allow_redirects=False,
+            raise_for_status=True,
+            timeout=aiohttp.ClientTimeout(total=timeout_seconds or REQUEST_TIMEOUT_SECONDS),
+        ) as response:
+            text = (await response.text()).strip()
+        if response.status != 200 or not text:
+            raise ValueError(f"{path} returned status {response.status} without a value")
+        return text
+
+
+class _InstanceAction(msgspec.Struct):
+    action: str
+    time: Annotated[datetime, msgspec.Meta(tz=True)]
+
+
+class AwsSource(NoticeSource):
+    """EC2's Spot interruption notice, through IMDSv2."""
+
+    _token: str | None = None
+    _noticed_at: float | None = None
+
+    async def read_failure_domain(self) -> str:
+        zone = await self._read("placement/availability-zone")
+        return f"{zone}/{await self._read('instance-type')}"
+
+    async def read_deadline(self) -> float | None:
+        if (text := await self._read_optional("spot/instance-action")) is None:
+            return None
+        notice = msgspec.json.decode(text, type=_InstanceAction)
+        self._noticed_at = self._noticed_at or time.time()
+        # The bound holds even if this machine's clock is behind. Hibernation begins at once.
+        max_seconds = 0.0 if notice.action == "hibernate" else 120.0
+        return min(notice.time.timestamp(), self._noticed_at + max_seconds)
+
+    async def _read_optional(self, item: str) -> str | None:
+        try:
+            return await self._read(item)
+        except aiohttp.ClientResponseError as error:
+            if error.status == 404 and error.request_info.method == "GET":
+                return None
+            raise
+
+    async def _read(self, item: str) -> str:
+        path, header = f"/latest/meta-data/{item}", "X-aws-ec2-metadata-token"
+        if self._token is not None:
+            try:
+                return await self._request(path, {header: self._token})
+            except aiohttp.ClientResponseError as error:
+                if error.status != 401:  # 401 means that the session token has expired.
+                    raise
+        lifetime = {f"{header}-ttl-seconds": "21600"}
+        self._token = await self._request("/latest/api/token", lifetime, "PUT")
+        return await self._request(path, {header: self._token})
+
+
+class AwsRebalanceSource(AwsSource):
+    """Also leaves an instance for which EC2 recommends rebalancing."""
+
+    _recommended_at: float | None = None
+
+    async def read_deadline(self) -> float | None:
+        if (deadline := await super().read_deadline()) is not None:
+            return deadline
+        if self._recommended_at is None:
+            if await self._read_optional("events/recommendations/rebalance") is None:
+                return None
+            self._recommended_at = time.time()
+        if time.time() - self._recommended_at >= REBALANCE_WINDOW_SECONDS:
+            return None
+        return self._recommended_at + REBALANCE_NOTICE_SECONDS
+
+
+class GoogleSource(NoticeSource):
+    """Compute Engine's `preempted` value, which carries no deadline."""
+
+    default_url = "http://metadata.google.internal"
+    _deadline: float | None = None
+
+    async def read_failure_domain(self) -> str:
+        paths = [await self._read(item) for item in ("zone", "machine-type")]
+        return "/".join(path.rpartition("/")[2] for path in paths)
+
+    async def read_deadline(self) -> float | None:
+        value = await self._read("preempted")
+        if value not in ("TRUE", "FALSE"):
+            raise ValueError(f"expected TRUE or FALSE for `preempted`, not {value[:80]!r}")
+        if value == "FALSE":
+            self._deadline = None
+        elif self._deadline is None:
+            self._deadline = time.time() + self._settings.preemption_seconds
+        return self._deadline
+
+    async def _read(self, item: str) -> str:
+        headers = {"Metadata-Flavor": "Google"}
+        return await self._request(f"/computeMetadata/v1/instance/{item}", headers)
+
+
+class _Compute(msgspec.Struct, rename="camel"):
+    name: str
+    location: str
+    vm_size: str
+    zone: str = ""
+
+
+class _ScheduledEvent(msgspec.Struct, rename="pascal"):
+    event_type: str
+    resources: list[str]
+    not_before: str = ""
+
+
+class _ScheduledEvents(msgspec.Struct, rename="pascal"):
+    events: list[_ScheduledEvent]
+
+
+class AzureSource(NoticeSource):
+    """Scheduled Events. They include other VMs' events, and a Freeze keeps the memory."""
+
+    _name = ""
+    _timeout_seconds = AZURE_FIRST_TIMEOUT_SECONDS
+
+    async def read_failure_domain(self) -> str:
+        path = "/metadata/instance/compute?api-version=2021-02-01"
+        text = await self._request(path, {"Metadata": "true"})
+        compute = msgspec.json.decode(text, type=_Compute)
+        self._name = compute.name.casefold()
+        return "/".join(filter(None, (compute.location, compute.zone, compute.vm_size)))
+
+    async def read_deadline(self) -> float | None:
+        path = "/metadata/scheduledevents?api-version=2020-07-01"
+        text = await self._request(path, {"Metadata": "true"}, "GET", self._timeout_seconds)
+        self._timeout_seconds = REQUEST_TIMEOUT_SECONDS
+        deadlines = [
+            # NotBefore is empty once the event has started.
+            parsedate_to_datetime(event.not_before).timestamp() if event.not_before else 0.0
+            for event in msgspec.json.decode(text, type=_ScheduledEvents).events
+            if event.event_type != "Freeze" and self._name in map(str.casefold, event.resources)
+        ]
+        return min(deadlines, default=None)
+
+
+SOURCES: dict[str, type[NoticeSource]] = {
+    "aws": AwsSource,
+    "aws-rebalance": AwsRebalanceSource,
+    "gcp": GoogleSource,
+    "azure": AzureSource,
+}

@@ -1,0 +1,1 @@
+"""Requests and releases machines through the user's commands."""

@@ -1,0 +1,134 @@
+"""Applies the provisioning policy on the coordinator, and releases all machines at the end."""
+
+import asyncio
+import secrets
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from tideover.errors import StoreError
+from tideover.node.context import NodeContext
+from tideover.node.provisioning.commands import Action, CommandResult, run_command
+from tideover.node.provisioning.ledger import Ledger, LedgerStore
+from tideover.node.provisioning.policy import Policy, get_backoff_seconds, get_machine_name
+from tideover.node.settings import NodeSettings, ProvisioningSettings
+from tideover.protocol import history
+from tideover.protocol.liveness import HeartbeatTracker
+from tideover.protocol.status import JobStatus
+from tideover.store import heartbeats
+from tideover.store.base import Store
+from tideover.store.commit_log import CommitLog
+
+MAX_CONCURRENT_COMMANDS = 32
+FINAL_RELEASE_ATTEMPT_COUNT = 3
+# A new coordinator counts the nodes only after this many reconnection times.
+SETTLING_RECONNECTIONS = 3
+_ENDING_STATES = ("stopping", "stopped", "failed", "finished")
+
+
+class Provisioner:
+    """Runs on every agent, and acts while that agent coordinates."""
+
+    def __init__(
+        self, provisioning: ProvisioningSettings, settings: NodeSettings, store: Store, job_id: str
+    ) -> None:
+        self._provisioning, self._settings, self._store = provisioning, settings, store
+        self._policy = Policy(provisioning, settings.parameters)
+        self._ledger_store = LedgerStore(store, job_id)
+        self._current: tuple[int, Ledger] | None = None
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS)
+        self._commands: dict[str, Future[CommandResult]] = {}
+        self._heartbeats = HeartbeatTracker(settings.parameters.failure_timeout_seconds)
+
+    async def run(self, context: NodeContext, get_status: Callable[[], JobStatus | None]) -> None:
+        """Provision until cancelled."""
+        parameters = self._settings.parameters
+        settling_seconds = SETTLING_RECONNECTIONS * parameters.reconnection_seconds
+        follower_at = time.monotonic()
+        while True:
+            await asyncio.sleep(parameters.heartbeat_seconds)
+            if get_status() is None:
+                follower_at, self._current = time.monotonic(), None
+            elif time.monotonic() - follower_at >= settling_seconds:
+                await self.reconcile(context, get_status)
+
+    async def reconcile(
+        self, context: NodeContext, get_status: Callable[[], JobStatus | None]
+    ) -> None:
+        """Record the ledger's next version, then start the commands that it calls for."""
+        self._current = self._current or await context.call_store(self._ledger_store.read)
+        version, previous = self._current
+        cut_off_names = await context.call_store(self._list_cut_off_names, previous)
+        status = get_status()
+        if status is None or status.state in _ENDING_STATES:
+            return
+        results = [future.result() for future in self._commands.values() if future.done()]
+        free_count = MAX_CONCURRENT_COMMANDS - len(self._commands) + len(results)
+        new_names = (f"tideover-{secrets.token_hex(6)}" for _ in range(free_count))
+        now = time.time()
+        ledger = self._policy.advance(previous, status, results, cut_off_names, new_names, now)
+        if ledger != previous:
+            if not await context.call_store(self._ledger_store.replace, version, ledger):
+                self._current = None
+                return
+            self._current = version + 1, ledger
+        for result in results:
+            del self._commands[result.name]
+            if result.error:
+                context.record(history.Problem(message=result.error))
+        for name, machine in ledger.machines.items():
+            if name not in previous.machines:
+                self._start_command("fallback" if machine.is_fallback else "request", name)
+            elif machine.state == "releasing" and machine.since <= now:
+                if self._policy.is_overdue(previous.machines[name], now):
+                    message = f"{name} did not join within --boot-timeout, and is released"
+                    context.record(history.Problem(message=message))
+                if name not in self._commands:
+                    self._start_command("release", name)
+
+    def release_all(self) -> None:
+        """Wait for this node's commands. If the job has ended, release every requested machine."""
+        self._executor.shutdown()
+        try:
+            # The ledger is read first, so that it holds no machine of a concurrent resume.
+            names = set(self._ledger_store.read()[1].machines)
+            tail = CommitLog(self._store).read_tail()
+            if tail is not None and tail.outcome is not None:
+                own_name = get_machine_name(self._settings.node_id)
+                self._release(names - {own_name})
+                self._release(names & {own_name})
+        except StoreError as error:
+            print(f"tideover: requested machines may still be running: {error}", file=sys.stderr)
+
+    def _release(self, names: set[str]) -> None:
+        with ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS) as executor:
+            results = list(executor.map(self._release_with_retries, names))
+        released = {result.name for result in results if not result.error}
+        while released:
+            version, ledger = self._ledger_store.read()
+            kept = {name: item for name, item in ledger.machines.items() if name not in released}
+            if self._ledger_store.replace(version, Ledger(kept)):
+                return
+
+    def _release_with_retries(self, name: str) -> CommandResult:
+        for failure_count in range(FINAL_RELEASE_ATTEMPT_COUNT):
+            time.sleep(failure_count and get_backoff_seconds(failure_count))
+            result = run_command("release", name, self._provisioning, self._settings)
+            if not result.error:
+                break
+            print(f"tideover: {result.error}", file=sys.stderr)
+        return result
+
+    def _list_cut_off_names(self, ledger: Ledger) -> set[str]:
+        names = {name for name, machine in ledger.machines.items() if machine.state == "absent"}
+        writer_ids = heartbeats.list_heartbeat_writers(self._store) if names else []
+        node_ids = [node_id for node_id in writer_ids if get_machine_name(node_id) in names]
+        found = heartbeats.read_heartbeats(self._store, node_ids)
+        self._heartbeats.observe(found, time.monotonic())
+        return {get_machine_name(item.node_id) for item in self._heartbeats.list_alive()}
+
+    def _start_command(self, action: Action, name: str) -> None:
+        self._commands[name] = self._executor.submit(
+            run_command, action, name, self._provisioning, self._settings
+        )

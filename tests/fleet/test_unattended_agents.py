@@ -1,0 +1,118 @@
+"""Real agents with a notice source, with provisioning commands, and after the end of their run."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from tests.end_to_end import gated_jobs as gated
+from tests.end_to_end.harness import wait_until
+from tideover.protocol import history
+
+OPTIONS = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *gated.FREQUENT_CHECKPOINTS]
+RECORDING_COMMAND = """sh -c 'touch "$0/$TIDEOVER_NODE_ID"' """
+
+
+def test_provisioned_fleet_survives_a_notice_and_is_released(job, start_metadata_server):
+    """The test is the cloud: it starts an agent for each request."""
+    requested, released = job.directory / "requested", job.directory / "released"
+    requested.mkdir()
+    released.mkdir()
+    agents, servers = {}, {}
+
+    def start_machine(name):
+        servers[name] = start_metadata_server(zone=name)
+        agents[name] = job.start_command(
+            "agent",
+            *("--listen", "127.0.0.1:0", "--node-id", name, "--spares", 0),
+            *("--notice-source", "azure", "--metadata-url", servers[name].url),
+            *("--request-command", RECORDING_COMMAND + "requested"),
+            *("--release-command", RECORDING_COMMAND + "released"),
+            *OPTIONS,
+            gated.VARIED_MODEL,
+        )
+        return agents[name]
+
+    def start_requested_machine():
+        (name,) = wait_until(lambda: set(os.listdir(requested)) - set(agents), "a request")
+        start_machine(name)
+
+    start_machine("first")
+    start_requested_machine()
+    status = gated.wait_for_progress(job, spare_count=0)
+    assert {node.failure_domain for node in status.nodes} == {
+        f"region/{name}/large" for name in agents
+    }
+    # The successor of this coordinator must request the replacement, and nothing else.
+    coordinator = next(node for node in status.nodes if node.is_coordinator)
+    servers["first"].deadline = time.time() + 1000
+    start_requested_machine()
+    assert agents["first"].wait() == 75
+    gated.wait_for_progress(job, coordinator, spare_count=0)
+    gated.open_gate(job)
+
+    assert [agent.wait() for agent in agents.values()] == [75, 0, 0]
+    assert set(os.listdir(requested)) == set(os.listdir(released)) == set(agents) - {"first"}
+    assert start_machine("late").wait() == 0
+    job.check_history()
+    gated.assert_no_step_repeated(job, 2)
+
+
+def test_signal_after_the_deadline_of_a_source_starts_no_new_notice(job, start_metadata_server):
+    server = start_metadata_server()
+    server.deadline = time.time() - 1
+    source = ["--notice-source", "aws", "--metadata-url", server.url]
+    agent = job.start_agent(*source, *OPTIONS, gated.VARIED_MODEL)
+    wait_until(lambda: "received a notice" in agent.stderr, "the source's notice")
+    agent.process.send_signal(signal.SIGTERM)
+    wait_until(lambda: len(job.read_events(history.NoticeReceived)) == 2, "the signal's notice")
+    assert [entry.notice_seconds for entry in job.read_events(history.NoticeReceived)] == [0, 0]
+
+
+def test_only_a_new_run_id_resumes_a_stopped_job(job):
+    def start_agent(run_id):
+        options = ["--run-id", run_id, *OPTIONS, "--nodes", 1]
+        return job.start_agent(*options, gated.VARIED_MODEL)
+
+    agent = start_agent("a")
+    gated.wait_for_progress(job, spare_count=0)
+    agent.process.send_signal(signal.SIGINT)
+    assert agent.wait() == 75
+    late = start_agent("a")
+    assert late.wait() == 3
+    assert "new --run-id" in late.stderr
+    gated.open_gate(job)
+    agent = start_agent("b")
+    assert agent.wait() == 0
+    assert "resumed from step" in agent.stderr
+    job.check_history()
+    gated.assert_no_step_repeated(job, 1)
+
+
+def test_late_node_does_not_repeat_a_failed_job(job):
+    script = job.directory / "failing.py"
+    script.write_text("raise ValueError('invalid model')\n")
+    arguments = ["--run-id", "a", *OPTIONS, "--nodes", 1, script]
+    assert job.start_agent(*arguments).wait() == 1
+    late = job.start_agent(*arguments)
+    assert late.wait() == 3
+    assert "invalid model" in late.stderr
+    assert len(job.read_events(history.NodeStarted)) == 1
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        (["--metadata-url", "http://127.0.0.1:1"], "needs --notice-source"),
+        (["--metadata-url", "127.0.0.1"], "expected http://HOST"),
+        (["--request-command", "true"], "--release-command"),
+        (["--request-command", "./missing"], "executable"),
+        (["--request-command", "true", "--release-command", "true", "--max-nodes", 1], "below"),
+    ],
+)
+def test_invalid_options_are_refused(job, options, expected):
+    agent = job.start_agent(*options, *OPTIONS, gated.VARIED_MODEL)
+    assert agent.wait() in (1, 2)
+    assert expected in agent.stderr
+    assert not job.store_path.exists()
