@@ -90,6 +90,14 @@ def test_warned_nodes_are_replaced_within_the_node_limit():
     assert states == {"m1": "warned", "m2": "requested", "m3": "requested"}
 
 
+def test_draining_node_is_replaced():
+    fleet = Fleet()
+    fleet.advance()
+    fleet.join("m0", "m1")
+    fleet.nodes["m0"] = replace(fleet.nodes["m0"], is_draining=True)
+    assert fleet.advance() == {"m0": "warned", "m1": "joined", "m2": "requested"}
+
+
 def test_backoff_doubles_per_round_and_ends_when_a_machine_joins():
     fleet = Fleet()
     fleet.advance()

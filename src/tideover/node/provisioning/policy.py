@@ -25,7 +25,7 @@ def get_backoff_seconds(failure_count: int) -> float:
 
 
 class Policy:
-    """Keeps `--nodes` plus `--spares` nodes without a notice, within the node limit."""
+    """Keeps `--nodes` plus `--spares` nodes that are not leaving, within the node limit."""
 
     def __init__(self, settings: ProvisioningSettings, parameters: Parameters) -> None:
         self._settings = settings
@@ -52,7 +52,7 @@ class Policy:
         usable = [
             node
             for node in status.nodes
-            if node.seconds_to_deadline is None
+            if not _is_leaving(node)
             and _get_state(ledger, get_machine_name(node.id)) != "releasing"
         ]
         is_short = len(usable) < self._group_count
@@ -105,14 +105,14 @@ class Policy:
             if name in members:
                 if machine.state == "requested":
                     ledger = replace(ledger, failure_count=0)
-                is_warned = members[name].seconds_to_deadline is not None
+                is_warned = _is_leaving(members[name])
                 if machine.state != ("warned" if is_warned else "joined"):
                     ledger = _update(ledger, name, "warned" if is_warned else "joined", now)
             elif machine.state == "requested":
                 if self.is_overdue(machine, now):
                     ledger = _fail_request(ledger, name, now)
             elif machine.state != "absent":
-                # A node that left after a notice is unlikely to return, so its wait is shorter.
+                # A node that left after a notice or a drain is unlikely to return.
                 credit_seconds = 0.9 * self._grace_seconds if machine.state == "warned" else 0.0
                 ledger = _update(ledger, name, "absent", now - credit_seconds)
             # A cut-off node may hold the only copy of a committed piece. It exits if it does not.
@@ -162,6 +162,10 @@ class Policy:
         for index, name in zip(range(request_count), new_names, strict=False):
             machines[name] = Machine("requested", now, is_fallback=index < fallback_count)
         return replace(ledger, machines=machines)
+
+
+def _is_leaving(node: NodeStatus) -> bool:
+    return node.seconds_to_deadline is not None or node.is_draining
 
 
 def _get_state(ledger: Ledger, name: str) -> MachineState | None:
