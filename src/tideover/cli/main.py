@@ -6,7 +6,19 @@ from typing import Annotated, cast
 import typer
 from typer.core import TyperGroup
 
-from tideover.cli import agent, check, configuration, demo, operations, run, status, store
+from tideover.cli import (
+    agent,
+    check,
+    clean,
+    configuration,
+    demo,
+    logs,
+    metrics,
+    operations,
+    run,
+    status,
+    store,
+)
 from tideover.cli.console import print_message
 from tideover.cli.options import PROGRAM_CONTEXT
 from tideover.errors import TideoverError
@@ -21,9 +33,12 @@ app.command()(demo.demo)
 app.command(context_settings=PROGRAM_CONTEXT)(run.run)
 app.command(context_settings=PROGRAM_CONTEXT)(agent.agent)
 app.command()(status.status)
+app.command("logs")(logs.show_logs)
 app.command("checkpoint")(operations.save_checkpoint)
 app.command("drain")(operations.drain_node)
 app.command("stop")(operations.stop_job)
+app.command("metrics")(metrics.serve_metrics)
+app.command("clean")(clean.clean_job)
 app.command()(check.check)
 app.add_typer(store.app, name="store")
 

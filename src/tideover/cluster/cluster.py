@@ -25,6 +25,7 @@ from tideover.node.supervisor_messages import (
     BreakpointReached,
     Continue,
     EntryRecorded,
+    ErrorTextPrinted,
     LinesPrinted,
     RequestStop,
     StatusChanged,
@@ -63,6 +64,9 @@ class Observer:
 
     async def handle_lines(self, lines: LinesPrinted) -> None:
         """Called for each batch of printed lines, repeats included."""
+
+    async def handle_error_text(self, text: ErrorTextPrinted) -> None:
+        """Called for each part of a rank's standard error."""
 
     async def handle_breakpoint(self, phase: history.PhaseStarted) -> None:
         """Called while the agent that started `phase` waits."""
@@ -300,6 +304,9 @@ class Cluster:
                 case LinesPrinted():
                     for observer in self._observers:
                         await observer.handle_lines(message)
+                case ErrorTextPrinted():
+                    for observer in self._observers:
+                        await observer.handle_error_text(message)
                 case AgentFailed():
                     self.request_stop(message.message)
                 case BreakpointReached():

@@ -13,7 +13,7 @@ from tideover.cluster.cluster import Observer
 from tideover.cluster.line_writer import LineWriter, write_all
 from tideover.node.descriptions import describe_entry, describe_progress
 from tideover.node.lines import LineFilter
-from tideover.node.supervisor_messages import LinesPrinted
+from tideover.node.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus
 
@@ -30,6 +30,7 @@ class Display(Observer):
     def __init__(self, output_descriptor: int = 1) -> None:
         self._line_filter = LineFilter()
         self._progress_line_time = time.monotonic()
+        self._partial_error_lines: dict[int, bytes] = {}
         self._has_started = False
         self._is_waiting_reported = False
         self._console = Console(stderr=True)
@@ -55,6 +56,7 @@ class Display(Observer):
 
     def close(self) -> None:
         """Write what is queued, and remove the progress bar."""
+        self._messages.add(b"".join(line + b"\n" for line in self._partial_error_lines.values()))
         try:
             self._output.close()
             self._messages.close()
@@ -88,6 +90,16 @@ class Display(Observer):
     async def handle_lines(self, lines: LinesPrinted) -> None:
         self._output.add(b"".join(line + b"\n" for line in self._line_filter.filter(lines)))
         await self._output.wait_for_space()
+
+    async def handle_error_text(self, text: ErrorTextPrinted) -> None:
+        data = text.text
+        if self._is_live:  # The progress bar would overwrite an unfinished line.
+            *lines, rest = (self._partial_error_lines.pop(text.rank, b"") + data).split(b"\n")
+            data = b"".join(line + b"\n" for line in lines)
+            if rest := rest[rest.rfind(b"\r", 0, -1) + 1 :]:
+                self._partial_error_lines[text.rank] = rest
+        self._messages.add(data)
+        await self._messages.wait_for_space()
 
     def _create_writer(self, descriptor: int) -> LineWriter:
         is_shared = self._is_live and os.path.sameopenfile(descriptor, 2)

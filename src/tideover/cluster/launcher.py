@@ -19,11 +19,14 @@ from tideover.cluster.event_recorder import EventRecorder
 from tideover.cluster.faults import FaultInjector
 from tideover.cluster.fork_client import ForkClient
 from tideover.cluster.job_lock import lock_job
+from tideover.cluster.log_observer import LogObserver
 from tideover.cluster.preparation import find_next_node_index, prepare_job
 from tideover.cluster.settings import ClusterSettings
 from tideover.cluster.store_process import ServerSettings, StoreProcess
 from tideover.errors import StoreError, TideoverError
+from tideover.node.client import JobClient
 from tideover.node.cpu_features import probe_cpu_features
+from tideover.node.log_recorder import LogRecorder
 from tideover.node.rank_environment import get_rank_environment
 from tideover.protocol.history import JobEnded
 from tideover.protocol.records import Outcome
@@ -88,12 +91,20 @@ async def _run_cluster(
             settings = replace(settings, node=replace(node, store_location=url))
         recorder = EventRecorder(store, display.show_message)
         stack.push_async_callback(recorder.flush)
+        log_recorder = LogRecorder(store, JobClient(store, None).job.job_id, writer_count=1)
+        stack.push_async_callback(log_recorder.flush)
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
         cluster = Cluster(
             settings,
             ForkClient(settings.node, get_rank_environment(node.cpu_level)),
             first_index,
-            [recorder, display, FaultInjector(store_process), *observers],
+            [
+                recorder,
+                LogObserver(log_recorder),
+                display,
+                FaultInjector(store_process),
+                *observers,
+            ],
             read_outcome,
         )
         stack.push_async_callback(cluster.close, EXIT_GRACE_SECONDS)

@@ -86,9 +86,11 @@ class Agent:
         self._reporter: Reporter = (
             SupervisedReporter(supervisor, self._handle_supervisor_request)
             if supervisor
-            else StandaloneReporter(context.store, settings.node_id, job.job_id)
+            else StandaloneReporter(context.store, settings.node_id, job)
         )
-        fork_server = ForkServer(fork_connection, self._handle_fork_server_exit)
+        fork_server = ForkServer(
+            fork_connection, self._handle_fork_server_exit, self._reporter.print_error_text
+        )
         self._ranks = RankSupervisor(context, fork_server, self._reporter.print_lines)
         self._control = ControlConnections(network, context.tasks, self._submit)
         self._store_access = StoreAccess(context)

@@ -21,6 +21,8 @@ from tideover.store.commit_log import CommitLog
 Answer = TypeVar("Answer")
 
 QUERY_TIMEOUT_SECONDS = 2.0
+# For a caller that does not know the job's parameters: any period, with time for a slow store.
+SLOW_HEARTBEAT_SECONDS = 2.5
 
 
 class JobClient:
@@ -75,6 +77,25 @@ class JobClient:
         """Return the status from the coordinator that `tail` names, if it answers."""
         return self.call_leader(tail, StatusRequest(), JobStatus)
 
+    def is_running(self, heartbeat_seconds: float = SLOW_HEARTBEAT_SECONDS) -> bool:
+        """Return whether any node of the job is alive. May take two heartbeat periods."""
+        store, tail = self.store, self.read_tail()
+        if tail.leader is None or tail.outcome is not None:
+            return False
+        try:
+            if self._token is not None:
+                self.call_node(tail.leader.node_id, tail.leader.address, StatusRequest(), JobStatus)
+                return True
+        except ConfigurationError:
+            return True  # It is alive, with another token.
+        except OSError:
+            pass
+        # A coordinator writes heartbeats, as do the nodes that have lost theirs.
+        before = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
+        time.sleep(2 * heartbeat_seconds)
+        after = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
+        return not set(after) <= set(before) or self.read_tail() != tail
+
     def read_status(self) -> JobStatus:
         """Return the coordinator's status, or else the store's."""
         tail = self.read_tail()
@@ -125,20 +146,7 @@ def read_stored_status(store: Store) -> JobStatus:
 
 
 def is_job_running(store: Store, token: str, parameters: Parameters) -> bool:
-    """Return whether any node of the job is alive. May take a few heartbeat periods."""
-    log = CommitLog(store)
-    tail = log.read_tail()
-    if tail is None or tail.leader is None or tail.outcome is not None:
+    """Return whether the job exists and any of its nodes is alive."""
+    if CommitLog(store).read_job() is None:
         return False
-    client = JobClient(store, token)
-    try:
-        client.call_node(tail.leader.node_id, tail.leader.address, StatusRequest(), JobStatus)
-    except ConfigurationError:
-        return True  # It is alive, with another token.
-    except OSError:
-        # Nodes that have lost their coordinator write heartbeats, as does one that is cut off.
-        before = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
-        time.sleep(2 * parameters.heartbeat_seconds)
-        after = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
-        return not set(after) <= set(before) or log.read_tail() != tail
-    return True
+    return JobClient(store, token).is_running(parameters.heartbeat_seconds)

@@ -17,11 +17,14 @@ import msgspec
 from tideover.node.channel import AsyncChannel
 from tideover.node.program import Program
 from tideover.node.rank_signals import discard_stop_signals, ignore_stop_signals
+from tideover.node.standard_error import ErrorPipe
+from tideover.node.supervisor_messages import ErrorTextPrinted
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
 
 _PR_SET_PDEATHSIG = 1
+_STDERR_DESCRIPTOR = 2
 
 
 class _Spawn(msgspec.Struct, tag=True):
@@ -62,7 +65,13 @@ def start_fork_server(program: Program, *, has_own_group: bool) -> socket.socket
 class ForkServer:
     """The agent's side. Processes are named by a counter, since a pid can be reused."""
 
-    def __init__(self, connection: socket.socket, handle_end: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        connection: socket.socket,
+        handle_end: Callable[[], None],
+        print_error_text: Callable[[ErrorTextPrinted], None],
+    ) -> None:
+        self._print_error_text = print_error_text
         decoder = msgspec.msgpack.Decoder(_Exited)
         self._channel = AsyncChannel(connection, decoder, self._handle_exit, handle_end)
         self._process_ids = itertools.count()
@@ -75,9 +84,16 @@ class ForkServer:
         handle_exit: Callable[[int], None],
     ) -> int:
         """Start a rank. `handle_exit` gets its exit code, or its signal's number negated."""
-        process_id = next(self._process_ids)
-        self._exit_handlers[process_id] = handle_exit
-        self._channel.send(_Spawn(process_id, specification), descriptors)
+        process_id, rank = next(self._process_ids), specification.rank
+        pipe = ErrorPipe(lambda text: self._print_error_text(ErrorTextPrinted(rank, text)))
+
+        def finish(exit_code: int) -> None:
+            pipe.read_available()
+            handle_exit(exit_code)
+
+        self._exit_handlers[process_id] = finish
+        self._channel.send(_Spawn(process_id, specification), [*descriptors, pipe.write_descriptor])
+        os.close(pipe.write_descriptor)
         return process_id
 
     def send_signal(self, process_id: int, signal_number: int) -> None:
@@ -125,6 +141,8 @@ def _serve(connection: socket.socket, program: Program) -> NoReturn:
             connection.close()
             os.close(wakeup_reader)
             os.close(wakeup_writer)
+            os.dup2(descriptors[-1], _STDERR_DESCRIPTOR)
+            os.close(descriptors.pop())
             _die_with_parent()
             discard_stop_signals()
             run_rank(

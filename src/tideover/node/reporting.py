@@ -16,8 +16,10 @@ from tideover.node import supervisor_messages as messages
 from tideover.node.descriptions import describe_entry
 from tideover.node.framing import encode_frame, receive_frame_blocking
 from tideover.node.lines import LineFilter
+from tideover.node.log_recorder import LogRecorder
 from tideover.node.tasks import run_in_thread
 from tideover.protocol.history import AnyEntry, Phase, PhaseStarted
+from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.event_log import EventLogWriter
@@ -38,6 +40,9 @@ class Reporter(Protocol):
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         """Pass on a rank's lines. They survive this node once the call has returned."""
+
+    def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
+        """Pass on a rank's standard error."""
 
     def report_status(self, status: JobStatus) -> None:
         """Pass on the coordinator's status."""
@@ -77,6 +82,9 @@ class SupervisedReporter:
                     messages.LinesPrinted(lines.rank, lines.step, lines.first_index + start, batch)
                 )
                 start, byte_count = end, 0
+
+    def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
+        self._send(text)
 
     def report_status(self, status: JobStatus) -> None:
         self._send(messages.StatusChanged(status))
@@ -119,34 +127,49 @@ class SupervisedReporter:
 
 
 class StandaloneReporter:
-    """Writes the event log to the store, and lines and messages to the standard streams."""
+    """Writes the logs to the store, and lines and messages to the standard streams."""
 
-    def __init__(self, store: Store, node_id: str, job_id: str) -> None:
-        self._writer = EventLogWriter(store, node_id, job_id)
+    def __init__(self, store: Store, node_id: str, job: JobDescription) -> None:
+        self._writer = EventLogWriter(store, node_id, job.job_id)
+        self._logs = LogRecorder(store, job.job_id, job.group_count)
         self._filter = LineFilter()
         self._has_entries = False
 
     def record(self, entry: AnyEntry) -> None:
         self._writer.add(entry)
+        self._logs.handle_entry(entry)
         self._has_entries = True
         if description := describe_entry(entry):
             with contextlib.suppress(OSError):
                 print(f"tideover: {description}", file=sys.stderr, flush=True)
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
+        self._logs.add_lines(lines)
         with contextlib.suppress(OSError):  # A closed pipe must not end the node.
             sys.stdout.buffer.writelines(line + b"\n" for line in self._filter.filter(lines))
             sys.stdout.buffer.flush()
+
+    def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
+        self._logs.add_error_text(text)
+        with contextlib.suppress(OSError):
+            sys.stderr.buffer.write(text.text)
+            sys.stderr.buffer.flush()
 
     def report_status(self, status: JobStatus) -> None:
         pass
 
     async def run(self) -> None:
-        while True:
-            await asyncio.sleep(EVENT_FLUSH_SECONDS)
-            await self.flush()
+        await asyncio.gather(self._flush_events_periodically(), self._logs.run())
 
     async def flush(self) -> None:
+        await asyncio.gather(self._flush_events(), self._logs.flush())
+
+    async def _flush_events_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(EVENT_FLUSH_SECONDS)
+            await self._flush_events()
+
+    async def _flush_events(self) -> None:
         if self._has_entries:
             self._has_entries = False
             try:

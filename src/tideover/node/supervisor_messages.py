@@ -31,6 +31,13 @@ class LinesPrinted(SupervisorMessage, frozen=True):
     lines: list[bytes]
 
 
+class ErrorTextPrinted(SupervisorMessage, frozen=True):
+    """Bytes that `rank` wrote to standard error. They may begin and end inside a line."""
+
+    rank: int
+    text: bytes
+
+
 class StatusChanged(SupervisorMessage, frozen=True):
     """Sent by the coordinator's node several times a second, and before each `PhaseStarted`."""
 
@@ -76,5 +83,12 @@ class Continue(SupervisorMessage, frozen=True):
     """Ends the wait at a breakpoint."""
 
 
-ToSupervisor = EntryRecorded | LinesPrinted | StatusChanged | AgentFailed | BreakpointReached
+ToSupervisor = (
+    EntryRecorded
+    | LinesPrinted
+    | ErrorTextPrinted
+    | StatusChanged
+    | AgentFailed
+    | BreakpointReached
+)
 FromSupervisor = DeliverNotice | RequestStop | SetPartition | SetBreakpoints | Continue

@@ -1,0 +1,87 @@
+"""`tideover clean`."""
+
+import math
+import time
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tideover import units
+from tideover.cli.options import (
+    DEFAULT_STORE,
+    StoredJobOption,
+    StoreOption,
+    TokenFileOption,
+    create_option,
+)
+from tideover.cli.status import open_job
+from tideover.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from tideover.node.client import JobClient
+
+
+def clean_job(
+    store: StoreOption = DEFAULT_STORE,
+    job: StoredJobOption = None,
+    deletes_final_state: Annotated[
+        bool, typer.Option("--final-state", help="Also delete a finished job's last checkpoint.")
+    ] = False,
+    logs_older_than: Annotated[
+        float | None,
+        create_option(
+            "DURATION", units.parse_duration, "Also delete the ranks' logs of at least this age."
+        ),
+    ] = None,
+    deletes_job: Annotated[
+        bool,
+        typer.Option("--delete-job", help="Delete the whole job, with its output and its state."),
+    ] = False,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="List what would be deleted.")
+    ] = False,
+    token_file: TokenFileOption = None,
+) -> None:
+    """Delete what a finished job no longer needs. Its output, final state and logs stay."""
+    from tideover.store.rank_logs import list_expired_directories
+    from tideover.store.retention import list_obsolete_directories
+
+    job_name, client = open_job(store, job, token_file)
+    verb = "would delete" if is_dry_run else "deleted"
+    if deletes_job:
+        _delete_job(store, job_name, client, is_dry_run=is_dry_run)
+        print(f"{verb} the job {job_name!r}, with its output")
+        return
+    tail, job_id = client.read_tail(), client.job.job_id
+    if deletes_final_state and tail.kind != "finish":
+        raise ConfigurationError(
+            f"--final-state needs a finished job, but {job_name!r} is running or can be resumed; "
+            "nothing was changed. --delete-job deletes a job that is not running."
+        )
+    directories = list_obsolete_directories(
+        client.store, job_id, tail, keeps_final_state=not deletes_final_state
+    )
+    if logs_older_than is not None:
+        end_time = time.time() - logs_older_than if logs_older_than else math.inf
+        directories += list_expired_directories(client.store, job_id, end_time)
+    for directory in directories:
+        if not is_dry_run:
+            client.store.delete_prefix(directory)
+        print(f"{verb} {job_name}/{directory}/")
+    if tail.kind != "finish":
+        print(f"the job {job_name!r} is running or can be resumed, so its state is kept")
+    elif not directories:
+        print("nothing to delete")
+
+
+def _delete_job(location: str, job_name: str, client: "JobClient", *, is_dry_run: bool) -> None:
+    from tideover.cluster.job_lock import lock_job
+    from tideover.cluster.preparation import discard_job
+
+    with lock_job(location, job_name):
+        if client.is_running():
+            raise ConfigurationError(
+                f"the job {job_name!r} is running; nothing was changed. Run `tideover stop` first."
+            )
+        if not is_dry_run:
+            discard_job(client.store)

@@ -1,0 +1,90 @@
+"""`tideover logs`."""
+
+import math
+import sys
+import time
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tideover.cli.console import print_message
+from tideover.cli.options import (
+    DEFAULT_STORE,
+    StoredJobOption,
+    StoreOption,
+    TokenFileOption,
+    create_count_option,
+    create_option,
+    parse_positive_duration,
+)
+from tideover.cli.status import open_job
+from tideover.errors import ConfigurationError, StoreError
+
+if TYPE_CHECKING:
+    from tideover.node.client import JobClient
+    from tideover.store.rank_logs import LogRecord, RankLogReader
+
+FOLLOW_PERIOD_SECONDS = 0.5
+# The nodes write their last lines after the record of the job's end.
+LAST_LINES_SECONDS = 3.0
+
+
+def show_logs(
+    store: StoreOption = DEFAULT_STORE,
+    job: StoredJobOption = None,
+    rank: Annotated[
+        list[int] | None,
+        create_count_option("RANK", 0, "Show only this rank. Repeatable.", show_default="all"),
+    ] = None,
+    is_following: Annotated[
+        bool, typer.Option("--follow", "-f", help="Show new lines until the job ends.")
+    ] = False,
+    since: Annotated[
+        float | None,
+        create_option("DURATION", parse_positive_duration, "Show only lines this recent."),
+    ] = None,
+    shows_repeats: Annotated[
+        bool, typer.Option("--repeats", help="Also show the lines of repeated steps.")
+    ] = False,
+    token_file: TokenFileOption = None,
+) -> None:
+    """Show what the ranks printed, with rollbacks marked."""
+    from tideover.node.log_formatter import LogFormatter
+    from tideover.store.rank_logs import RankLogReader
+
+    _, client = open_job(store, job, token_file)
+    rank_count = client.job.group_count * client.job.group_size
+    if rank and max(rank) >= rank_count:
+        raise ConfigurationError(f"--rank {max(rank)}: the job has the ranks 0 to {rank_count - 1}")
+    start_time = 0.0 if since is None else max(0.0, time.time() - since)
+    reader = RankLogReader(client.store, client.job.job_id, rank or (), start_time)
+    formatter = LogFormatter(shows_repeats=shows_repeats)
+    with open(sys.stdout.fileno(), "wb", closefd=False) as output:
+        for record in _follow(client, reader) if is_following else reader.read_new_records():
+            if record is None:
+                output.flush()
+            else:
+                output.write(formatter.format_record(record))
+        output.write(formatter.format_partial_lines())
+
+
+def _follow(client: "JobClient", reader: "RankLogReader") -> Iterator["LogRecord | None"]:
+    """Yield the records, and None before each wait."""
+    end_time = math.inf if client.read_tail().outcome is None else 0.0
+    is_store_failing = False
+    while True:
+        try:
+            is_last = time.monotonic() >= end_time
+            yield from reader.read_new_records()
+            if is_last:
+                return
+            if client.read_tail().outcome is not None:
+                end_time = min(end_time, time.monotonic() + LAST_LINES_SECONDS)
+            is_store_failing = False
+        except StoreError as error:
+            if not is_store_failing:
+                print_message(f"waiting for the store: {error}")
+            is_store_failing = True
+        yield None
+        time.sleep(FOLLOW_PERIOD_SECONDS)

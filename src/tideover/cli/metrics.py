@@ -1,0 +1,53 @@
+"""`tideover metrics`."""
+
+import signal
+from typing import Annotated
+
+import typer
+
+from tideover.cli.options import (
+    DEFAULT_STORE,
+    StoredJobOption,
+    StoreOption,
+    TokenFileOption,
+    parse_listen_address,
+)
+from tideover.cli.status import open_job
+from tideover.errors import ConfigurationError
+
+DEFAULT_ADDRESS = "127.0.0.1:9464"
+
+
+def serve_metrics(
+    context: typer.Context,
+    store: StoreOption = DEFAULT_STORE,
+    job: StoredJobOption = None,
+    listen: Annotated[
+        str, typer.Option(metavar="HOST:PORT", help="Where to listen. Port 0 is any free port.")
+    ] = DEFAULT_ADDRESS,
+    token_file: TokenFileOption = None,
+) -> None:
+    """Serve a job's Prometheus metrics until SIGINT or SIGTERM, and print their URL."""
+    from prometheus_client import CollectorRegistry, start_http_server
+
+    from tideover.node.metrics import JobCollector
+
+    # A configured `listen` is the agents' address, and would expose the metrics to the network.
+    source = context.get_parameter_source("listen")
+    address = listen if source is not None and source.name == "COMMANDLINE" else DEFAULT_ADDRESS
+    host, port = parse_listen_address(address)
+    job_name, client = open_job(store, job, token_file)
+    client.read_status()  # A missing or wrong token is an error now, not a gap in the metrics.
+    registry = CollectorRegistry()
+    registry.register(JobCollector(job_name, client))
+    try:
+        server, _ = start_http_server(port, host, registry)
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {address}: {error.strerror}") from error
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        print(f"http://{address.rpartition(':')[0]}:{server.server_port}/metrics", flush=True)
+        while True:
+            signal.pause()
+    except KeyboardInterrupt:
+        server.shutdown()

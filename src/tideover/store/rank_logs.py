@@ -1,0 +1,213 @@
+"""What the ranks printed, in immutable batches.
+
+A batch's key is `rank-logs/JOB_ID/MINUTE/TIME-RANKS-ID`. MINUTE is that of the write, so a follower
+lists only the last few. TIME is that of the first record, in milliseconds. RANKS is `LOW_HIGH`, or
+`all` if the batch has a marker, so a reader of one rank skips the others' batches.
+"""
+
+import heapq
+import itertools
+import math
+import secrets
+import threading
+import time
+from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from tideover.errors import CorruptDataError
+from tideover.store.base import Store
+
+MAX_BUFFERED_BYTES = 64 << 20
+MAX_CLOCK_SKEW_SECONDS = 60.0
+READER_THREAD_COUNT = 16
+_RECORD_OVERHEAD_BYTES = 32
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`time` is in seconds since the Unix epoch, on the writer's clock."""
+
+    time: float
+
+
+class OutputLines(_Record, frozen=True, tag=0):
+    """Whole lines of standard output. `first_index` counts the earlier lines of `step`."""
+
+    rank: int
+    step: int
+    first_index: int
+    lines: list[bytes]
+
+
+class ErrorText(_Record, frozen=True, tag=1):
+    """Bytes of standard error, which may begin and end inside a line."""
+
+    rank: int
+    text: bytes
+
+
+class Marker(_Record, frozen=True, tag=2):
+    """A message of the runtime that concerns every rank's log, such as a rollback."""
+
+    text: str
+
+
+LogRecord = OutputLines | ErrorText | Marker
+
+_decoder = msgspec.msgpack.Decoder(list[LogRecord])
+
+
+class RankLogWriter:
+    """Buffers records. All methods are thread-safe.
+
+    Attributes:
+        buffered_bytes: The approximate size of the records that no batch has yet.
+    """
+
+    def __init__(self, store: Store, job_id: str) -> None:
+        self.buffered_bytes = 0
+        self._store = store
+        self._prefix = _get_prefix(job_id)
+        self._records: list[LogRecord] = []
+        self._dropped_bytes = 0
+        self._records_lock = threading.Lock()
+        self._flush_lock = threading.Lock()
+        self._pending_batch: tuple[str, bytes] | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether `flush` has nothing to write or to wait for."""
+        return not (self._records or self._pending_batch or self._flush_lock.locked())
+
+    def add(self, record: LogRecord) -> None:
+        """Buffer `record`, or drop it if the store is far behind. Never waits for the store."""
+        texts = record.lines if isinstance(record, OutputLines) else [record.text]
+        byte_count = _RECORD_OVERHEAD_BYTES + len(texts) + sum(map(len, texts))
+        with self._records_lock:
+            if self.buffered_bytes < MAX_BUFFERED_BYTES or isinstance(record, Marker):
+                self._records.append(record)
+                self.buffered_bytes += byte_count
+            else:
+                self._dropped_bytes += byte_count
+
+    def flush(self) -> None:
+        """Write every record added so far. After a `StoreError` the next call writes them."""
+        with self._flush_lock:
+            self._write_pending_batch()
+            with self._records_lock:
+                records, self._records, self.buffered_bytes = self._records, [], 0
+                dropped_bytes, self._dropped_bytes = self._dropped_bytes, 0
+            if dropped_bytes:
+                text = f"about {dropped_bytes} bytes are missing: the store did not keep up"
+                records.append(Marker(time.time(), text))
+            if records:
+                self._pending_batch = _create_batch_name(records), msgspec.msgpack.encode(records)
+                self._write_pending_batch()
+
+    def _write_pending_batch(self) -> None:
+        """A failed write may still take effect. Its retry has the same name, in any minute."""
+        if self._pending_batch:
+            name, data = self._pending_batch
+            self._store.put(f"{self._prefix}/{_get_minute(time.time())}/{name}", data)
+            self._pending_batch = None
+
+
+class RankLogReader:
+    """Merges the batches of all writers by time.
+
+    Args:
+        ranks: The ranks to read; all if it is empty.
+        start_time: Earlier records are skipped.
+    """
+
+    def __init__(
+        self, store: Store, job_id: str, ranks: Collection[int] = (), start_time: float = 0.0
+    ) -> None:
+        self._store = store
+        self._prefix = _get_prefix(job_id)
+        self._ranks = frozenset(ranks)
+        self._start_time = start_time
+        self._listed_at: float | None = None
+        self._read_names: set[str] = set()
+        self._heap: list[tuple[float, int, LogRecord]] = []
+        self._serials = itertools.count()
+
+    def read_new_records(self) -> Iterator[LogRecord]:
+        """Yield the records that earlier calls have not. It can be called again after an error."""
+        now = time.time()
+        keys = {key.rpartition("/")[2]: key for key in self._list_keys(now)}
+        self._read_names.intersection_update(keys)
+        names = sorted(filter(self._has_selected_rank, keys.keys() - self._read_names))
+        with ThreadPoolExecutor(READER_THREAD_COUNT) as executor:
+            for start in range(0, len(names), 2 * READER_THREAD_COUNT):
+                window = names[start : start + 2 * READER_THREAD_COUNT]
+                contents = executor.map(self._store.get, (keys[name] for name in window))
+                for name, data in zip(window, contents, strict=True):
+                    yield from self._pop_records(int(name.partition("-")[0]) / 1000)
+                    self._push_records(keys[name], data)
+                    self._read_names.add(name)
+        yield from self._pop_records(math.inf)
+        self._listed_at = now
+
+    def _list_keys(self, now: float) -> list[str]:
+        if self._listed_at is None and not self._start_time:
+            return self._store.list_keys(self._prefix)
+        if self._listed_at is None:
+            first_minute = _get_minute(self._start_time)
+            minutes = _list_minutes(self._store, self._prefix)
+            minutes = [minute for minute in minutes if minute >= first_minute]
+        else:
+            first_minute = _get_minute(self._listed_at - MAX_CLOCK_SKEW_SECONDS)
+            minutes = list(range(first_minute, _get_minute(now + MAX_CLOCK_SKEW_SECONDS) + 1))
+        return [key for item in minutes for key in self._store.list_keys(f"{self._prefix}/{item}")]
+
+    def _has_selected_rank(self, name: str) -> bool:
+        low, _, high = name.split("-")[1].partition("_")
+        return not (self._ranks and high) or any(
+            int(low) <= rank <= int(high) for rank in self._ranks
+        )
+
+    def _push_records(self, key: str, data: bytes | None) -> None:
+        try:
+            records = _decoder.decode(data) if data is not None else []
+        except msgspec.DecodeError as error:
+            raise CorruptDataError(f"{key} is not a valid log batch: {error}") from error
+        latest_time = 0.0
+        for record in records:
+            latest_time = max(latest_time, record.time)  # A clock that steps back reorders nothing.
+            is_selected = (
+                isinstance(record, Marker) or not self._ranks or record.rank in self._ranks
+            )
+            if is_selected and record.time >= self._start_time:
+                heapq.heappush(self._heap, (latest_time, next(self._serials), record))
+
+    def _pop_records(self, end_time: float) -> Iterator[LogRecord]:
+        while self._heap and self._heap[0][0] < end_time:
+            yield heapq.heappop(self._heap)[2]
+
+
+def list_expired_directories(store: Store, job_id: str, end_time: float) -> list[str]:
+    """Return the directories of the batches that were all written before `end_time`."""
+    prefix = _get_prefix(job_id)
+    return [
+        f"{prefix}/{item}" for item in _list_minutes(store, prefix) if item + 1 <= end_time / 60
+    ]
+
+
+def _create_batch_name(records: list[LogRecord]) -> str:
+    ranks = [record.rank for record in records if not isinstance(record, Marker)]
+    rank_range = f"{min(ranks)}_{max(ranks)}" if len(ranks) == len(records) else "all"
+    return f"{int(records[0].time * 1000):013d}-{rank_range}-{secrets.token_hex(8)}"
+
+
+def _list_minutes(store: Store, prefix: str) -> list[int]:
+    return [int(name) for name in store.list_directories(prefix) if name.isdecimal()]
+
+
+def _get_minute(seconds: float) -> int:
+    return int(seconds // 60)
+
+
+def _get_prefix(job_id: str) -> str:
+    return f"rank-logs/{job_id}"

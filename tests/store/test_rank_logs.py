@@ -1,0 +1,83 @@
+import time
+
+import pytest
+
+from tideover.errors import CorruptDataError, StoreError
+from tideover.node.log_formatter import LogFormatter
+from tideover.store import rank_logs
+from tideover.store.location import open_store
+from tideover.store.rank_logs import ErrorText, Marker, OutputLines, RankLogReader, RankLogWriter
+
+
+@pytest.fixture
+def log_store(tmp_path):
+    return open_store(str(tmp_path), "job", create=True)
+
+
+def write_batch(store, *records):
+    writer = RankLogWriter(store, "id")
+    for record in records:
+        writer.add(record)
+    writer.flush()
+
+
+def read_lines(store, *arguments, shows_repeats=False):
+    formatter = LogFormatter(shows_repeats=shows_repeats)
+    records = RankLogReader(store, "id", *arguments).read_new_records()
+    text = b"".join(map(formatter.format_record, records)) + formatter.format_partial_lines()
+    return text.decode().splitlines()
+
+
+def test_batches_are_merged_by_time_and_repeats_are_dropped(log_store):
+    write_batch(log_store, Marker(3, "rolled back to step 7"))
+    write_batch(log_store, ErrorText(2, 1, b"one\ntw"), ErrorText(2.5, 1, b"o"))
+    write_batch(log_store, OutputLines(1, 0, 7, 0, [b"a"]), OutputLines(4, 0, 7, 0, [b"a", b"b"]))
+    marker, errors = (
+        "[tideover] rolled back to step 7",
+        ["[rank 1 stderr] one", "[rank 1 stderr] two"],
+    )
+    assert read_lines(log_store) == ["[rank 0] a", *errors, marker, "[rank 0] b"]
+    assert read_lines(log_store, [1]) == [*errors, marker]
+    assert read_lines(log_store, (), 3.5) == ["[rank 0] a", "[rank 0] b"]
+    assert read_lines(log_store, shows_repeats=True).count("[rank 0] a") == 2
+
+
+def test_follower_yields_each_record_once(log_store):
+    reader = RankLogReader(log_store, "id")
+    for index in range(3):
+        write_batch(log_store, record := Marker(time.time(), str(index)))
+        assert list(reader.read_new_records()) == [record]
+    assert not list(reader.read_new_records())
+
+
+def test_write_that_failed_but_took_effect_is_read_once(log_store, monkeypatch):
+    put, writer = log_store.put, RankLogWriter(log_store, "id")
+
+    def put_and_fail(key, data):
+        put(f"rank-logs/id/1/{key.rpartition('/')[2]}", data)
+        raise StoreError("timed out")
+
+    writer.add(ErrorText(1, 0, b"first\n"))
+    with monkeypatch.context() as patch, pytest.raises(StoreError):
+        patch.setattr(log_store, "put", put_and_fail)
+        writer.flush()
+    writer.add(ErrorText(2, 0, b"second\n"))
+    writer.flush()
+    assert read_lines(log_store) == ["[rank 0 stderr] first", "[rank 0 stderr] second"]
+
+
+def test_full_buffer_drops_text_and_says_so(log_store, monkeypatch):
+    monkeypatch.setattr(rank_logs, "MAX_BUFFERED_BYTES", 1)
+    write_batch(log_store, ErrorText(1, 0, b"kept\n"), ErrorText(2, 0, b"dropped\n"))
+    kept, marker = read_lines(log_store)
+    assert kept == "[rank 0 stderr] kept"
+    assert "bytes are missing" in marker
+
+
+def test_corrupt_batch_is_named_only_if_its_ranks_are_read(log_store):
+    write_batch(log_store, ErrorText(1, 5, b"text\n"))
+    [key] = log_store.list_keys("")
+    log_store.put(key, b"garbage")
+    assert read_lines(log_store, [4]) == []
+    with pytest.raises(CorruptDataError, match=key):
+        read_lines(log_store)
