@@ -26,6 +26,7 @@ from tideover.node.supervisor_messages import (
     Continue,
     EntryRecorded,
     ErrorTextPrinted,
+    LinesBatch,
     LinesPrinted,
     RequestStop,
     StatusChanged,
@@ -62,7 +63,7 @@ class Observer:
     def handle_stop(self) -> None:
         """Called once, when the job is told to stop or has ended."""
 
-    async def handle_lines(self, lines: LinesPrinted) -> None:
+    async def handle_lines(self, *batch: LinesPrinted) -> None:
         """Called for each batch of printed lines, repeats included."""
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
@@ -301,9 +302,9 @@ class Cluster:
                     self._handle_entry(node, entry)
                 case StatusChanged(status) if self._is_coordinator(node):
                     self._handle_status(status)
-                case LinesPrinted():
+                case LinesBatch(items):
                     for observer in self._observers:
-                        await observer.handle_lines(message)
+                        await observer.handle_lines(*items)
                 case ErrorTextPrinted():
                     for observer in self._observers:
                         await observer.handle_error_text(message)

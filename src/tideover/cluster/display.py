@@ -87,8 +87,9 @@ class Display(Observer):
             self._progress_line_time = time.monotonic()
             self.show_message(describe_progress(status))
 
-    async def handle_lines(self, lines: LinesPrinted) -> None:
-        self._output.add(b"".join(line + b"\n" for line in self._line_filter.filter(lines)))
+    async def handle_lines(self, *batch: LinesPrinted) -> None:
+        lines = [line for item in batch for line in self._line_filter.filter(item)]
+        self._output.add(b"\n".join([*lines, b""]))
         await self._output.wait_for_space()
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:

@@ -18,8 +18,9 @@ class LogObserver(Observer):
     def handle_entry(self, entry: history.AnyEntry) -> None:
         self._recorder.handle_entry(entry)
 
-    async def handle_lines(self, lines: LinesPrinted) -> None:
-        self._recorder.add_lines(lines)
+    async def handle_lines(self, *batch: LinesPrinted) -> None:
+        for lines in batch:
+            self._recorder.add_lines(lines)
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
         self._recorder.add_error_text(text)

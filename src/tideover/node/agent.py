@@ -163,6 +163,8 @@ class Agent:
         self._is_poll_scheduled = False
         if self._outcome.done():
             return
+        # No rollback prints the lines before a reported capture again.
+        self._reporter.flush_lines()
         for item in self._node.poll(time.monotonic()):
             if isinstance(item, history.Entry):
                 self._record(item)

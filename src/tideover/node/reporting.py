@@ -26,6 +26,7 @@ from tideover.store.event_log import EventLogWriter
 
 EVENT_FLUSH_SECONDS = 1.0
 MAX_LINE_BATCH_BYTES = 1 << 20
+LINES_OVERHEAD_BYTES = 64
 
 _decoder: msgspec.msgpack.Decoder[messages.FromSupervisor] = msgspec.msgpack.Decoder(
     messages.FromSupervisor
@@ -39,7 +40,10 @@ class Reporter(Protocol):
         """Add an entry to the event log."""
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
-        """Pass on a rank's lines. They survive this node once the call has returned."""
+        """Pass on a rank's lines."""
+
+    def flush_lines(self) -> None:
+        """Return when the lines so far have left this node."""
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         """Pass on a rank's standard error."""
@@ -64,6 +68,8 @@ class SupervisedReporter:
         self._connection = connection
         self._handle_request = handle_request
         self._breakpoints: tuple[Phase, ...] = ()
+        self._lines: list[messages.LinesPrinted] = []
+        self._line_bytes = 0
 
     def record(self, entry: AnyEntry) -> None:
         self._send(messages.EntryRecorded(entry))
@@ -73,15 +79,17 @@ class SupervisedReporter:
                 pass
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
-        start = byte_count = 0
-        for end, line in enumerate(lines.lines, start=1):
-            byte_count += len(line) + 5
-            if byte_count >= MAX_LINE_BATCH_BYTES or end == len(lines.lines):
-                batch = lines.lines[start:end]
-                self._send(
-                    messages.LinesPrinted(lines.rank, lines.step, lines.first_index + start, batch)
-                )
-                start, byte_count = end, 0
+        if not self._lines:
+            asyncio.get_running_loop().call_soon(self.flush_lines)
+        self._lines.append(lines)
+        self._line_bytes += sum(map(len, lines.lines)) + len(lines.lines) + LINES_OVERHEAD_BYTES
+        if self._line_bytes >= MAX_LINE_BATCH_BYTES:
+            self.flush_lines()
+
+    def flush_lines(self) -> None:
+        if self._lines:
+            batch, self._lines, self._line_bytes = messages.LinesBatch(self._lines), [], 0
+            self._send(batch)
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         self._send(text)
@@ -94,7 +102,7 @@ class SupervisedReporter:
         self._connection.setblocking(True)  # uvloop makes a polled descriptor non-blocking.
 
     async def flush(self) -> None:
-        pass
+        self.flush_lines()
 
     def _receive_available(self) -> None:
         # A breakpoint may have consumed the message that made the socket readable.
@@ -116,6 +124,7 @@ class SupervisedReporter:
         return message
 
     def _send(self, message: messages.ToSupervisor) -> None:
+        self.flush_lines()
         try:
             self._connection.sendall(encode_frame(message))
         except ConnectionError:
@@ -148,6 +157,9 @@ class StandaloneReporter:
         with contextlib.suppress(OSError):  # A closed pipe must not end the node.
             sys.stdout.buffer.writelines(line + b"\n" for line in self._filter.filter(lines))
             sys.stdout.buffer.flush()
+
+    def flush_lines(self) -> None:
+        pass
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         self._logs.add_error_text(text)

@@ -31,6 +31,12 @@ class LinesPrinted(SupervisorMessage, frozen=True):
     lines: list[bytes]
 
 
+class LinesBatch(SupervisorMessage, frozen=True):
+    """Many steps' lines. With a message for each, the launcher would fall behind fast steps."""
+
+    items: list[LinesPrinted]
+
+
 class ErrorTextPrinted(SupervisorMessage, frozen=True):
     """Bytes that `rank` wrote to standard error. They may begin and end inside a line."""
 
@@ -84,11 +90,6 @@ class Continue(SupervisorMessage, frozen=True):
 
 
 ToSupervisor = (
-    EntryRecorded
-    | LinesPrinted
-    | ErrorTextPrinted
-    | StatusChanged
-    | AgentFailed
-    | BreakpointReached
+    EntryRecorded | LinesBatch | ErrorTextPrinted | StatusChanged | AgentFailed | BreakpointReached
 )
 FromSupervisor = DeliverNotice | RequestStop | SetPartition | SetBreakpoints | Continue
