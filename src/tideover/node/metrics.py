@@ -52,7 +52,6 @@ class JobCollector(Collector):
                 yield self._create_gauge(name, help_text, value)
         for name, help_text, count in (
             ("sudden_losses", "Losses without a notice.", tail.sudden_loss_count),
-            ("running_seconds", "Time under a coordinator.", tail.observed_seconds),
             ("elections", "Coordinators that were elected.", tail.ballot[0]),
         ):
             counter = CounterMetricFamily(f"tideover_{name}", help_text, labels=["job_name"])

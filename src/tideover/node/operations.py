@@ -13,6 +13,7 @@ from tideover.units import format_duration
 
 MIN_POLL_SECONDS = 0.05
 MAX_POLL_SECONDS = 1.0
+JOIN_SECONDS = 1.0
 # Several times what an election takes with the default --failure-timeout.
 COORDINATOR_TIMEOUT_SECONDS = 60.0
 
@@ -74,7 +75,8 @@ class Operation:
                 continue
             members = {member.id: member for member in status.nodes}
             # A coordinator that has just started may not have met every node.
-            if node_id not in members and node is None and status.state != "recovering":
+            is_absent = node_id not in members and status.state != "recovering"
+            if is_absent and node is None and self._answered_at - self._started_at > JOIN_SECONDS:
                 raise ConfigurationError(
                     f"the job has no node {node_id!r}; `tideover status` lists its nodes"
                 )
@@ -83,9 +85,13 @@ class Operation:
             try:
                 request = DrainRequest(is_cancelled)
                 self._client.call_node(node.id, node.address, request, bool)
-            except OSError:
-                if node_id not in members and not is_cancelled:
+            except OSError as error:
+                if is_absent and is_cancelled:
+                    raise TideoverError(f"{node_id} has already left the job") from None
+                if is_absent:
                     return
+                if not isinstance(error, ConnectionError):  # Otherwise the agent is exiting.
+                    self._show_once(f"{node_id} does not answer at {node.address}; retrying")
             else:
                 if is_cancelled:
                     return
