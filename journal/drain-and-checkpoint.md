@@ -27,4 +27,8 @@ A running flush is not abandoned for a request, because periodic requests could 
 ## Checks
 
 Three simulator seeds in 23 have these operations, alone or among other faults. The residues are those that no
-formerly failing seed has, so those seeds keep their scenarios. Seeds 0 to 2,999 passed.
+formerly failing seed has, so those seeds keep their scenarios.
+
+Seeds 3140 and 3756 repeated steps in a scenario that forbids it: a drain used the only spare, and the last node was then
+reclaimed during a store outage. No protocol can save that state, so the scenario was wrong. Those that rely on a ready
+spare now get only checkpoint requests, and still forbid every loss.

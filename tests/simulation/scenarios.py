@@ -118,6 +118,9 @@ def generate_scenario(seed):
     if generator.random() < 0.3:
         outage = Fault(0, "capacity_outage", duration=generator.choice([0, 8, 60]))
         return replace(scenario, faults=(outage, *operations), forbidden_counts=LOSS_COUNTS)
+    if scenario.forbidden_counts and scenario.faults[0].kind == "store_outage":
+        # Without the store only a ready spare prevents a loss, and a drain would use it up.
+        operations = tuple(item for item in operations if item.kind == "save_request")
     return replace(scenario, faults=scenario.faults + operations)
 
 
