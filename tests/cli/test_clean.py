@@ -1,4 +1,5 @@
 import time
+from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -62,6 +63,14 @@ def test_unfinished_job_keeps_its_state(state):
     with pytest.raises(ConfigurationError, match="needs a finished job"):
         list_deleted_keys(store, "--final-state")
     assert list_deleted_keys(store, "--logs-older-than", "1h") == {OLD_LOG}
+
+
+def test_configuration_cannot_delete_a_job(run_command):
+    store = create_job("finished")
+    keys = store.list_keys("")
+    Path("tideover.toml").write_text("clean-delete-job = true\n")
+    assert "only on the command line" in run_command("clean").stderr
+    assert store.list_keys("") == keys
 
 
 def test_delete_job_deletes_everything():

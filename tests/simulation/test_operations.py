@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.simulation.scenarios import LOSS_COUNTS, Fault
+from tests.simulation.run import run_scenario
+from tests.simulation.scenarios import LOSS_COUNTS, Fault, generate_scenario
 from tests.simulation.test_scenarios import SEED_COUNT, list_counts, run_seeds, select_entries
 from tideover.protocol import history
 
@@ -60,6 +61,10 @@ def test_notice_takes_the_only_spare_from_a_drain():
     ):
         assert "node-1" not in list_dismissed_ids(world)
         assert not select_entries(world, history.CapacityChanged)
+
+
+def test_drain_of_the_coordinator_does_not_turn_a_pause_into_a_rollback():
+    run_scenario(generate_scenario(25864))
 
 
 def test_drain_does_not_wait_for_ever_for_a_slow_shadow():

@@ -19,7 +19,6 @@ DEFAULT_ADDRESS = "127.0.0.1:9464"
 
 
 def serve_metrics(
-    context: typer.Context,
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     listen: Annotated[
@@ -32,10 +31,7 @@ def serve_metrics(
 
     from tideover.node.metrics import JobCollector
 
-    # A configured `listen` is the agents' address, and would expose the metrics to the network.
-    source = context.get_parameter_source("listen")
-    address = listen if source is not None and source.name == "COMMANDLINE" else DEFAULT_ADDRESS
-    host, port = parse_listen_address(address)
+    host, port = parse_listen_address(listen)
     job_name, client = open_job(store, job, token_file)
     client.read_status()  # A missing or wrong token is an error now, not a gap in the metrics.
     registry = CollectorRegistry()
@@ -43,10 +39,10 @@ def serve_metrics(
     try:
         server, _ = start_http_server(port, host, registry)
     except OSError as error:
-        raise ConfigurationError(f"cannot listen on {address}: {error.strerror}") from error
+        raise ConfigurationError(f"cannot listen on {listen}: {error.strerror}") from error
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        print(f"http://{address.rpartition(':')[0]}:{server.server_port}/metrics", flush=True)
+        print(f"http://{listen.rpartition(':')[0]}:{server.server_port}/metrics", flush=True)
         while True:
             signal.pause()
     except KeyboardInterrupt:

@@ -38,8 +38,14 @@ class Drains:
         active = [item for item in draining if _is_dismissed(item)]
         staying = [item for item in members if not (item.is_quarantined or item in active)]
         counts = self._map.count_groups()
+        # A drain that began in a recovery could interrupt it with a change of coordinator.
+        is_running = self._map.header.state == "running"
         candidates = sorted(
-            (item for item in staying if item.state.is_draining),
+            (
+                item
+                for item in staying
+                if item.state.is_draining and (is_running or item.node_id in previous)
+            ),
             key=lambda item: (counts[item.node_id] > 0, item.node_id not in previous),
         )
         active += candidates[: max(0, len(staying) - context.parameters.group_count)]
