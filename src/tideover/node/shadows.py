@@ -24,12 +24,14 @@ from tideover.node.waves import close_stream
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import ShadowState, Source
 from tideover.rank import messages
-from tideover.rank.shadow_stream import CAPTURE_SECONDS, HEADER, FrameKind
+from tideover.rank.shadow_stream import HEADER, TIMINGS, FrameKind
 
 # A rank gets this many waves before the job holds, and this many more afterwards.
 MAX_WAVES_PER_RANK = 2
 # Shadows that have not caught up within this multiple of the waves' duration are not going to.
 CATCH_UP_FACTOR = 1.5
+# A wave starts only at a step boundary, so it should keep the link busy for this share of a step.
+STEP_SHARE = 0.8
 
 ShadowMessage = (
     messages.ShadowStarted
@@ -37,6 +39,14 @@ ShadowMessage = (
     | messages.ShadowSynchronized
     | messages.ShadowStopped
 )
+
+
+def compute_wave_size(
+    rank_count: int, step_seconds: float, capture_seconds: float, piece_seconds: float
+) -> int:
+    """Balance k waves' k captures against the 1/k of the transfer that they leave as lag."""
+    balanced_size = math.sqrt(rank_count * capture_seconds / piece_seconds)
+    return max(1, round(balanced_size), math.ceil(STEP_SHARE * step_seconds / piece_seconds))
 
 
 @dataclass
@@ -137,22 +147,19 @@ class Shadows:
                     await self._changed.wait()
 
     async def _run_wave(self, followers: list[_Follower]) -> None:
-        """Choose the next size: k waves cost k captures, and leave 1/k of the transfer as lag."""
         timings = [item for item in await gather_all(map(self._follow, followers)) if item]
         if timings:
-            wait_seconds, capture_seconds, transfer_seconds = map(max, zip(*timings, strict=True))
-            piece_seconds = transfer_seconds / len(timings)
-            balanced_size = math.sqrt(len(self._followers) * capture_seconds / piece_seconds)
-            # With long steps, smaller waves would leave the link idle until the next boundary.
-            self._wave_size = max(1, round(balanced_size), int(wait_seconds / piece_seconds))
+            step_seconds, capture_seconds, transfer_seconds = map(max, zip(*timings, strict=True))
+            self._wave_size = compute_wave_size(
+                len(self._followers), step_seconds, capture_seconds, transfer_seconds / len(timings)
+            )
 
     async def _follow(self, follower: _Follower) -> tuple[float, float, float] | None:
-        """Start one shadow. Return the seconds until its capture, of it, and of its transfer."""
+        """Start one shadow. Return the seconds of a step, of its capture and of its transfer."""
         context, source, rank = self._context, self._start.source, follower.rank
         follower.remaining_waves -= 1
         follower.wave_id = wave_id = f"{self._start.shadow_id}/{next(self._wave_numbers)}"
         request = WaveRequest(source.instance_id, self._start.generation, wave_id, rank.rank)
-        start_time = time.monotonic()
         connection = await context.network.connect(source.node_id, source.address, request)
         follower.connection = connection
         kind, byte_count = HEADER.unpack(await self._receive(follower, HEADER.size))
@@ -176,8 +183,8 @@ class Shadows:
             self._fetches.remove(fetch)
             for unused_buffer in fetch.buffers.values():
                 context.cache.pool.release(unused_buffer)
-        (capture_seconds,) = CAPTURE_SECONDS.unpack(payload)
-        return captured_time - start_time, capture_seconds, time.monotonic() - captured_time
+        step_seconds, capture_seconds = TIMINGS.unpack(payload)
+        return step_seconds, capture_seconds, time.monotonic() - captured_time
 
     async def _receive(self, follower: _Follower, byte_count: int) -> bytes:
         """Read through a duplicate, so that `cancel` can close the socket meanwhile."""

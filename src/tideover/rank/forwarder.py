@@ -9,7 +9,8 @@ import time
 from tideover.comm.links import RingLink
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.shadow_stream import CAPTURE_SECONDS, HEADER, FrameKind
+from tideover.rank.shadow_stream import HEADER, TIMINGS, FrameKind
+from tideover.rank.shared_words import STEP_NANOSECONDS
 from tideover.rank.stepper import Stepper
 from tideover.rank.write_detector import WriteDetector, find_open_outside_file
 
@@ -94,7 +95,8 @@ class Forwarder:
             return
         self.is_active = True
         self._backlog_bound_bytes = max(MIN_BACKLOG_BOUND_BYTES, piece.byte_count)
-        self._send(FrameKind.CAPTURED, CAPTURE_SECONDS.pack(time.monotonic() - start_time))
+        step_seconds = self._link.words[STEP_NANOSECONDS] / 1e9
+        self._send(FrameKind.CAPTURED, TIMINGS.pack(step_seconds, time.monotonic() - start_time))
 
     def run_step(self) -> None:
         """Run a step, and forward what it received."""

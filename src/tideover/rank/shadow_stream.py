@@ -8,7 +8,7 @@ import enum
 import struct
 
 HEADER = struct.Struct("<BQ")  # The kind, and the size of the payload.
-CAPTURE_SECONDS = struct.Struct("<d")
+TIMINGS = struct.Struct("<dd")  # The seconds of a step and of the capture.
 
 
 class FrameKind(enum.IntEnum):
