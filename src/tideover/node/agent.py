@@ -252,6 +252,7 @@ class Agent:
                 capture_seconds=max((item.captures.pause_seconds for item in instances), default=0),
                 transfer_seconds=self._transfers.transfer_seconds,
                 free_memory_bytes=free_bytes,
+                log_share=self._ranks.log_share,
             )
             self._submit(events.Sampled(self._ranks.sample(), measurements))
             is_timing = self._node.coordinator is not None

@@ -43,6 +43,13 @@ class RankSupervisor:
         self._stalled_since: dict[tuple[str, int], float | None] = {}
         self._has_reserved = False
 
+    @property
+    def log_share(self) -> float:
+        """The highest of the instances, or 0 under a simulated link cap, which logs bypass."""
+        if self._context.settings.link_bytes_per_second is not None:
+            return 0.0
+        return max((instance.log_share for instance in self.instances.values()), default=0.0)
+
     def reserve_buffers(self, group_bytes: int) -> None:
         """Allocate a spare's buffers in the background, once, for pieces of equal size."""
         if self._has_reserved or not group_bytes:

@@ -213,13 +213,18 @@ class Progress(Value, frozen=True):
 
 
 class Measurements(Value, frozen=True):
-    """The latest costs that one node measured; 0 where it has no measurement."""
+    """The latest costs that one node measured; 0 where it has no measurement.
+
+    Attributes:
+        log_share: The size of one step's receive logs over that of the group's bundle.
+    """
 
     step_seconds: float = 0.0
     setup_seconds: float = 0.0
     capture_seconds: float = 0.0
     transfer_seconds: float = 0.0
     free_memory_bytes: int = 0
+    log_share: float = 0.0
 
 
 class NodeState(Value, frozen=True):

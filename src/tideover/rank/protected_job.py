@@ -54,7 +54,8 @@ class ProtectedJob(Job):
         self._pins = Pins(link, limit)
         # The limit stays at a cut until all ranks have captured, but does not bind one that has.
         self._passed_limit = NO_LIMIT
-        self._has_reported_end = self._is_measurement_due = False
+        self._has_reported_end = False
+        self._is_measurement_due = True
 
     def start_setup(self, log_descriptor: int) -> None:
         """Prepare for the program's first line."""

@@ -18,7 +18,7 @@ IN_FLIGHT_BALANCE = 2
 STEP_NANOSECONDS = 3
 WAVE_COUNT = 4  # Written by the agent: the number of wave requests that it has sent.
 LEAD_STEPS = 5  # The whole steps before a cut in which the rank should have its capture request.
-LOG_BYTES = 6  # The size of the receive log of the step after the last capture.
+LOG_BYTES = 6  # The size of the receive log of the first live step, or the one after a capture.
 
 _WORDS_PER_LINE = 8
 

@@ -14,6 +14,8 @@ WAVE_TIME_FACTOR = 1.2
 # Forwarding competes with the job for the link and the cores. Once that has cost this share of a
 # stop-and-copy, the job holds instead of waiting for the shadows any longer.
 SLOWDOWN_BUDGET = 0.5
+# Receive logs that take more of the link than this make a live takeover the slower method.
+MAX_LINK_SHARE = 0.5
 
 
 @dataclass
@@ -131,6 +133,11 @@ class Shadows:
             return False
         # The job waits for the shadow's last step, the captures and the digests.
         stall_seconds = costs.step_seconds + 3 * costs.capture_seconds
-        wave_seconds = WAVE_TIME_FACTOR * costs.transfer_seconds + 2 * costs.step_seconds
-        is_faster = stall_seconds < costs.transfer_seconds and not self._is_forwarding_too_slow
-        return method == "live" or (is_faster and wave_seconds < spare_seconds)
+        log_seconds = owner.measurements.log_share * costs.transfer_seconds
+        link_share = log_seconds / costs.step_seconds if costs.step_seconds else 0.0
+        if method == "live" or link_share > MAX_LINK_SHARE or self._is_forwarding_too_slow:
+            return method == "live"
+        # On average, half of the logs share the link with the waves.
+        transfer_seconds = costs.transfer_seconds / (1 - link_share / 2)
+        wave_seconds = WAVE_TIME_FACTOR * transfer_seconds + 2 * costs.step_seconds
+        return stall_seconds < costs.transfer_seconds and wave_seconds < spare_seconds
