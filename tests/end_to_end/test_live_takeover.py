@@ -80,17 +80,20 @@ def test_state_outside_the_state_stops_the_job_at_its_start(job):
 
 def test_a_shadow_that_falls_behind_is_replaced_by_a_copy(job):
     start_blocked_takeover(job, start_model(job))
-    wait_until(
-        lambda: any(
-            entry.source.startswith("node") and entry.time > notice.time and entry.group == 0
-            for notice in job.read_events(history.NoticeReceived)
+
+    def has_copied_the_hold():
+        notices = job.read_events(history.NoticeReceived)
+        hold_ids = {
+            capture.checkpoint_id
             for capture in job.read_events(history.Captured)
+            if capture.is_hold and notices and capture.time > notices[0].time
+        }
+        return any(
+            entry.source.startswith("node") and entry.group == 0 and entry.checkpoint_id in hold_ids
             for entry in job.read_events(history.BundleHeld)
-            if capture.is_hold and capture.checkpoint_id == entry.checkpoint_id
-            if capture.time > notice.time
-        ),
-        "the copy",
-    )
+        )
+
+    wait_until(has_copied_the_hold, "the copy")
     (job.directory / "block-shadows").unlink()
 
     summary = finish_and_compare(job)

@@ -8,10 +8,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from tideover.listener import create_listener
 from tideover.node.buffers import BufferPool, get_capacity
 from tideover.node.control import ControlConnections
 from tideover.node.handshake import Credentials
-from tideover.node.network import Network, create_listener
+from tideover.node.network import Network
 from tideover.node.rank_supervisor import RankSupervisor
 from tideover.node.tasks import Tasks
 from tideover.protocol import events

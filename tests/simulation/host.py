@@ -40,6 +40,7 @@ class Host:
         self._measurements = Measurements(
             step_seconds=world.scenario.step_seconds,
             free_memory_bytes=world.scenario.free_memory_bytes,
+            log_share=world.scenario.log_share,
         )
         self.record(
             history.NodeStarted(index, self.failure_domain, world.parameters.max_loss_seconds)

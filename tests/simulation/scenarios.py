@@ -84,6 +84,7 @@ class Scenario:
     boot_seconds: float = 1.0
     write_probability: float = 0.0
     replay_time_factor: float = 0.7
+    log_share: float = 0.0
     message_delay_seconds: float = 0.01
     store_latency_seconds: float = 0.03
     poll_seconds: float = 0.45

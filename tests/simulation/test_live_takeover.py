@@ -32,6 +32,19 @@ def test_method_follows_the_setting_and_the_costs(method, transfer_seconds, expe
     assert list_methods(worlds) == [expected] * 2
 
 
+@pytest.mark.parametrize(("log_share", "expected"), [(0.3, "live"), (0.4, "copy")])
+def test_logs_that_would_take_over_half_of_the_link_select_the_copy(log_share, expected):
+    worlds = run_seeds(
+        Fault(6, "reclaim", "node-1", 12),
+        step_seconds=0.4,
+        transfer_seconds=0.6,
+        log_share=log_share,
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=2,
+    )
+    assert list_methods(worlds) == [expected] * 2
+
+
 def test_ranks_that_write_files_get_their_state_at_the_hold():
     worlds = run_seeds(
         Fault(6, "reclaim", "node-1", 12),

@@ -71,7 +71,10 @@ def stop_job(
     if record.kind == "finish":
         print("the job has finished")
     else:
-        print(f"the job has stopped, and resumes from step {stored.step if stored else 0}")
+        print(
+            f"the job has stopped, and resumes from step {stored.step if stored else 0}; "
+            "agents that have a run id need a new --run-id"
+        )
 
 
 def _create_operation(

@@ -12,6 +12,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, ProgramError, TideoverError
+from tideover.listener import create_listener
 from tideover.node import requests, supervisor_messages
 from tideover.node.buffers import BufferPool
 from tideover.node.bundles import BundleCache
@@ -20,7 +21,7 @@ from tideover.node.context import NodeContext
 from tideover.node.control import ControlConnections
 from tideover.node.fork_server import ForkServer
 from tideover.node.handshake import Credentials
-from tideover.node.network import Network, create_listener
+from tideover.node.network import Network
 from tideover.node.output_files import Publications
 from tideover.node.peer_transfer import send_pieces
 from tideover.node.program import compute_identity, describe_differences

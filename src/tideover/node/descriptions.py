@@ -20,6 +20,8 @@ def describe_entry(entry: history.AnyEntry) -> str | None:
             return f"{entry.node_id} received a notice of {format_duration(entry.notice_seconds)}"
         case history.NoticeExpired():
             return f"{entry.node_id} outlived its notice"
+        case history.DrainChanged():
+            return f"{entry.node_id} is {'' if entry.is_draining else 'no longer '}draining"
         case history.TakeoverFinished():
             return (
                 f"{entry.target_id} took over from {entry.source_id} at step {entry.step} "

@@ -9,7 +9,6 @@ from typing import TypeVar
 
 import msgspec
 
-from tideover.listener import create_listener as create_listener
 from tideover.node.framing import encode_frame, receive_frame
 from tideover.node.handshake import Credentials
 from tideover.node.partition import Partition
