@@ -26,18 +26,17 @@ class EventIndex:
         lifetimes: (start time, end time) of each agent. Without a recorded exit or kill, the end
             is the time of its last entry.
         end_times: The time of each recorded exit or kill, by node id.
+        last_times: The time of each writer's last entry, by node id.
     """
 
     def __init__(self, entries: Sequence[Entry]) -> None:
         self.entries = entries
         self._entries_by_type = group_by(entries, type)
-        self.end_times: dict[str, float] = {}
-        for entry in reversed(entries):
-            if isinstance(entry, NodeKilled):
-                self.end_times[entry.member_id] = entry.time
-            elif isinstance(entry, NodeExited):
-                self.end_times[entry.node_id] = entry.time
-        last_times = {entry.node_id: entry.time for entry in entries} | self.end_times
+        ends = [(entry.time, entry.member_id) for entry in self.select(NodeKilled)]
+        ends += [(entry.time, entry.node_id) for entry in self.select(NodeExited)]
+        self.end_times = {node_id: time for time, node_id in sorted(ends, reverse=True)}
+        self.last_times = {entry.node_id: entry.time for entry in entries}
+        last_times = self.last_times | self.end_times
         self.lifetimes = {
             entry.node_id: (entry.time, max(entry.time, last_times[entry.node_id]))
             for entry in self.select(NodeStarted)

@@ -56,6 +56,8 @@ class Losses(msgspec.Struct, frozen=True, kw_only=True):
     capacity_seconds: float
     checkpoint_seconds: float
     interruptions: list[Interruption]
+    downtimes: list[Interval]
+    capacity_waits: list[Interval]
 
 
 class IntervalSet:
@@ -63,6 +65,10 @@ class IntervalSet:
 
     def __init__(self) -> None:
         self._bounds: list[float] = []
+
+    def list_intervals(self) -> list[Interval]:
+        """Return the disjoint intervals in ascending order."""
+        return list(zip(self._bounds[::2], self._bounds[1::2], strict=True))
 
     def get_overlap(self, start: float, end: float) -> float:
         """Return the length of the part of [start, end] that is in the set."""
@@ -91,7 +97,7 @@ def compute_losses(index: EventIndex) -> Losses:
     downtimes = _find_downtimes(index)
     downtime_seconds = sum(counted.add(*downtime) for downtime in downtimes)
     startup_seconds = sum(
-        counted.add(start, _find_next(resume_times, start, last_time))
+        counted.add(start, find_next_time(resume_times, start, last_time))
         for start in [first_time, *(end for _, end in downtimes)]
     )
     capacity_seconds = 0.0
@@ -109,10 +115,13 @@ def compute_losses(index: EventIndex) -> Losses:
         capacity_seconds=capacity_seconds,
         checkpoint_seconds=checkpoint_seconds,
         interruptions=interruptions,
+        downtimes=downtimes,
+        capacity_waits=capacity.list_intervals(),
     )
 
 
-def _find_next(times: list[float], start: float, default: float) -> float:
+def find_next_time(times: list[float], start: float, default: float) -> float:
+    """Return the first of the sorted `times` that is at least `start`, or `default`."""
     position = bisect.bisect_left(times, start)
     return times[position] if position < len(times) else default
 
@@ -120,7 +129,7 @@ def _find_next(times: list[float], start: float, default: float) -> float:
 def _find_downtimes(index: EventIndex) -> list[Interval]:
     start_times = [entry.time for entry in index.select(NodeStarted)]
     intervals = [
-        (entry.time, _find_next(start_times, entry.time, entry.time))
+        (entry.time, find_next_time(start_times, entry.time, entry.time))
         for entry in index.select(JobEnded)
         if entry.outcome.state != "finished"
     ]
@@ -133,7 +142,7 @@ def _find_capacity_waits(index: EventIndex, resume_times: list[float]) -> list[I
     # A coordinator that is lost during a wait never records its end.
     end_times = sorted(resume_times + [entry.time for entry in changes if not entry.is_waiting])
     waits = [
-        (entry.time - entry.waited_seconds, _find_next(end_times, entry.time, last_time))
+        (entry.time - entry.waited_seconds, find_next_time(end_times, entry.time, last_time))
         for entry in changes
         if entry.is_waiting
     ]
@@ -159,7 +168,7 @@ def _find_interruptions(
         position_times.setdefault(capture.checkpoint_id, capture.time - capture.pause_seconds)
     samples = [entry for entry in index.select(StepReached) if entry.step_seconds > 0]
     step_seconds = statistics.median(entry.step_seconds for entry in samples) if samples else 0.0
-    reached_steps = _list_reached_steps(index)
+    reached_steps = list_reached_steps(index)
     interruptions = []
     generations: set[Epoch] = set()
     previous_time = -math.inf
@@ -196,7 +205,7 @@ def _find_interruptions(
     return interruptions, hold_seconds
 
 
-def _list_reached_steps(index: EventIndex) -> list[tuple[float, int]]:
+def list_reached_steps(index: EventIndex) -> list[tuple[float, int]]:
     """Return (time, step) for every entry that shows how far the ranks had come."""
     return sorted(
         [(entry.time, entry.step) for entry in index.select(StepReached)]

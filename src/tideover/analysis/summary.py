@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import msgspec
 
 from tideover.analysis.event_index import EventIndex
-from tideover.analysis.losses import Interruption, compute_losses
+from tideover.analysis.lifetimes import estimate_lifetimes
+from tideover.analysis.losses import Interruption, Losses, compute_losses
 from tideover.protocol.history import (
     Entry,
     FaultInjected,
@@ -64,17 +65,21 @@ def summarize(entries: Sequence[Entry], state: str) -> Summary:
     if not entries:
         return Summary(state=state)
     index = EventIndex(entries)
-    losses = compute_losses(index)
+    return summarize_index(index, compute_losses(index), state)
+
+
+def summarize_index(index: EventIndex, losses: Losses, state: str) -> Summary:
+    """Like `summarize`, for a caller that has a non-empty `index` and its `losses`."""
     records = index.select(RecordAppended)
     recovery_counts = Counter(entry.kind for entry in index.select(RecoveryFinished))
     takeovers = [item for item in losses.interruptions if item.kind == "takeover"]
     recoveries = [item for item in losses.interruptions if item.kind == "recovery"]
     return Summary(
         state=state,
-        elapsed_seconds=entries[-1].time - entries[0].time - losses.downtime_seconds,
+        elapsed_seconds=index.entries[-1].time - index.entries[0].time - losses.downtime_seconds,
         startup_seconds=losses.startup_seconds,
         finish_seconds=losses.finish_seconds,
-        node_seconds=sum(end - start for start, end in index.lifetimes.values()),
+        node_seconds=sum(item.end - item.start for item in estimate_lifetimes(index).values()),
         checkpoint_count=len({entry.checkpoint_id for entry in records if entry.kind == "commit"}),
         takeover_count=len(index.select(TakeoverFinished)),
         rollback_count=recovery_counts["rollback"],
