@@ -1,0 +1,1 @@
+"""Renders the history of a job as one self-contained HTML page."""

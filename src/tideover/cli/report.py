@@ -1,0 +1,69 @@
+"""`tideover report`."""
+
+import contextlib
+import gc
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
+from tideover.cli.status import find_only_job
+from tideover.errors import ConfigurationError
+
+
+def report(
+    store: StoreOption = DEFAULT_STORE,
+    job: StoredJobOption = None,
+    output: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE",
+            help="The page to write. Only an earlier report is overwritten.",
+            show_default="JOB-report.html",
+        ),
+    ] = None,
+    token_file: TokenFileOption = None,
+) -> None:
+    """Write a job's progress, nodes, time lost and problems as one HTML page."""
+    from tideover.analysis.report.page import SIGNATURE, render_page
+    from tideover.job_token import load_token
+    from tideover.node.client import query_status, read_stored_status
+    from tideover.store.event_log import read_events
+    from tideover.store.location import open_store
+
+    token = load_token(token_file)
+    job_name = find_only_job(store) if job is None else job
+    job_store = open_store(store, job_name, token)
+    path = output or Path(f"{job_name}-report.html")
+    _check_output_file(path, SIGNATURE.encode())
+    stored_status, live_status = read_stored_status(job_store), None
+    if token is not None:
+        # The default token can be another job's, and the store alone is enough for a report.
+        with contextlib.suppress(ConfigurationError):
+            live_status = query_status(job_store, token)
+    # Entries form no cycles, and collections among millions of them take a fifth of the time.
+    gc.disable()
+    entries = read_events(job_store)
+    page = render_page(job_name, live_status or stored_status, entries, live_status is not None)
+    try:
+        path.write_text(page, encoding="utf-8", errors="backslashreplace")
+    except OSError as error:
+        raise ConfigurationError(f"cannot write --output {path}: {error.strerror}") from error
+    print(path)
+
+
+def _check_output_file(path: Path, signature: bytes) -> None:
+    """Raise unless `path` is new, empty or starts with `signature`."""
+    if not os.path.isdir(path.parent):
+        raise ConfigurationError(f"--output {path}: the directory {path.parent} does not exist")
+    if not os.path.exists(path):
+        return
+    if path.is_file():
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            if file.read(len(signature)) in (b"", signature):
+                return
+    raise ConfigurationError(
+        f"--output {path} exists and is not a tideover report; delete it or name another file"
+    )
