@@ -15,6 +15,7 @@ from tideover.cli import (
     logs,
     metrics,
     operations,
+    report,
     run,
     status,
     store,
@@ -40,6 +41,7 @@ app.command("stop")(operations.stop_job)
 app.command("metrics")(metrics.serve_metrics)
 app.command("clean")(clean.clean_job)
 app.command()(check.check)
+app.command()(report.report)
 app.add_typer(store.app, name="store")
 
 
