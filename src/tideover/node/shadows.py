@@ -30,6 +30,8 @@ from tideover.rank.shadow_stream import HEADER, TIMINGS, FrameKind
 MAX_WAVES_PER_RANK = 2
 # Shadows that have not caught up within this multiple of the waves' duration are not going to.
 CATCH_UP_FACTOR = 1.5
+# The same as a multiple of their lag: a shadow gains its primary's waiting time, a tenth of a step.
+CATCH_UP_LAGS = 10
 # A wave starts only at a step boundary, so it should keep the link busy for this share of a step.
 STEP_SHARE = 0.8
 
@@ -78,7 +80,7 @@ class Shadows:
         self._lent = lent
         self._followers = [_Follower(rank) for rank in ranks]
         self._wave_numbers = itertools.count()
-        self._wave_size = 1
+        self._wave_size, self._lag_seconds = 1, 0.0
         self._fetches: set[PeerFetch] = set()
         self._changed = asyncio.Event()
         self._state: ShadowState = "starting"
@@ -137,7 +139,9 @@ class Shadows:
                 self._fail(f"rank {waiting[0].rank.rank} could not be captured")
             now = time.monotonic()
             if self._state == "starting":
-                ready_time = now + CATCH_UP_FACTOR * (now - start_time)
+                ready_time = now + min(
+                    CATCH_UP_FACTOR * (now - start_time), CATCH_UP_LAGS * self._lag_seconds
+                )
                 self._submit("running")
             has_caught_up = all(item.has_caught_up for item in self._followers if item.wave_id)
             if self._state == "running" and (has_caught_up or now >= ready_time):
@@ -150,6 +154,7 @@ class Shadows:
         timings = [item for item in await gather_all(map(self._follow, followers)) if item]
         if timings:
             step_seconds, capture_seconds, transfer_seconds = map(max, zip(*timings, strict=True))
+            self._lag_seconds = max(self._lag_seconds, step_seconds, transfer_seconds)
             self._wave_size = compute_wave_size(
                 len(self._followers), step_seconds, capture_seconds, transfer_seconds / len(timings)
             )
