@@ -201,3 +201,42 @@ These small programs gave the right result:
 | 12 | `random.seed(None)` is covered. A child process's draws cannot be, and the guarantees say so. |
 | 13 | Kept: a clear error is better than case 2's wrong result. The guarantees point to `tempfile`. |
 | 14 | `--ignore-divergence` resumes such a job, and the error names it. |
+
+## Fourth check
+
+The check was repeated on commit `c7bf835`, which adds the operating commands, the CPU feature check and the
+scheduling of first copies. All jobs shared ten overloaded cores. The audits used `--steps 1600`.
+
+| Run | Step reports | Committed bundles verified | Result |
+|---|---|---|---|
+| Seed 41 | 53,331 | 2,815 | No promise violated, but exit code 1; see below |
+| Seed 42, `--takeover live` | 54,625 | 2,880 | No violation |
+| Seed 43, `--link-bandwidth 20MB/s` | 54,883 | 1,940 | No violation |
+| Simulator, seeds 8400000 to 8401499 | | | No failure |
+
+Seed 41's P2 report is the audit's error. A paused coordinator woke and started an append at an index that its
+successor had filled, and `check_loads` took that for the record's start. The rollback used the newest commit.
+
+Cases 11 to 14 behave as described above. Seven jobs with random operating commands under faults gave the
+uninterrupted files and logs, and under notices alone `stop` and a resume repeated no step. `clean` deleted nothing
+that a job needed. The measured step and the object reductions changed no result.
+
+### New violations
+
+| | Case | Effect | Cause |
+|---|---|---|---|
+| 15 | A 12 s notice with no replacement, for a node whose bundle is 21 times the others' and takes 1.9 s to copy | 570 steps are repeated, in 2 of 2 runs; likewise on `bd5af37` | `transfer_seconds` is the shortest recent sample, which a small bundle sets. The last hold starts 1.6 s before the deadline. |
+| 16 | The same with two notices and one spare | Steps are repeated in 7 of 10 runs, and 4 fall back to before the notice; on `bd5af37`, 5 and 0 of 6 | The estimate drops when the first node leaves, which releases the hold. The next hold replaces an attempt whose bundles are all on safe nodes. |
+| 17 | A resume with another `PYTHONHASHSEED`, or with 4 BLAS threads instead of 2 at `x86-64-v2` | Another result, with exit code 0 | Neither variable is compared. The BLAS sample reveals only some thread counts. |
+| 18 | `random.seed` in a numba function | `TypingError` with no fault | Case 12's fix replaces the function after numba has registered the original |
+| 19 | The coordinator gets a notice after `stop` was interrupted | The job runs on, although the request should stay in force | The request lives only on that node |
+| 20 | `checkpoint` or `stop` while a node is silent | Exit code 0 with step 17 or 15, called after step 157 or 177 | After the rollback any commit counts. The documentation promises all earlier work. |
+| 21 | Nothing reads the launcher's standard error for 20 s while ranks write to it | Live nodes count as lost, and all ranks are relaunched; not on `bd5af37` | The agent forwards the text with a blocking write in its event loop |
+
+### Tests that changed
+
+| Change | Verdict |
+|---|---|
+| No drains in lossless store outages | The test was wrong, but the new one is weaker. Of 158 such scenarios below seed 24,000, 155 passed with their drains. The other 3 pass with more spares, which would keep that coverage. |
+| The simulated rank reports `has_missed_cut` | As strict: the assertions are unchanged, and both cases fail without the restart |
+| The spare's reservation | As strict: both new limits catch a mutation. No case covers a reservation of one bundle. |
