@@ -19,8 +19,8 @@ interruption, and commits to 20,000.
 
 ## Measurements
 
-`python -m tests.report.histories DIRECTORY GROUPS` generates the fleet's history, in which GROUPS
-groups record each checkpoint. Store on tmpfs in 7,200 batches; 32 shared cores, load average 21.
+These predate the changes in the next section. In the fleet's history (`tests/report/histories.py`),
+GROUPS groups record each checkpoint. Store on tmpfs in 7,200 batches; 32 shared cores, load average 21.
 
 | GROUPS | Entries | Command | Peak memory | Page |
 |---|---|---|---|---|
@@ -34,13 +34,49 @@ The profile at 1.3 million entries is flat: reading 3.1 s, losses 1.8 s, index 1
 Disabling the cycle collector, alone and alternately, gave 6.8, 7.9 and 8.4 s against 10.6, 9.1 and
 10.2 s.
 
-## Open: the event log's volume
+## The event log's volume
 
-`read_events` holds every entry in memory and fetches the batches one at a time. Hand-started agents
-write up to one batch per node and second, so a real fleet has at least 14 million of them (1,000
-nodes times 14,000 checkpoints). That is projected at 40 minutes from a directory (0.17 ms each,
-under the profiler) and days from S3. Concurrent reads would help a small job. A fleet needs
-compaction of the batches, and a reader that drops the per-bundle entries.
+Hand-started agents write up to one batch per node and second: about 15 million in five days on
+1,000 nodes. The reader fetched them one at a time and kept every entry.
+
+- **Merging.** A writer's log is a byte stream, and a key names a byte range of it. Every 32 segments
+  the writer creates one with all their bytes, from memory, and then deletes them. That segment is
+  merged again until it has 256 KiB. This runs beside the flush, so it delays no entry.
+- **Crashes and readers.** After a crash, ranges overlap, and a reader takes each byte once. If a
+  segment has vanished or the listing has a gap, it lists that writer again. The newest segment is
+  never merged, so a listing that misses a merged one shows a gap. At worst a reader gets a prefix of
+  a running writer's entries.
+- **Condensing.** Dropping the per-bundle entries is not enough, since a third of the log is
+  `Captured`. `condense_entries` also keeps only the first and the slowest capture of a checkpoint
+  without a hold. Summary and page were identical in 89 simulated scenarios and at 64 groups below.
+- An agent that leaves a job that goes on writes no `--summary`.
+
+Not built: ranges of batch numbers, with which a reader cannot cut a merged segment at the point that
+it has reached; a merge by the coordinator, which would read every batch and need fencing; compression.
+
+`tideover report` on `python -m tests.report.histories STORE GROUPS`, which has a writer per node and
+one step sample per checkpoint. "Before" is the old reader on unmerged batches. 32 shared cores, load
+average 7 to 34; MinIO on loopback. Measured, unless marked.
+
+| GROUPS, entries | Store | Before | After |
+|---|---|---|---|
+| 64, 2.9 million | objects | 1,053,806 | 18,964 |
+| | tmpfs | 95.5, 91.4, 76.3 s; 1.33 GB | 26.7, 27.2, 27.8 s; 0.31 GB |
+| | MinIO | 37 to 48 minutes (projected from 63.9, 49.3, 53.4 s for 23,393 batches) | 20.3, 17.2, 15.7 s; 0.33 GB |
+| 1,000, 44 million | objects | 15 million (projected) | 89,858, with 8.0 GB |
+| | directory | 20 minutes and 20 GB (projected) | 248 s; 3.4 GB (once, on disk) |
+| | MinIO | 9 to 11 hours (projected) | 4 to 5 minutes (projected) |
+
+The runs alternated with an earlier version of "after", which used `isinstance` and took 29.9, 31.3 and
+33.0 s on tmpfs and 19.8, 21.7 and 20.1 s on MinIO. Merging alone gives the object counts, and
+condensing alone the memory: 409,239 entries remain at 64 groups.
+
+The 32 reader threads are a loss on tmpfs, where they contend for the interpreter lock: reading takes
+14 s against 5 to 8 s with one thread. They stay for remote stores: at 30 ms per request, one thread
+would need 45 minutes for 89,858 objects (projected).
+
+Open: `check`, and a launcher that resumes a job, still hold every entry. Each agent with `--summary`
+reads the whole log when the job ends.
 
 ## What the screenshots and real runs corrected
 

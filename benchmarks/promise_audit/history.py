@@ -15,6 +15,19 @@ def read_log(job_directory: Path) -> list[dict]:
     return [json.loads(path.read_text()) for path in sorted(job_directory.glob("log/*/*.json"))]
 
 
+def read_events(job_directory: Path) -> list[dict]:
+    """Return the events of a job without a running writer, by time. Segments can overlap."""
+    lines = {}
+    for path in job_directory.glob("events/**/*.jsonl"):
+        stream, _, byte_range = path.stem.partition(".")
+        offset = int(byte_range.partition("-")[0] or 0)
+        for line in path.read_bytes().splitlines(keepends=True):
+            lines[path.parent, stream, offset] = line
+            offset += len(line)
+    events = [json.loads(lines[key]) for key in sorted(lines)]
+    return sorted(events, key=lambda event: event["time"])
+
+
 def get_subject(record: dict) -> dict:
     """Return the commit that a commit or revoke record names, or {} if it retired at once."""
     commits = record.get("commits", []) + record.get("revoked", [])
@@ -24,9 +37,7 @@ def get_subject(record: dict) -> dict:
 def check_history(job_directory: Path, notes: list[str]) -> Iterator[str]:
     """Yield the violations. What cannot be verified is added to `notes`."""
     log = read_log(job_directory)
-    paths = job_directory.glob("events/**/*.jsonl")
-    events = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
-    events.sort(key=lambda event: event["time"])
+    events = read_events(job_directory)
     if not events:
         yield f"no event log below {job_directory}, so nothing can be verified"
     if [record["index"] for record in log] != list(range(1, len(log) + 1)):

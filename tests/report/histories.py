@@ -1,8 +1,11 @@
-"""Synthetic histories. `python -m tests.report.histories DIRECTORY` stores that of a fleet."""
+"""Synthetic histories. `python -m tests.report.histories STORE GROUPS` stores that of a fleet."""
 
+import contextlib
+import gc
 import itertools
 import random
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from tideover.analysis.event_index import group_by
 from tideover.protocol import history
@@ -50,14 +53,15 @@ def generate_fleet_history(logged_group_count, sample_step_count=1):
             time, step = time + sample_step_count, step + sample_step_count
             record(history.StepReached, time, hosts[0], hosts[0], 0, step, 1.0)
         time, position = time + 0.6, f"1-0-{index}"
+        has_reclaim = index >= 5 and generator.random() <= (CHECKPOINT_SECONDS + 1) / 154
         for group in logged_groups:
             host = hosts[group]
-            record(history.Captured, time, host, host, group, position, step, False, 0.6)
+            record(history.Captured, time, host, host, group, position, step, has_reclaim, 0.6)
             record(history.BundleHeld, time, host, position, group, "0" * 32, "capture")
             record(history.BundleReleased, time, host, f"1-0-{index - 1}", group, False)
         level = "store" if index % 150 == 0 else "memory"
         record(history.RecordAppended, time, hosts[0], index, "commit", position, step, level)
-        if index < 5 or generator.random() > (CHECKPOINT_SECONDS + 1) / 154:
+        if not has_reclaim:
             continue
         group = generator.randrange(NODE_COUNT)
         source, target = hosts[group], start_node(time - 100)
@@ -91,7 +95,8 @@ def write_job(directory, job_name, entries, outcome):
         format_version=FORMAT_VERSION, job_id="id", group_count=1, group_size=1, identity={}
     )
     tail = log.append(Record(index=0, kind="job", job=job))
-    log.append(tail.with_outcome(outcome))
+    if outcome:
+        log.append(tail.with_outcome(outcome))
     writer = EventLogWriter(store, "launcher")
     for batch in group_by(entries, lambda entry: entry.time // 60).values():
         for entry in batch:
@@ -99,7 +104,36 @@ def write_job(directory, job_name, entries, outcome):
         writer.flush()
 
 
+class MemoryStore(dict):
+    """The part of `Store` that an `EventLogWriter` uses."""
+
+    create = dict.setdefault
+    delete = dict.pop
+
+    def batch_writes(self):
+        return contextlib.nullcontext(self)
+
+
+def create_agent_logs(entries):
+    """Return the objects that remain if each node flushes every second and merges its segments."""
+    objects = MemoryStore()
+    for node_id, node_entries in group_by(entries, lambda entry: entry.node_id).items():
+        writer = EventLogWriter(objects, node_id)
+        for _, batch in itertools.groupby(node_entries, lambda entry: int(entry.time)):
+            for entry in batch:
+                writer.add(entry)
+            writer.flush()
+        writer.merge_segments()
+    return objects
+
+
 if __name__ == "__main__":
-    fleet_entries = generate_fleet_history(int(sys.argv[2]) if sys.argv[2:] else 20)
-    write_job(sys.argv[1], "fleet", fleet_entries, Outcome("finished"))
-    print(f"{len(fleet_entries)} entries")
+    gc.disable()
+    fleet_entries = generate_fleet_history(int(sys.argv[2]), CHECKPOINT_SECONDS)
+    write_job(sys.argv[1], "fleet", [], Outcome("finished"))
+    logs = create_agent_logs(fleet_entries)
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(open_store(sys.argv[1], "fleet").put, logs, logs.values()))
+    print(
+        f"{len(fleet_entries)} entries, {len(logs)} objects, {sum(map(len, logs.values()))} bytes"
+    )

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.run import list_entries_of_separate_machines, run_scenario
 from tests.simulation.scenarios import Fault, Scenario, generate_scenario
+from tideover.analysis.condensing import condense_entries
 from tideover.analysis.event_index import EventIndex
 from tideover.analysis.lifetimes import estimate_lifetimes
 from tideover.analysis.losses import compute_losses
@@ -107,3 +108,15 @@ def test_any_part_of_a_history_renders(seed):
         assert times == sorted(times)
         assert usage.seconds == pytest.approx(summarize(part, "running").node_seconds)
         assert usage.active_seconds <= usage.seconds + 1e-6
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_condensed_history_gives_the_same_summary_and_page(seed):
+    entries = list_entries_of_separate_machines(run_scenario(generate_scenario(seed)))
+    by_writer = sorted(entries, key=lambda entry: entry.node_id)
+    complete = sorted(by_writer, key=lambda entry: entry.time)
+    condensed = condense_entries(by_writer)
+    assert len(condensed) < len(complete)
+    assert summarize(condensed, "running") == summarize(complete, "running")
+    status = JobStatus(state="running")
+    assert render_page("job", status, condensed, True) == render_page("job", status, complete, True)

@@ -141,7 +141,7 @@ def agent(
         )
         exit_code = run_agent(settings, None)
     if options.summary:
-        _write_summary(options.summary, settings)
+        _write_summary(options.summary, settings, exit_code)
     raise typer.Exit(exit_code)
 
 
@@ -176,15 +176,22 @@ def _load_token(options: JobOptions) -> str:
     )
 
 
-def _write_summary(path: Path, settings: "NodeSettings") -> None:
+def _write_summary(path: Path, settings: "NodeSettings", exit_code: int) -> None:
+    """Write nothing if the job goes on: reading its log could outlast the deadline of a notice."""
+    from tideover.analysis.condensing import condense_entries
     from tideover.analysis.summary import summarize
     from tideover.cli.summary_file import write_summary_file
     from tideover.node.client import read_stored_status
-    from tideover.store.event_log import read_events
+    from tideover.node.main import EXIT_NOT_FINISHED
+    from tideover.store.event_log import iterate_events
     from tideover.store.location import open_store
 
     try:
         store = open_store(settings.store_location, settings.job_name, settings.token)
-        write_summary_file(path, summarize(read_events(store), read_stored_status(store).state))
+        state = read_stored_status(store).state
+        if exit_code == EXIT_NOT_FINISHED and state != "stopped":
+            print_message(f"--summary {path} was not written: this agent left before the job ended")
+        else:
+            write_summary_file(path, summarize(condense_entries(iterate_events(store)), state))
     except StoreError as error:  # The exit code must still tell a scheduler how the job stands.
         print_message(f"--summary {path} was not written: {error}")

@@ -8,7 +8,7 @@ from tideover.cluster.cluster import LAUNCHER_ID, Cluster, Observer
 from tideover.errors import StoreError
 from tideover.protocol import history
 from tideover.store.base import Store
-from tideover.store.event_log import EventLogWriter
+from tideover.store.event_log import MERGE_PERIOD_SECONDS, EventLogWriter
 
 FLUSH_PERIOD_SECONDS = 1.0
 
@@ -24,6 +24,7 @@ class EventRecorder(Observer):
 
     def handle_start(self, cluster: Cluster) -> None:
         cluster.start_task(self._flush_periodically())
+        cluster.start_task(self._merge_periodically())
 
     def handle_entry(self, entry: history.AnyEntry) -> None:
         self.has_job_ended |= isinstance(entry, history.JobEnded)
@@ -44,3 +45,8 @@ class EventRecorder(Observer):
         while True:
             await asyncio.sleep(FLUSH_PERIOD_SECONDS)
             await self.flush()
+
+    async def _merge_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(MERGE_PERIOD_SECONDS)
+            await asyncio.to_thread(self._writer.merge_segments)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import uvloop
 from msgspec.structs import replace
 
+from tideover.analysis.condensing import condense_entries
 from tideover.analysis.summary import Summary, summarize
 from tideover.cluster.cluster import Cluster, Observer
 from tideover.cluster.display import Display
@@ -32,7 +33,7 @@ from tideover.protocol.history import JobEnded
 from tideover.protocol.records import Outcome
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
-from tideover.store.event_log import read_events
+from tideover.store.event_log import iterate_events
 
 EXIT_GRACE_SECONDS = 3.0
 
@@ -48,8 +49,8 @@ class RunResult:
 
     def compute_summary(self) -> Summary:
         """Summarize the entries of this invocation."""
-        entries = [entry for entry in read_events(self.store) if entry.time >= self.start_time]
-        return summarize(entries, self.outcome.state)
+        entries = (entry for entry in iterate_events(self.store) if entry.time >= self.start_time)
+        return summarize(condense_entries(entries), self.outcome.state)
 
 
 def run_job(

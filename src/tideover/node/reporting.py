@@ -22,7 +22,7 @@ from tideover.protocol.history import AnyEntry, Phase, PhaseStarted
 from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
-from tideover.store.event_log import EventLogWriter
+from tideover.store.event_log import MERGE_PERIOD_SECONDS, EventLogWriter
 
 EVENT_FLUSH_SECONDS = 1.0
 MAX_LINE_BATCH_BYTES = 1 << 20
@@ -171,7 +171,9 @@ class StandaloneReporter:
         pass
 
     async def run(self) -> None:
-        await asyncio.gather(self._flush_events_periodically(), self._logs.run())
+        await asyncio.gather(
+            self._flush_events_periodically(), self._merge_events_periodically(), self._logs.run()
+        )
 
     async def flush(self) -> None:
         await asyncio.gather(self._flush_events(), self._logs.flush())
@@ -180,6 +182,11 @@ class StandaloneReporter:
         while True:
             await asyncio.sleep(EVENT_FLUSH_SECONDS)
             await self._flush_events()
+
+    async def _merge_events_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(MERGE_PERIOD_SECONDS)
+            await run_in_thread(self._writer.merge_segments)
 
     async def _flush_events(self) -> None:
         if self._has_entries:

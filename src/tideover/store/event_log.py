@@ -1,16 +1,47 @@
-"""The structured event log: JSON lines in numbered, immutable batches, per writer."""
+"""The structured event log: a stream of JSON lines per writer, stored as immutable segments.
 
+A segment's key names its byte range in the stream. Segments can overlap, since a writer creates a
+merged segment before it deletes the parts. A reader takes each byte once.
+"""
+
+import contextlib
+import functools
+import re
+import secrets
 import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import msgspec
 
-from tideover.errors import CorruptDataError
+from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.history import AnyEntry, Entry
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 
+MERGE_PERIOD_SECONDS = 10.0
+MERGE_SEGMENT_COUNT = 32
+FULL_SEGMENT_BYTES = 256 << 10
+"""A merged segment of at least this size is not merged again."""
+
 _PREFIX = "events"
+_KEY = re.compile(r"(.+?)(?:\.([0-9]+)-([0-9]+))?\.jsonl")
+_READ_THREAD_COUNT = 32
+_READ_WINDOW_SEGMENT_COUNT = 256
 _decoder: msgspec.json.Decoder[AnyEntry] = msgspec.json.Decoder(AnyEntry)
+
+
+class _Segment(NamedTuple):
+    """The bytes [start, end) of `stream`. A key without a range is a whole stream: `end` is 0."""
+
+    stream: str
+    start: int
+    end: int
+
+    @property
+    def key(self) -> str:
+        return self.stream + (f".{self.start:012d}-{self.end:012d}" if self.end else "") + ".jsonl"
 
 
 class EventLogWriter:
@@ -22,16 +53,19 @@ class EventLogWriter:
 
     def __init__(self, store: Store, writer_id: str, job_id: str | None = None) -> None:
         self._store = store
-        self._prefix = f"{_PREFIX}/{writer_id}" + (f"/{job_id}" if job_id else "")
+        self._stream = "/".join(filter(None, [_PREFIX, writer_id, job_id, secrets.token_hex(4)]))
         self._entries: list[Entry] = []
-        self._entries_lock = threading.Lock()
+        self._mergeable_segments: list[tuple[_Segment, bytes]] = []
+        self._buffer_lock = threading.Lock()
         self._flush_lock = threading.Lock()
-        self._batch_index = 0
+        self._offset = 0
         self._pending_batch = b""
+        self._merge_lock = threading.Lock()
+        self._obsolete_keys: list[str] = []
 
     def add(self, entry: Entry) -> None:
         """Buffer `entry`. Never waits for the store."""
-        with self._entries_lock:
+        with self._buffer_lock:
             self._entries.append(entry)
 
     def flush(self) -> None:
@@ -39,33 +73,91 @@ class EventLogWriter:
         with self._flush_lock:
             # A failed write may still take effect, so its batch is retried with the same bytes.
             self._write_pending_batch()
-            with self._entries_lock:
+            with self._buffer_lock:
                 entries, self._entries = self._entries, []
             self._pending_batch = msgspec.json.Encoder().encode_lines(entries)
             self._write_pending_batch()
 
+    def merge_segments(self) -> None:
+        """Replace small segments by larger ones. Never blocks `flush`.
+
+        A `StoreError` ends the call silently, and the next call continues.
+        """
+        with self._merge_lock, contextlib.suppress(StoreError):
+            # The newest segment stays, so that a listing that misses a merged one shows a gap.
+            while len(self._mergeable_segments) > MERGE_SEGMENT_COUNT:
+                with self._buffer_lock:
+                    parts = dict(self._mergeable_segments[:MERGE_SEGMENT_COUNT])
+                data = b"".join(parts.values())
+                merged = self._create_segment(min(parts).start, data)
+                is_full = len(data) >= FULL_SEGMENT_BYTES
+                with self._buffer_lock:
+                    self._mergeable_segments[: len(parts)] = [] if is_full else [(merged, data)]
+                self._obsolete_keys += [part.key for part in parts]
+            with self._store.batch_writes() as store:
+                while self._obsolete_keys:
+                    store.delete(self._obsolete_keys[-1])
+                    self._obsolete_keys.pop()
+
     def _write_pending_batch(self) -> None:
-        while self._pending_batch:
-            key = f"{self._prefix}/{self._batch_index:010d}.jsonl"
-            if self._store.create(key, self._pending_batch) == self._pending_batch:
-                self._pending_batch = b""
-                self._batch_index += 1
-            else:
-                # An earlier run used the same writer id.
-                batch_count = len(self._store.list_keys(self._prefix))
-                self._batch_index = max(self._batch_index + 1, batch_count)
+        if self._pending_batch:
+            segment = self._create_segment(self._offset, self._pending_batch)
+            with self._buffer_lock:
+                self._mergeable_segments.append((segment, self._pending_batch))
+            self._offset, self._pending_batch = segment.end, b""
+
+    def _create_segment(self, start: int, data: bytes) -> _Segment:
+        segment = _Segment(self._stream, start, start + len(data))
+        self._store.create(segment.key, data)
+        return segment
 
 
 def read_events(store: Store) -> list[AnyEntry]:
     """Return the entries of the job's writers by time. Equal times keep their writer's order."""
-    entries: list[AnyEntry] = []
+    return sorted(iterate_events(store), key=lambda entry: entry.time)
+
+
+def iterate_events(store: Store) -> Iterator[AnyEntry]:
+    """Yield the entries of one writer after another, each in the order in which it added them."""
     job = CommitLog(store).read_job()
-    for key in store.list_keys(_PREFIX):
-        job_ids = key.split("/")[2:-1]
-        if job and job_ids not in ([], [job.job_id]):
-            continue
-        try:
-            entries += _decoder.decode_lines(store.get(key) or b"")
-        except msgspec.DecodeError as error:
-            raise CorruptDataError(f"{key} is not a valid event log batch: {error}") from error
-    return sorted(entries, key=lambda entry: entry.time)
+    segments = [
+        segment
+        for segment in _list_segments(store, _PREFIX)
+        if not job or segment.stream.split("/")[2:-1] in ([], [job.job_id])
+    ]
+    with ThreadPoolExecutor(_READ_THREAD_COUNT) as executor:
+        for index in range(0, len(segments), _READ_WINDOW_SEGMENT_COUNT):
+            window = segments[index : index + _READ_WINDOW_SEGMENT_COUNT]
+            contents = executor.map(functools.partial(_read_segment, store), window)
+            for segment, data in zip(window, contents, strict=True):
+                try:
+                    yield from _decoder.decode_lines(data)
+                except msgspec.DecodeError as error:
+                    message = f"{segment.key} is not a valid event log segment: {error}"
+                    raise CorruptDataError(message) from error
+
+
+def _list_segments(store: Store, prefix: str) -> Iterator[_Segment]:
+    """Yield disjoint segments that cover each stream, including one for each gap in the listing."""
+    matches = filter(None, map(_KEY.fullmatch, store.list_keys(prefix)))
+    segments = [_Segment(match[1], int(match[2] or 0), int(match[3] or 0)) for match in matches]
+    offsets: dict[str, int] = {}
+    for segment in sorted(segments, key=lambda item: (item.stream, item.start, -item.end)):
+        offset = offsets.get(segment.stream, 0)
+        if segment.start > offset:
+            yield _Segment(segment.stream, offset, segment.start)
+        if segment.start >= offset:  # Otherwise it is a part of the previous segment.
+            yield segment
+            offsets[segment.stream] = segment.end
+
+
+def _read_segment(store: Store, segment: _Segment) -> bytes:
+    """Return the bytes of `segment`, from the segments that overlap it if it does not exist."""
+    if (data := store.get(segment.key)) is not None:
+        return data
+    stream, start, end = segment
+    return b"".join(
+        _read_segment(store, other)[max(0, start - other.start) : end - other.start]
+        for other in _list_segments(store, stream.rpartition("/")[0])
+        if other != segment and other.stream == stream and other.start < end and start < other.end
+    )
