@@ -102,11 +102,21 @@ def test_job_that_fails_after_a_loss_violates_p6(world):
     assert get_statuses(records, entries) == {"P6": "violated"}
 
 
-def test_command_prints_one_line_per_promise(world, tmp_path):
+def test_command_prints_each_promise_and_a_verdict(world, tmp_path):
     write_job(tmp_path, world.store.records, world.entries)
     result = run_check(tmp_path)
     assert result.returncode == 0
-    assert [line[:8] for line in result.stdout.splitlines()] == [f"P{i} kept:" for i in range(1, 7)]
+    *headings, _, verdict = [line for line in result.stdout.splitlines() if line[:1] != " "]
+    assert [line[:8] for line in headings] == [f"P{i} kept:" for i in range(1, 7)]
+    assert "bit-identical" in headings[2]
+    assert verdict == "Verdict: all promises kept"
+
+
+def test_command_does_not_report_unverifiable_promises_as_kept(world, tmp_path):
+    write_job(tmp_path, world.store.records, [])
+    result = run_check(tmp_path)
+    assert result.returncode == 0
+    assert "Verdict: no violation found; P1, P2, P3, P4, P5, P6 not verifiable" in result.stdout
 
 
 def test_command_fails_on_a_violation(world, tmp_path):
@@ -115,6 +125,7 @@ def test_command_fails_on_a_violation(world, tmp_path):
     assert result.returncode == 1
     assert result.stdout.startswith("P1 violated:")
     assert "violation: record 2 commits step" in result.stdout
+    assert result.stdout.splitlines()[-1].startswith("Verdict: P1")
 
 
 def test_command_names_a_missing_job(tmp_path):

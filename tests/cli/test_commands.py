@@ -3,13 +3,18 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from tests.cluster.fake_cluster import create_member, create_settings
 from tideover.cli.demo import StencilResult, find_differences
 from tideover.cli.status import format_status
 from tideover.cluster.job_lock import lock_job
+from tideover.errors import ConfigurationError
+from tideover.node.client import JobClient
 from tideover.node.cpu_features import probe_cpu_features
+from tideover.node.metrics import JobCollector
+from tideover.node.operations import resolve_node_id
 from tideover.node.program import Program
 from tideover.node.registration import describe_job, register_job
 from tideover.protocol.records import Outcome
@@ -69,15 +74,38 @@ def test_command_line_does_not_import_the_runtime():
 
 def test_status_table_lists_ranks_and_roles():
     nodes = (
-        create_member(0, (0, 1, 2, 6), replica_nodes=("node-1",), state_bytes=2000),
+        create_member(
+            0, (0, 1, 2, 6), replica_nodes=("node-1",), is_in_store=True, state_bytes=2000
+        ),
         create_member(1, incoming_ranks=(6,), seconds_to_deadline=90),
     )
     lines = format_status("[job]", JobStatus(state="running", nodes=nodes)).splitlines()
     assert [" ".join(line.split()) for line in (lines[0], *lines[-2:])] == [
         "Job [job]",
-        "node-0 100 domain 0-2,6 2 kB node-1 coordinator",
+        "node-0 100 domain 0-2,6 2 kB node-1,store coordinator",
         "node-1 101 domain spare - - receiving ranks 6, reclaimed in 1m 30s",
     ]
+
+
+def test_node_prefix_must_be_unique_and_not_end_inside_a_number():
+    node_ids = ["host3-1a", "host30-2b", "host40-3c"]
+    assert resolve_node_id("host3", node_ids) == "host3-1a"
+    assert resolve_node_id("host30-2b", node_ids) == "host30-2b"
+    with pytest.raises(ConfigurationError, match="several nodes; candidates: host3-1a, host30-2b"):
+        resolve_node_id("host", node_ids)
+    with pytest.raises(ConfigurationError, match=r"no node 'host4'; candidates: host40-3c$"):
+        resolve_node_id("host4", node_ids)
+
+
+@pytest.mark.usefixtures("run_command")
+def test_sudden_loss_counter_is_live_and_never_decreases(monkeypatch):
+    client = JobClient(create_finished_job("model"), None)
+    collector = JobCollector("model", client)
+    statuses = iter([JobStatus(state="recovering", sudden_loss_count=1), None])
+    monkeypatch.setattr(client, "query_status", lambda _: next(statuses))
+    for _ in range(2):
+        samples = {item.name: item.samples[0].value for item in collector.collect()}
+        assert samples["tideover_sudden_losses"] == 1
 
 
 def test_demo_reports_every_difference():

@@ -33,6 +33,7 @@ def test_agents_survive_a_reclaim_and_a_loss(job, store_kind):
     printer, source = find_agent(gated.find_node(status, 0)), gated.find_node(status, 1)
     gated.reclaim(job, source)
     assert find_agent(source).wait() == 75
+    assert f"{source.id} exits: the node has a reclaim notice" in find_agent(source).stderr
     agents.append(job.start_agent(*options, *ARGUMENTS))
     lost = gated.find_node(gated.wait_for_progress(job, source), 1)
     find_agent(lost).kill()

@@ -41,7 +41,7 @@ def test_local_cluster_is_saved_drained_stopped_and_resumed(job):
 
 def test_drain_waits_for_a_replacement_while_the_job_runs(job):
     arguments = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *gated.GATED_STENCIL]
-    agents = [job.start_agent(*arguments) for _ in range(2)]
+    agents = [job.start_agent("--node-id", f"host{index}", *arguments) for index in range(2)]
     node = gated.find_node(gated.wait_for_progress(job, is_committed=False, spare_count=0), 1)
     unknown = job.start_command("drain", "node-9")
     wrong_token = job.start_command("stop", TIDEOVER_TOKEN="another-token-of-valid-length")
@@ -49,16 +49,18 @@ def test_drain_waits_for_a_replacement_while_the_job_runs(job):
     assert "no node 'node-9'" in unknown.stderr
     assert "wrong token" in wrong_token.stderr
 
-    drain = job.start_command("drain", node.id)
+    drain = job.start_command("drain", node.id.partition("-")[0])
     wait_until(lambda: "waiting for a replacement" in drain.stderr, "the drain's message")
     job.wait_for_status(lambda status: gated.find_node(status, 1).is_draining)
     gated.wait_for_progress(job, is_committed=False, spare_count=0)
     agents.append(job.start_agent(*arguments))
     assert drain.wait() == 0
+    assert drain.stdout == f"{node.id} has left the job\n"
     gated.open_gate(job)
 
     assert [agent.wait() for agent in agents] == [
         75 if agent.process.pid == node.pid else 0 for agent in agents
     ]
+    assert f"{node.id} exits: the node was drained" in agents[0].stderr + agents[1].stderr
     job.check_history()
     gated.assert_no_step_repeated(job, 2)

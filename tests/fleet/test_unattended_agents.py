@@ -72,22 +72,44 @@ def test_signal_after_the_deadline_of_a_source_starts_no_new_notice(job, start_m
 
 def test_only_a_new_run_id_resumes_a_stopped_job(job):
     def start_agent(run_id):
-        options = ["--run-id", run_id, *OPTIONS, "--nodes", 1]
+        # A rehearsal of a live takeover would repeat steps on the spare.
+        options = ["--run-id", run_id, *OPTIONS, "--nodes", 1, "--takeover", "copy"]
         return job.start_agent(*options, gated.VARIED_MODEL)
 
     agent = start_agent("a")
     gated.wait_for_progress(job, spare_count=0)
     agent.process.send_signal(signal.SIGINT)
     assert agent.wait() == 75
+    assert f"starts: the job 'job' in {job.store_path} is new" in agent.stderr
+    assert "exits: the job stopped" in agent.stderr
     late = start_agent("a")
     assert late.wait() == 3
     assert "new --run-id" in late.stderr
-    gated.open_gate(job)
     agent = start_agent("b")
-    assert agent.wait() == 0
+    job.wait_for_status(lambda status: status.state == "running")
+    spare = start_agent("a")  # An old id joins a run that is in progress.
+    job.wait_for_status(lambda status: len(status.nodes) == 2)
+    gated.open_gate(job)
+    assert agent.wait() == spare.wait() == 0
+    assert f"{job.store_path} resumes from step" in agent.stderr
     assert "resumed from step" in agent.stderr
+    assert "is running at committed step" in spare.stderr
+    assert f"exits: the job has finished, and its output is in {job.output_path}/" in spare.stderr
     job.check_history()
     gated.assert_no_step_repeated(job, 1)
+
+
+def test_status_says_why_a_job_does_not_start(job):
+    commands = ["--request-command", "false", "--release-command", "true"]
+    job.start_agent(*commands, "--nodes", 3, "--failure-timeout", "1s", gated.VARIED_MODEL)
+
+    def has_reasons():
+        command = job.start_command("status")
+        assert command.wait() == 0
+        return all(text in command.stdout for text in ("1 of 3 nodes", "--request-command failed"))
+
+    job.wait_for_status(lambda status: status.last_problem)
+    wait_until(has_reasons, "the node count and the failed request")
 
 
 def test_late_node_does_not_repeat_a_failed_job(job):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.invariants import Invariants
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, generate_scenario
 from tests.simulation.test_scenarios import SEED_COUNT, list_counts, run_seeds, select_entries
@@ -93,6 +94,23 @@ def test_requested_checkpoint_reaches_the_store(faults):
     ):
         [(_, step)] = world._injector.saves
         assert 5 < step < 80
+
+
+def test_new_coordinator_reports_state_sizes_and_copies_in_the_store(monkeypatch):
+    statuses = []
+    monkeypatch.setattr(Invariants, "check_status", lambda _, status: statuses.append(status))
+    faults = Fault(4, "save_request"), Fault(12, "kill", "coordinator")
+    run_seeds(*faults, step_count=120, settings=RARE_CHECKPOINTS)
+    nodes = [
+        node
+        for status in statuses
+        if status.sudden_loss_count and status.state == "running"
+        if 0 < status.store_step == status.committed_step
+        for node in status.nodes
+        if node.ranks
+    ]
+    assert nodes
+    assert all(node.state_bytes and node.is_in_store for node in nodes)
 
 
 def test_checkpoint_request_returns_while_the_job_is_paused():

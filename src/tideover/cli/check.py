@@ -1,5 +1,6 @@
 """`tideover check`."""
 
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -18,6 +19,14 @@ if TYPE_CHECKING:
     from tideover.analysis.evidence import Verdict
 
 MAX_LISTED_FINDINGS = 10
+PROMISES = {
+    "P1": "a saved checkpoint is on two nodes or in the store",
+    "P2": "a restart resumes from the newest committed step",
+    "P3": "results are bit-identical to those of an uninterrupted run",
+    "P4": "a warned reclaim loses at most --max-loss of progress",
+    "P5": "surviving ranks keep running during a takeover",
+    "P6": "the job survives the loss of any nodes",
+}
 
 
 def check(
@@ -46,14 +55,28 @@ def check(
     )
     for verdict in verdicts:
         print(format_verdict(verdict))
+    print(f"\nVerdict: {format_overall_verdict(verdicts)}")
     if any(verdict.violations for verdict in verdicts):
         raise typer.Exit(1)
 
 
+def format_overall_verdict(verdicts: "Sequence[Verdict]") -> str:
+    """Return one line that names the promises that are violated or not verifiable."""
+    violated, unverifiable = (
+        ", ".join(verdict.promise for verdict in verdicts if verdict.status == status)
+        for status in ("violated", "not verifiable")
+    )
+    text = f"{violated} violated" if violated else "no violation found"
+    if unverifiable:
+        return f"{text}; {unverifiable} not verifiable from the recorded history"
+    return text if violated else "all promises kept"
+
+
 def format_verdict(verdict: "Verdict") -> str:
-    """Return one line for the promise, and an indented line for each of the first findings."""
+    """Return one line for the promise, and indented lines for its evidence and first findings."""
     findings = [f"violation: {message}" for message in verdict.violations]
     findings += [f"not verifiable: {message}" for message in verdict.doubts]
     if hidden_count := len(findings[MAX_LISTED_FINDINGS:]):
         findings[MAX_LISTED_FINDINGS:] = [f"and {hidden_count} more"]
-    return "\n    ".join([f"{verdict.promise} {verdict.status}: {verdict.examined}", *findings])
+    heading = f"{verdict.promise} {verdict.status}: {PROMISES[verdict.promise]}"
+    return "\n    ".join([heading, f"examined: {verdict.examined}", *findings])

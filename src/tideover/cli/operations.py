@@ -43,7 +43,10 @@ def save_checkpoint(
 
 
 def drain_node(
-    node: Annotated[str, typer.Argument(metavar="NODE", help="An id from `tideover status`.")],
+    node: Annotated[
+        str,
+        typer.Argument(metavar="NODE", help="An id from `tideover status`, or a unique prefix."),
+    ],
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     is_cancelled: Annotated[
@@ -53,8 +56,9 @@ def drain_node(
     token_file: TokenFileOption = None,
 ) -> None:
     """Move a node's ranks to a replacement, and wait until its agent has exited."""
-    _create_operation(store, job, timeout, token_file).drain_node(node, is_cancelled=is_cancelled)
-    print(f"{node} is not draining" if is_cancelled else f"{node} has left the job")
+    operation = _create_operation(store, job, timeout, token_file)
+    node_id = operation.drain_node(node, is_cancelled=is_cancelled)
+    print(f"{node_id} is not draining" if is_cancelled else f"{node_id} has left the job")
 
 
 def stop_job(

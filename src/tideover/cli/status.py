@@ -115,6 +115,9 @@ def format_status(job_name: str, job_status: "JobStatus") -> str:
         remaining_step_count = job_status.step_count - job_status.step
         rows.append(("ETA", format_duration(remaining_step_count * job_status.step_seconds)))
     sections = [_format_table(rows), job_status.message.rstrip()]
+    if job_status.last_problem_time is not None:
+        age = format_duration(max(0.0, time.time() - job_status.last_problem_time))
+        sections.append(f"Last problem, {age} ago: {job_status.last_problem}")
     if job_status.nodes:
         header = ("NODE", "PID", "DOMAIN", "RANKS", "STATE SIZE", "REPLICAS", "NOTES")
         sections.append(_format_table([header, *map(_format_node, job_status.nodes)]))
@@ -145,8 +148,8 @@ def _format_node(node: "NodeStatus") -> tuple[str, ...]:
         str(node.pid),
         node.failure_domain,
         format_ranks(node.ranks) or "spare",
-        format_size(node.state_bytes) if node.ranks else "-",
-        ",".join(node.replica_nodes) or "-",
+        format_size(node.state_bytes) if node.state_bytes else "-",
+        ",".join([*node.replica_nodes, *(["store"] if node.is_in_store else [])]) or "-",
         ", ".join(notes),
     )
 

@@ -60,6 +60,7 @@ class Agent:
         self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
         self._is_poll_scheduled = False
         self._program_check: asyncio.Task[None] | None = None
+        self._last_problem: history.Problem | None = None
         self._listener = create_listener(settings.listen_host, settings.listen_port)
         address = f"{settings.advertised_host}:{self._listener.getsockname()[1]}"
         description = NodeDescription(
@@ -107,7 +108,19 @@ class Agent:
 
     def get_status(self) -> JobStatus | None:
         """Return the job's status if this node coordinates."""
-        return self._node.get_status(time.monotonic())
+        status, problem = self._node.get_status(time.monotonic()), self._last_problem
+        if status is None or problem is None:
+            return status
+        return replace(status, last_problem=problem.message, last_problem_time=problem.time)
+
+    def describe_departure(self) -> str:
+        """Return why `run` returned without an outcome."""
+        state = self._node.agent.get_state()
+        if self._node.election.is_excluded:
+            return "the coordinator is unreachable"
+        if state.notice_seconds is not None:
+            return "the node has a reclaim notice"
+        return "the node was drained" if state.is_draining else "the coordinator evicted the node"
 
     async def run(self) -> Outcome | None:
         """Serve until the job ends or the node is dismissed."""
@@ -266,7 +279,7 @@ class Agent:
         while True:
             await asyncio.sleep(STATUS_REPORT_SECONDS)
             now = time.monotonic()
-            if status := self._node.get_status(now):
+            if status := self.get_status():
                 self._reporter.report_status(status)
                 if now - written_at >= STATUS_WRITE_SECONDS:
                     written_at = now
@@ -306,6 +319,8 @@ class Agent:
         if is_notable and (status := self.get_status()):
             self._reporter.report_status(status)
         stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
+        if isinstance(stamped, history.Problem):
+            self._last_problem = stamped
         self._reporter.record(cast(history.AnyEntry, stamped))
 
     def _request_stop(self) -> None:

@@ -1,6 +1,7 @@
 """Plain text for the entries and the progress that a user should see."""
 
 from tideover.protocol import history
+from tideover.protocol.records import Record
 from tideover.protocol.status import JobStatus
 from tideover.units import format_duration
 
@@ -45,6 +46,22 @@ def describe_entry(entry: history.AnyEntry) -> str | None:
         case history.FaultSkipped():
             return f"skipped fault: {entry.kind}; {entry.reason}"
     return None
+
+
+def describe_start(tail: Record, *, is_late: bool) -> str:
+    """Return the job's state as an agent finds it. With `is_late`, the agent's run has ended."""
+    newest, stored = tail.newest_commit, tail.newest_store_commit
+    store_step = stored.step if stored else 0
+    if tail.outcome is not None:
+        return f"has {tail.outcome.state}" if is_late else f"resumes from step {store_step}"
+    if tail.leader is None:
+        return "is new"
+    if newest is None:
+        return "is starting"
+    return (
+        f"is running at committed step {newest.step} "
+        f"(with no live node, it resumes from step {store_step})"
+    )
 
 
 def describe_progress(status: JobStatus) -> str:

@@ -15,8 +15,9 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from tideover.errors import StoreError, TideoverError
+from tideover.errors import CorruptDataError, StoreError, TideoverError
 from tideover.node.agent import Agent
+from tideover.node.descriptions import describe_start
 from tideover.node.fork_server import start_fork_server
 from tideover.node.framing import encode_frame
 from tideover.node.program import Program, list_imported_packages
@@ -27,6 +28,7 @@ from tideover.node.settings import NodeSettings
 from tideover.node.supervisor_messages import AgentFailed
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store
+from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store
 
 # Slow to import, and known to start no thread and open no device when they are imported.
@@ -74,8 +76,9 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         if settings.provisioning:
             provisioner = Provisioner(settings.provisioning, settings, store, job.job_id)
         is_late = may_release = outcome is not None
+        departure_reason = ""
         if not is_late:
-            outcome, may_release = uvloop.run(
+            outcome, may_release, departure_reason = uvloop.run(
                 _serve(settings, job, store, fork_connection, supervisor, provisioner)
             )
     except TideoverError as error:
@@ -83,20 +86,31 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
             raise
         supervisor.sendall(encode_frame(AgentFailed(str(error))))
         return EXIT_FAILED
-    if outcome and outcome.state == "failed" and supervisor is None:
-        print(f"tideover: the job failed: {outcome.message}", file=sys.stderr)
+    if supervisor is None:
+        reason = _describe_outcome(settings, outcome, is_late) if outcome else departure_reason
+        _print_message(f"{settings.node_id} exits: {reason}")
     if provisioner and may_release:
         provisioner.release_all()
     if outcome and outcome.state == "finished":
         return 0
     if outcome and is_late:
-        print(
-            f"tideover: run {settings.run_id} of this job has {outcome.state}. To resume the job, "
-            "start the agents with a new --run-id.",
-            file=sys.stderr,
-        )
         return EXIT_RUN_ENDED
     return EXIT_FAILED if outcome and outcome.state == "failed" else EXIT_NOT_FINISHED
+
+
+def _describe_outcome(settings: NodeSettings, outcome: Outcome, is_late: bool) -> str:
+    if outcome.state == "finished":
+        location = f"{settings.store_location.rstrip('/')}/{settings.job_name}/output/"
+        return f"the job has finished, and its output is in {location}"
+    text = f"the job failed: {outcome.message}" if outcome.state == "failed" else "the job stopped"
+    if is_late:
+        text = f"run {settings.run_id} has ended, and only a new --run-id resumes the job; {text}"
+    return text
+
+
+def _print_message(message: str) -> None:
+    with contextlib.suppress(OSError):  # A closed pipe must not end the node.
+        print(f"tideover: {message}", file=sys.stderr, flush=True)
 
 
 async def _serve(
@@ -106,8 +120,8 @@ async def _serve(
     fork_connection: socket.socket,
     supervisor: socket.socket | None,
     provisioner: Provisioner | None,
-) -> tuple[Outcome | None, bool]:
-    """Return the outcome, and whether this node was the coordinator at its end."""
+) -> tuple[Outcome | None, bool, str]:
+    """Return the outcome, whether this node was the coordinator at its end, and why it left."""
     async with contextlib.AsyncExitStack() as stack:
         source = None
         if settings.notice_source:
@@ -123,7 +137,7 @@ async def _serve(
             stack.callback(context.tasks.start(NoticeWatcher(source, context).run()).cancel)
         if provisioner:
             stack.callback(context.tasks.start(provisioner.run(context, agent.get_status)).cancel)
-        return await agent.run(), agent.get_status() is not None
+        return await agent.run(), agent.get_status() is not None, agent.describe_departure()
 
 
 def _grow_descriptor_table(size: int) -> None:
@@ -147,11 +161,22 @@ def _join_job(
                 settings.store_location, settings.job_name, settings.token, create=not is_supervised
             )
             job = register_job(store, proposed)
-            if settings.run_id is None:
-                return store, job, settings.start_index, None
-            return store, job, *join_run(store, job.job_id, settings.run_id)
+            start_index, outcome = settings.start_index, None
+            if is_supervised:
+                return store, job, start_index, outcome
+            tail = CommitLog(store).read_tail()
+            if tail is None:
+                raise CorruptDataError("the commit log was deleted while the agent was starting")
+            if settings.run_id is not None:
+                start_index, outcome = join_run(store, job.job_id, settings.run_id, tail)
+            state = describe_start(tail, is_late=outcome is not None or tail.kind == "finish")
+            _print_message(
+                f"{settings.node_id} starts: the job {settings.job_name!r} in "
+                f"{settings.store_location} {state}"
+            )
+            return store, job, start_index, outcome
         except StoreError as error:
             if not has_reported:
-                print(f"tideover: waiting for the store: {error}", file=sys.stderr, flush=True)
+                _print_message(f"waiting for the store: {error}")
             has_reported = True
             time.sleep(settings.parameters.heartbeat_seconds)

@@ -30,6 +30,7 @@ class JobCollector(Collector):
         self._job_name = job_name
         self._client = client
         self._lock = threading.Lock()
+        self._sudden_loss_count = 0
 
     def collect(self) -> Iterator[Metric]:
         """Yield the metrics. Only `tideover_up` remains if the job cannot be read."""
@@ -39,6 +40,10 @@ class JobCollector(Collector):
                 tail = self._client.read_tail()
                 live_status = self._client.query_status(tail)
                 status = live_status or self._client.read_stored_status(tail)
+                # A coordinator's unrecorded count is lost with it, and a counter must not decrease.
+                self._sudden_loss_count = max(
+                    self._sudden_loss_count, tail.sudden_loss_count, status.sudden_loss_count
+                )
         except TideoverError:
             yield self._create_gauge("up", up_help, 0)
             return
@@ -51,7 +56,7 @@ class JobCollector(Collector):
             if (value := getattr(status, field)) is not None:
                 yield self._create_gauge(name, help_text, value)
         for name, help_text, count in (
-            ("sudden_losses", "Losses without a notice.", tail.sudden_loss_count),
+            ("sudden_losses", "Losses without a notice.", self._sudden_loss_count),
             ("elections", "Coordinators that were elected.", tail.ballot[0]),
         ):
             counter = CounterMetricFamily(f"tideover_{name}", help_text, labels=["job_name"])

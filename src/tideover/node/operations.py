@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from tideover.errors import ConfigurationError, StoreError, TideoverError
 from tideover.node.client import JobClient
@@ -16,6 +16,25 @@ MAX_POLL_SECONDS = 1.0
 JOIN_SECONDS = 1.0
 # Several times what an election takes with the default --failure-timeout.
 COORDINATOR_TIMEOUT_SECONDS = 60.0
+
+
+def resolve_node_id(prefix: str, node_ids: Collection[str]) -> str:
+    """Return the only id that starts with `prefix`, which must not end inside a number.
+
+    `host3` thus never selects `host30-1a2b`, even after the node on host3 has left.
+    """
+    candidates = [node_id for node_id in node_ids if node_id.startswith(prefix)]
+    matches = [
+        node_id
+        for node_id in candidates
+        if prefix and not (prefix[-1].isdigit() and node_id[len(prefix) :][:1].isdigit())
+    ]
+    if len(matches) == 1:
+        return matches[0]
+    reason = f"{prefix!r} matches several nodes" if matches else f"the job has no node {prefix!r}"
+    raise ConfigurationError(
+        f"{reason}; candidates: {', '.join(matches or candidates or node_ids)}"
+    )
 
 
 class Operation:
@@ -61,13 +80,17 @@ class Operation:
             )
         return stored.step
 
-    def drain_node(self, node_id: str, *, is_cancelled: bool = False) -> None:
-        """Return when the node has left the job, or with `is_cancelled` when it is staying."""
+    def drain_node(self, node_id: str, *, is_cancelled: bool = False) -> str:
+        """Wait until the node has left the job, or with `is_cancelled` until it is staying.
+
+        `node_id` may be a unique prefix. Return the full id.
+        """
         node = None
-        for tail in self._follow_log():
-            if tail.outcome is not None:
+        tails = self._follow_log()
+        while True:
+            if (tail := next(tails)).outcome is not None:
                 if node is not None and tail.outcome.state != "failed":
-                    return
+                    return node_id
                 raise TideoverError(f"the job has {tail.outcome.state}, so it has no nodes")
             status = self._client.query_status(tail)
             self._note_answer(status)
@@ -77,9 +100,7 @@ class Operation:
             # A coordinator that has just started may not have met every node.
             is_absent = node_id not in members and status.state != "recovering"
             if is_absent and node is None and self._answered_at - self._started_at > JOIN_SECONDS:
-                raise ConfigurationError(
-                    f"the job has no node {node_id!r}; `tideover status` lists its nodes"
-                )
+                node_id, is_absent = resolve_node_id(node_id, members), False
             if (node := members.get(node_id, node)) is None:
                 continue
             try:
@@ -89,12 +110,12 @@ class Operation:
                 if is_absent and is_cancelled:
                     raise TideoverError(f"{node_id} has already left the job") from None
                 if is_absent:
-                    return
+                    return node_id
                 if not isinstance(error, ConnectionError):  # Otherwise the agent is exiting.
                     self._show_once(f"{node_id} does not answer at {node.address}; retrying")
             else:
                 if is_cancelled:
-                    return
+                    return node_id
                 self._report_shortage(node, status)
 
     def _report_shortage(self, node: NodeStatus, status: JobStatus) -> None:

@@ -3,16 +3,16 @@
 import msgspec
 
 from tideover.errors import CorruptDataError
-from tideover.protocol.records import Outcome
+from tideover.protocol.records import Outcome, Record
 from tideover.store.base import Store
-from tideover.store.commit_log import CommitLog
 
 
-def join_run(store: Store, job_id: str, run_id: str) -> tuple[int, Outcome | None]:
-    """Return the log index at which `run_id` was first used, and the outcome that ended the run."""
-    tail = CommitLog(store).read_tail()
-    if tail is None:
-        raise CorruptDataError("the commit log was deleted while the agent was starting")
+def join_run(store: Store, job_id: str, run_id: str, tail: Record) -> tuple[int, Outcome | None]:
+    """Return the log index at which `run_id` was first used, and the outcome that ended the run.
+
+    The outcome is None while a later run is in progress, so an agent with an old `run_id` joins it:
+    an autoscaler may react to `EXIT_RUN_ENDED` by deleting every machine of its group.
+    """
     key = f"runs/{job_id}/{run_id}"
     try:
         start_index = msgspec.json.decode(store.create(key, b"%d" % tail.index), type=int)

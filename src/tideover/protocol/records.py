@@ -40,7 +40,7 @@ class Leader(msgspec.Struct, frozen=True):
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):
-    """A saved checkpoint. `digests` and `holders` are indexed by group; holders are hints."""
+    """A saved checkpoint. Its tuples are indexed by group; holders are hints."""
 
     checkpoint_id: str
     step: int
@@ -49,6 +49,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     digests: tuple[str, ...]
     holders: tuple[tuple[str, ...], ...]
     largest_group_bytes: int
+    group_bytes: tuple[int, ...] = ()
 
 
 class Outcome(msgspec.Struct, frozen=True):

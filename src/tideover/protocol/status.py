@@ -26,6 +26,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
         incoming_ranks: Ranks that are being moved to this node.
         replica_nodes: The other holders of this node's pieces of the newest commit.
         is_draining: The node leaves as soon as the job has enough nodes without it.
+        is_in_store: The store has this node's pieces of the newest commit.
     """
 
     id: str
@@ -39,6 +40,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     seconds_to_deadline: float | None
     state_bytes: int
     is_draining: bool = False
+    is_in_store: bool = False
 
 
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -47,6 +49,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         committed_step: 0 before the first commit; likewise `store_step`.
         seconds_at_risk: The computing time that a sudden loss would cost now.
+        last_problem: The newest problem that the coordinator's node recorded, or empty.
+        last_problem_time: When it did, in seconds since the Unix epoch.
     """
 
     state: JobState
@@ -58,7 +62,10 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     seconds_at_risk: float = 0.0
     checkpoint_interval_seconds: float | None = None
     store_interval_seconds: float | None = None
+    sudden_loss_count: int = 0
     message: str = ""
+    last_problem: str = ""
+    last_problem_time: float | None = None
     nodes: tuple[NodeStatus, ...] = ()
 
 

@@ -184,6 +184,7 @@ class Checkpoints:
                 for key, digest in zip(keys, digests, strict=True)
             ),
             largest_group_bytes=max(summary.byte_count for summary in attempt.summaries.values()),
+            group_bytes=tuple(attempt.summaries[group].byte_count for group in context.groups),
         )
         self.attempt = None
         if commit.level == "store" and attempt.captured_at is not None:

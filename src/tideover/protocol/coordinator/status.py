@@ -35,15 +35,26 @@ def create_status(
         seconds_at_risk=(step - committed_step) * context.costs.step_seconds,
         checkpoint_interval_seconds=checkpoints.get_interval(),
         store_interval_seconds=flush.get_interval(),
-        message=outcome.message if outcome else "",
+        sudden_loss_count=context.sudden_loss_count,
+        message=outcome.message if outcome else _describe_shortage(context, state),
         nodes=_list_nodes(context, rank_map, checkpoints, now),
     )
+
+
+def _describe_shortage(context: Context, state: JobState) -> str:
+    usable_count = sum(member.is_safe for member in context.members.by_node.values())
+    required_count = context.parameters.group_count
+    if state in ("starting", "paused") and usable_count < required_count:
+        return f"waiting for capacity: {usable_count} of {required_count} nodes are usable"
+    return ""
 
 
 def _list_nodes(
     context: Context, rank_map: RankMap, checkpoints: Checkpoints, now: float
 ) -> tuple[NodeStatus, ...]:
     size, newest = context.parameters.group_size, context.log.tail.newest_commit
+    # A new coordinator has seen no capture yet.
+    group_bytes = checkpoints.group_bytes or dict(enumerate(newest.group_bytes if newest else ()))
     owned: dict[str, list[int]] = defaultdict(list)
     incoming: dict[str, list[int]] = defaultdict(list)
     for group, route in rank_map.list_all_routes():
@@ -60,6 +71,11 @@ def _list_nodes(
             for holder in context.members.list_holders((newest.checkpoint_id, group), None)
         }
         return tuple(sorted(holder_ids - {node_id}))
+
+    def is_in_store(groups: list[int]) -> bool:
+        if newest is None or not groups:
+            return False
+        return all(context.is_stored((newest.checkpoint_id, group)) for group in groups)
 
     def get_seconds_to_deadline(member: Member) -> float | None:
         is_drain = member.state.notice_seconds is None
@@ -80,7 +96,8 @@ def _list_nodes(
             replica_nodes=list_replica_nodes(member.node_id),
             seconds_to_deadline=get_seconds_to_deadline(member),
             is_draining=member.state.is_draining,
-            state_bytes=sum(checkpoints.group_bytes.get(item, 0) for item in owned[member.node_id]),
+            is_in_store=is_in_store(owned[member.node_id]),
+            state_bytes=sum(group_bytes.get(item, 0) for item in owned[member.node_id]),
         )
         for member in members
     )
