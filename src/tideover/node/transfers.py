@@ -1,7 +1,7 @@
 """Executes the instructions that fetch and upload bundles."""
 
 import time
-from collections import deque
+from collections import defaultdict, deque
 
 from tideover.errors import CorruptDataError, StoreError
 from tideover.node.bundles import Bundle
@@ -28,14 +28,17 @@ class Transfers:
     def __init__(self, context: NodeContext) -> None:
         self.flush_bucket = TokenBucket(None)
         self._context = context
-        self._transfer_samples: deque[float] = deque(maxlen=TRANSFER_SAMPLE_COUNT)
+        self._samples_by_group: dict[int, deque[float]] = defaultdict(
+            lambda: deque(maxlen=TRANSFER_SAMPLE_COUNT)
+        )
         self._fetches: dict[BundleKey, Fetch] = {}
         self._uploads: dict[BundleKey, Upload] = {}
 
     @property
     def transfer_seconds(self) -> float:
-        """The shortest of the recent times for a whole bundle from a peer, as a spare needs it."""
-        return min(self._transfer_samples, default=0.0)
+        """The time for the largest held group's bundle: the shortest of its recent transfers."""
+        groups = self._samples_by_group.keys() & {key[1] for key in self._context.cache.bundles}
+        return max((min(self._samples_by_group[group]) for group in groups), default=0.0)
 
     def start_fetch(self, instruction: instructions.StartFetch, *, is_bootstrap: bool) -> None:
         """Fetch in the background."""
@@ -99,7 +102,8 @@ class Transfers:
                 # Concurrent fetches share the link, and reused parts do not cross it.
                 link_share = (context.received_bytes - start_bytes) / sum(byte_counts)
                 if link_share >= 0.5:  # Otherwise the time says little about the link.
-                    self._transfer_samples.append((time.monotonic() - start_time) / link_share)
+                    seconds = (time.monotonic() - start_time) / link_share
+                    self._samples_by_group[key[1]].append(seconds)
             context.cache.add_verified(bundle, entries)
             return
         for buffer in fetch.buffers.values():

@@ -22,6 +22,7 @@ class Member:
 
     Attributes:
         deadline: When the node will be reclaimed, on the coordinator's clock.
+        urgent_notice_at: The `noticed_at` of the notice whose last safe moment has come.
         is_quarantined: Its links keep failing. It loses its ranks and is dismissed.
         is_closed: Its connection closed while the coordinator was waking from a suspension.
     """
@@ -35,6 +36,7 @@ class Member:
     measurements: Measurements = field(default_factory=Measurements)
     deadline: float | None = None
     noticed_at: float = 0.0
+    urgent_notice_at: float | None = None
     is_quarantined: bool = False
     is_closed: bool = False
     sent_directive: Directive | None = None

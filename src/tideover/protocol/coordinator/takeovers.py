@@ -45,7 +45,10 @@ class Takeovers:
         """Return whether the last safe moment to save the node's data has come."""
         if member.deadline is None:
             return member.is_quarantined
-        return self._get_spare_seconds(member) <= 0
+        if self._get_spare_seconds(member) <= 0:
+            member.urgent_notice_at = member.noticed_at
+        # A lower estimate must not release a hold, which could not be repeated in time.
+        return member.urgent_notice_at == member.noticed_at
 
     def list_ready_groups(self) -> list[int]:
         """Return the groups whose standby needs the job to hold."""
