@@ -37,7 +37,9 @@ def test_reset_by_a_closing_listener_is_reported_as_a_refusal():
     assert asyncio.run(connect_to_closing_listener()) == events.Disconnected("out:1", True)
 
 
-@pytest.mark.parametrize(("budget_piece_count", "buffer_count"), [(99, 12), (18, 6), (14, 0)])
+@pytest.mark.parametrize(
+    ("budget_piece_count", "buffer_count"), [(99, 12), (18, 6), (17, 3), (14, 0)]
+)
 def test_spare_reserves_the_bundles_that_the_budget_allows(
     tmp_path, budget_piece_count, buffer_count
 ):

@@ -75,6 +75,7 @@ def describe_cpu_features() -> dict[str, str]:
     numpy_targets = [name for name in core.__cpu_dispatch__ if core.__cpu_features__[name]]
     return {
         "architecture": platform.machine(),
+        **{name: os.environ.get(name, "") for name in ("PYTHONHASHSEED", *THREAD_COUNT_VARIABLES)},
         "NumPy dispatch targets": " ".join([*core.__cpu_baseline__, *numpy_targets]),
         **_describe_numba_target(),
         "OpenBLAS core": _get_openblas_core(ctypes.CDLL(core.__file__)),

@@ -10,6 +10,15 @@ import numpy as np
 
 # JSON, because some generators have 128-bit integers.
 _encoder = msgspec.json.Encoder(enc_hook=np.ndarray.tolist)
+_original_seed = random.seed
+
+
+def _seed(a: Any = None, version: int = 2) -> None:
+    _original_seed(vars(np.random.bit_generator)["randbits"](128) if a is None else a, version)
+
+
+# At import, because numba registers `random.seed` by identity when the fork server preloads it.
+random.seed = _seed
 
 
 def seed_default_generators(job_id: str, rank: int) -> None:
@@ -21,12 +30,6 @@ def seed_default_generators(job_id: str, rank: int) -> None:
     # `SeedSequence` calls this when it has no seed, as in `default_rng()`.
     vars(np.random.bit_generator)["randbits"] = entropy.getrandbits
     os.register_at_fork(after_in_child=use_system_entropy)
-    original_seed = random.seed
-
-    def seed(a: Any = None, version: int = 2) -> None:
-        original_seed(vars(np.random.bit_generator)["randbits"](128) if a is None else a, version)
-
-    random.seed = seed
     random.seed()
     np.random.seed()
 
