@@ -15,6 +15,7 @@ from tideover.node.handshake import Credentials
 from tideover.node.network import Network
 from tideover.node.rank_supervisor import RankSupervisor
 from tideover.node.tasks import Tasks
+from tideover.node.transfers import Transfers
 from tideover.protocol import events
 from tideover.protocol.instructions import Connect
 from tideover.protocol.parameters import Parameters
@@ -65,3 +66,27 @@ def test_preloading_numba_starts_no_thread():
     environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
     output = subprocess.check_output([sys.executable, "-c", script], env=environment)
     assert output == b"True 1\n"
+
+
+def test_random_seed_compiles_after_the_preload():
+    script = (
+        "import random\n"
+        "from tideover.node.main import Program, preload_modules\n"
+        "from tideover.rank.global_generators import seed_default_generators\n"
+        "preload_modules(Program('tideover.examples.stencil', True, ()))\n"
+        "seed_default_generators('job', 0)\n"
+        "import numba\n"
+        "def draw():\n"
+        "    random.seed(1)\n"
+        "    return random.random()\n"
+        "print(numba.njit(draw)() == numba.njit(draw)())"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script]) == b"True\n"
+
+
+def test_transfer_time_is_that_of_the_largest_held_bundle():
+    cache = SimpleNamespace(bundles={("id", 0): None, ("id", 1): None})
+    transfers = Transfers(SimpleNamespace(cache=cache))
+    for group, seconds in [(0, 2.5), (0, 1.9), (1, 0.1), (1, 0.1), (1, 0.1), (2, 9.0)]:
+        transfers._samples_by_group[group].append(seconds)
+    assert transfers.transfer_seconds == 1.9

@@ -10,8 +10,8 @@ from rich.progress import BarColumn, Progress, TextColumn
 from rich.segment import Segment, Segments
 
 from tideover.cluster.cluster import Observer
-from tideover.cluster.line_writer import LineWriter, write_all
 from tideover.node.descriptions import describe_entry, describe_progress
+from tideover.node.line_writer import LineWriter, write_all
 from tideover.node.lines import LineFilter
 from tideover.node.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.protocol import history
@@ -90,7 +90,6 @@ class Display(Observer):
     async def handle_lines(self, *batch: LinesPrinted) -> None:
         lines = [line for item in batch for line in self._line_filter.filter(item)]
         self._output.add(b"\n".join([*lines, b""]))
-        await self._output.wait_for_space()
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
         data = text.text
@@ -100,7 +99,6 @@ class Display(Observer):
             if rest := rest[rest.rfind(b"\r", 0, -1) + 1 :]:
                 self._partial_error_lines[text.rank] = rest
         self._messages.add(data)
-        await self._messages.wait_for_space()
 
     def _create_writer(self, descriptor: int) -> LineWriter:
         is_shared = self._is_live and os.path.sameopenfile(descriptor, 2)

@@ -13,7 +13,7 @@ from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import Outcome, Record
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
-from tideover.store.event_log import read_events
+from tideover.store.event_log import iterate_events
 from tideover.store.location import open_store
 
 
@@ -72,7 +72,7 @@ def find_next_node_index(store: Store, tail: Record) -> int:
     node_ids = {tail.leader.node_id} if tail.leader else set()
     for commit in (*tail.commits, *tail.revoked):
         node_ids.update(*commit.holders)
-    for entry in read_events(store):
+    for entry in iterate_events(store):
         node_ids.add(entry.member_id if isinstance(entry, NodeKilled) else entry.node_id)
     matches = (re.fullmatch(r"node-([0-9]+)", node_id) for node_id in node_ids)
     return max((int(match[1]) + 1 for match in matches if match), default=0)

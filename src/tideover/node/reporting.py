@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import signal
 import socket
@@ -15,6 +16,7 @@ from tideover.errors import StoreError
 from tideover.node import supervisor_messages as messages
 from tideover.node.descriptions import describe_entry
 from tideover.node.framing import encode_frame, receive_frame_blocking
+from tideover.node.line_writer import LineWriter, write_all
 from tideover.node.lines import LineFilter
 from tideover.node.log_recorder import LogRecorder
 from tideover.node.tasks import run_in_thread
@@ -142,6 +144,8 @@ class StandaloneReporter:
         self._writer = EventLogWriter(store, node_id, job.job_id)
         self._logs = LogRecorder(store, job.job_id, job.group_count)
         self._filter = LineFilter()
+        self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
+        self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))
         self._has_entries = False
 
     def record(self, entry: AnyEntry) -> None:
@@ -149,23 +153,18 @@ class StandaloneReporter:
         self._logs.handle_entry(entry)
         self._has_entries = True
         if description := describe_entry(entry):
-            with contextlib.suppress(OSError):
-                print(f"tideover: {description}", file=sys.stderr, flush=True)
+            self._messages.add(f"tideover: {description}\n".encode(errors="backslashreplace"))
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         self._logs.add_lines(lines)
-        with contextlib.suppress(OSError):  # A closed pipe must not end the node.
-            sys.stdout.buffer.writelines(line + b"\n" for line in self._filter.filter(lines))
-            sys.stdout.buffer.flush()
+        self._output.add(b"\n".join([*self._filter.filter(lines), b""]))
 
     def flush_lines(self) -> None:
         pass
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         self._logs.add_error_text(text)
-        with contextlib.suppress(OSError):
-            sys.stderr.buffer.write(text.text)
-            sys.stderr.buffer.flush()
+        self._messages.add(text.text)
 
     def report_status(self, status: JobStatus) -> None:
         pass
@@ -176,7 +175,11 @@ class StandaloneReporter:
         )
 
     async def flush(self) -> None:
-        await asyncio.gather(self._flush_events(), self._logs.flush())
+        try:
+            await asyncio.gather(self._flush_events(), self._logs.flush())
+        finally:
+            self._output.close()
+            self._messages.close()
 
     async def _flush_events_periodically(self) -> None:
         while True:

@@ -1,0 +1,89 @@
+"""Writes to a stream from a thread, so that a slow or closed reader cannot stall its process."""
+
+import os
+import queue
+import select
+import tempfile
+import threading
+from collections.abc import Callable
+from typing import IO, NamedTuple
+
+MAX_QUEUED_BYTES = 64 << 20
+
+
+class _Spilled(NamedTuple):
+    file: IO[bytes]
+    offset: int
+    byte_count: int
+
+
+class LineWriter:
+    """Passes data to `write` in order. After an `OSError` the rest is discarded.
+
+    What the reader is behind by beyond `MAX_QUEUED_BYTES` waits in a temporary file.
+    """
+
+    def __init__(
+        self, write: Callable[[bytes], None], report_error: Callable[[OSError], None] | None = None
+    ) -> None:
+        self._write = write
+        self._report_error = report_error
+        self._queue: queue.SimpleQueue[bytes | _Spilled | OSError | None] = queue.SimpleQueue()
+        self._spill_file: IO[bytes] | None = None
+        self._added_bytes = 0
+        self._written_bytes = 0
+        self._thread = threading.Thread(target=self._run, daemon=True)
+        self._thread.start()
+
+    def add(self, data: bytes) -> None:
+        """Queue `data`. Never waits for the reader."""
+        if self._added_bytes - self._written_bytes <= MAX_QUEUED_BYTES:
+            self._spill_file = None  # It is closed with its last queued reference.
+            self._added_bytes += len(data)
+            self._queue.put(data)
+            return
+        try:
+            file = self._spill_file = self._spill_file or tempfile.TemporaryFile()  # noqa: SIM115
+            offset = file.tell()
+            file.write(data)
+            file.flush()
+        except OSError as error:
+            self._queue.put(error)
+        else:
+            self._added_bytes += len(data)
+            self._queue.put(_Spilled(file, offset, len(data)))
+
+    def close(self) -> None:
+        """Wait until everything is written."""
+        self._queue.put(None)
+        self._thread.join()
+
+    def _run(self) -> None:
+        is_open = True
+        while (item := self._queue.get()) is not None:
+            data = b""
+            try:
+                if isinstance(item, OSError):
+                    raise item
+                data = item if isinstance(item, bytes) else _read_spilled(item)
+                if is_open:
+                    self._write(data)
+            except OSError as error:
+                if is_open and self._report_error:
+                    self._report_error(error)
+                is_open = False
+            self._written_bytes += len(data)
+
+
+def _read_spilled(item: _Spilled) -> bytes:
+    return os.pread(item.file.fileno(), item.byte_count, item.offset)
+
+
+def write_all(descriptor: int, data: bytes) -> None:
+    """Write all of `data`, also to a descriptor that another process made non-blocking."""
+    view = memoryview(data)
+    while view:
+        try:
+            view = view[os.write(descriptor, view) :]
+        except BlockingIOError:
+            select.select([], [descriptor], [])
