@@ -120,8 +120,10 @@ def generate_scenario(seed):
         outage = Fault(0, "capacity_outage", duration=generator.choice([0, 8, 60]))
         return replace(scenario, faults=(outage, *operations), forbidden_counts=LOSS_COUNTS)
     if scenario.forbidden_counts and scenario.faults[0].kind == "store_outage":
-        # Without the store only a ready spare prevents a loss, and a drain would use it up.
-        operations = tuple(item for item in operations if item.kind == "save_request")
+        # Without the store only a ready spare prevents a loss, and drains use spares up.
+        drain_count = sum(item.kind != "save_request" for item in operations)
+        spare_count = scenario.spare_count + drain_count * scenario.group_count
+        scenario = replace(scenario, spare_count=spare_count)
     return replace(scenario, faults=scenario.faults + operations)
 
 

@@ -42,6 +42,7 @@ class Directives:
         for node_id, member in context.members.by_node.items():
             uploads = tuple(transfers.uploads.get(node_id, ()))
             is_needed = node_id in orders or node_id in transfers.needed_ids
+            is_needed |= member.state.is_stop_requested  # The request would leave with it.
             directive = Directive(
                 instances=tuple(orders.get(node_id, ())),
                 cut=cut if node_id in orders else None,
