@@ -107,6 +107,8 @@ def check_loads(log: list[dict], events: list[dict], notes: list[str]) -> Iterat
     """Each generation starts at one step, which was the newest commit when it was loaded."""
     start_times = get_event_times(events, "append_started")
     end_times = get_event_times(events, "record_appended")
+    # A deposed coordinator may start an append at an index that is filled already.
+    start_times = {i: time for i, time in start_times.items() if time <= end_times.get(i, time)}
     digests = {
         (commit["checkpoint_id"], group): digest
         for record in log

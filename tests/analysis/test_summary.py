@@ -48,6 +48,26 @@ def test_each_cause_gets_its_own_seconds():
     ]
 
 
+def test_neither_a_stop_nor_a_hold_after_a_departure_is_charged_to_an_interruption():
+    entries = [
+        history.NodeStarted(1, "domain", 600, time=0, node_id="a"),
+        history.NodeStarted(2, "domain", 600, time=0, node_id="spare"),
+        create_resumed(2, 1, "launch", 1),
+        history.NoticeReceived(notice_seconds=120, time=3, node_id="spare"),
+        history.NodeExited("dismissed", time=4, node_id="spare"),
+        history.Captured("i", 0, "rehearsal", 5, is_hold=True, pause_seconds=0.5, time=6),
+        create_resumed(7, 1, "rehearsal", 5),
+        history.Captured("i", 0, "stop", 9, is_hold=True, pause_seconds=0.5, time=11),
+        history.JobEnded(Outcome("stopped"), time=12, node_id="a"),
+        history.NodeExited("stopped", time=12, node_id="a"),
+        history.NodeStarted(3, "domain", 600, time=40, node_id="b"),
+        create_resumed(42, 2, "stop", 9),
+        history.JobEnded(Outcome("finished"), time=50, node_id="b"),
+    ]
+    interruptions = summarize(entries, "finished").interruptions
+    assert [(item.kind, item.capacity_seconds) for item in interruptions] == [("recovery", 0)]
+
+
 def test_empty_log_gives_zeros():
     assert summarize([], "failed").elapsed_seconds == 0
 

@@ -102,8 +102,9 @@ def compute_losses(index: EventIndex) -> Losses:
     )
     capacity_seconds = 0.0
     for start, end in _find_capacity_waits(index, resume_times):
-        capacity_seconds += counted.add(start, end)
-        capacity.add(start, end)
+        if seconds := counted.add(start, end):  # A stopped job does not wait for its nodes.
+            capacity_seconds += seconds
+            capacity.add(start, end)
     interruptions, checkpoint_seconds = _find_interruptions(index, resumptions, counted, capacity)
     for captures in group_by(index.select(Captured), lambda entry: entry.checkpoint_id).values():
         slowest = max(captures, key=lambda entry: entry.pause_seconds)
@@ -162,7 +163,8 @@ def _find_interruptions(
     captured = {(entry.checkpoint_id, entry.instance_id) for entry in index.select(Captured)}
     notices = IntervalSet()
     for notice in index.select(NoticeReceived):
-        notices.add(notice.time, notice.time + notice.notice_seconds)
+        exit_time = index.lifetimes.get(notice.node_id, (0.0, math.inf))[1]
+        notices.add(notice.time, min(notice.time + notice.notice_seconds, exit_time))
     position_times: dict[str, float] = {}
     for capture in index.select(Captured):
         position_times.setdefault(capture.checkpoint_id, capture.time - capture.pause_seconds)

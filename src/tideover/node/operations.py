@@ -64,14 +64,23 @@ class Operation:
 
     def save_checkpoint(self) -> int:
         """Return the step of a checkpoint in the store that holds all work done before the call."""
-        tails, epoch = self._follow_log(), None
+        tails, epoch, required_step = self._follow_log(), None, 0
         while (tail := next(tails)).outcome is None:
+            if epoch is None:
+                status = self._client.query_status(tail)
+                self._note_answer(status)
+                if status is None or status.step < required_step:
+                    continue
+                required_step = required_step or status.step
             progress = self._client.call_leader(tail, SaveRequest(epoch), SaveProgress)
             self._note_answer(progress)
-            if progress is not None:
-                if progress.stored_step is not None:
-                    return progress.stored_step
+            if progress is not None and progress.stored_step is None:
                 epoch = progress.epoch
+            elif progress is not None and progress.stored_step is not None:
+                if progress.stored_step >= required_step:
+                    return progress.stored_step
+                epoch = None
+                self._show_once(f"the job has rolled back; waiting for step {required_step}")
         stored = tail.newest_store_commit
         if tail.outcome.state == "failed" or stored is None or stored != tail.newest_commit:
             raise TideoverError(
