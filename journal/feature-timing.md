@@ -43,3 +43,9 @@ and a single announced version, so such a file should be durable as soon as it i
 - About 0.7 s of each start is two interpreters that import in turn, the launcher's and the fork
   server's. The job's own protocol takes 0.06 s to the first step and 0.15 s to finish.
 - Each array of the state costs about 15 µs of a checkpoint's pause.
+
+## Many small arrays
+
+Collections of the whole heap ran during a capture, triggered by the header's short-lived objects. With the collector
+suspended, describing and copying 5,000 arrays took 90 ms instead of 126 (medians of 15, on a busy machine). The rest is
+flat: about ten Python calls an array.

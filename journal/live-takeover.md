@@ -48,11 +48,11 @@ of about 200 to 400 MB/s.
   themselves would remove most of it, and is the largest gain left.
 - **That bound made the same case worse.** With it, the first takeover on the machines lost 5.4 s, because the job
   then held while the unread log and the remaining waves crossed the link, and `auto` used stop-and-copy for the
-  next two (2.6 s each). Without it they had lost 1.0 and 1.4 s. These are single runs. Still to try: go straight
-  to the copy when the budget is spent during the waves, and give the rehearsal its own budget.
+  next two (2.6 s each). Without it they had lost 1.0 and 1.4 s. These are single runs. The method is now chosen
+  from the log's size [beforehand](#on-a-real-link).
 - **With 48 ranks the target of 1/8 of the transfer is missed:** 0.28 on 8 cores and 0.19 on 28, of which the hold is
-  0.02. The rest is lost before the hold. The likely causes are 48 set-ups and shadows on the job's own cores, and
-  one pause per wave; they have not been separated.
+  0.02. The rest is lost before the hold. Pieces of 1 MB instead of 14 did not help (0.24, 0.07 to 0.30, on a busy
+  machine), which points to 48 more processes on the job's own cores and not to the bytes. For separate machines, see below.
 - **`--link-bandwidth` flatters live takeover.** It caps pieces, not rank traffic, and the log counts as rank traffic.
 - **The last safe moment came before the shadows were ready.** Three commit latencies and 15% of the notice left
   1.0 s of the scaled lab's 2 s, and set-up alone takes 0.8. The margin is now two latencies and 10%, which still
@@ -60,3 +60,45 @@ of about 200 to 400 MB/s.
 - **A rehearsal that killed its spare was repeated on every new one.** It now runs once.
 - **A shadow's report of a matching digest can be stale,** since it goes on when the hold is released. The report
   therefore names the hold, and counts only while that hold lasts and only in its own generation.
+
+## On a real link
+
+`benchmarks.host_takeover` in three network namespaces whose links `tbf` limits to 50 MB/s, so that halos and logs
+count too. Four ranks and 96 MB a node, sleeping steps, two reclaims each. Seconds lost, including the copies that follow:
+
+| Share of the link that the logs take | Live | Stop-and-copy |
+|---|---|---|
+| 0.24 | 1.49, 1.85 | 2.48, 2.49 |
+| 0.49 | 2.60, 2.35 | 2.52, 2.67 |
+| 0.8 | 3.82, 3.38 | 2.82, 3.01 |
+
+So `auto` copies above one half. Ranks record one step after each checkpoint to learn the size. The first version
+had no figure on a fresh replacement, which then chose wrongly; the first live step is now measured too. On the three
+machines with 27 ms steps, where the share is 4 to 6, it chose the copy twice (9.0 and 5.7 s on a slower link than
+before). The rehearsal still runs there, and cost 10 s once.
+
+Most of a live takeover's loss on such a link is the hold's checkpoint: halos queue behind its copies.
+
+| Copies, at a share of 0.24 | First checkpoint | Second | Kept |
+|---|---|---|---|
+| Unchanged | 1.01 s | 0.35 s | |
+| With `SO_PRIORITY` bulk, under `pfifo_fast` | 0.64 s | 0.06 s | Yes. Logs get it too, or they could starve the waves. |
+| With a 64 KiB send buffer | 0.82 s | 0.13 s | No: four streams would carry 150 MB/s at a round trip of 1.7 ms. |
+
+### With the lab's timing
+
+48 ranks, steps of 1 s and a transfer of 12.8 s had never been run together.
+
+| Change | Before | After |
+|---|---|---|
+| Waves fill 80% of a step. They were sized from the last wait for a boundary, and stayed at one rank a step. Duration of the waves, one machine, one run each: | 48.0 s | 17.8 s |
+| The wait for shadows to catch up is at most ten times their lag, not 1.5 times the waves. A rehearsal on the machines, from the end of its set-up: | 83 s | about 68 s |
+| A new coordinator takes no early checkpoint before the spares have found it | Waves of 17 s beside that checkpoint | Not timed alone |
+
+The job then held for 0.9 s on one machine, 0.07 of the transfer. Between three 8-core machines, with 1.3 GB a node and
+steps of 1.6 s, a live takeover lost 3.4 s and a stop-and-copy 18.6 s (one run each). That is 0.18, against the
+target of 0.125. The hold is one step and one digest, about 2.2 s; only a shadow that starts a step before its primary has
+ended it could shorten that.
+
+A wrong guess: takeovers of 78 s on the machines were first blamed on the wave size alone. Those had run until the last
+safe moment, and the wait to catch up was more than half of them.

@@ -25,3 +25,5 @@ runs with a rollback, of 120 seeds in the first row and 60 in the others:
 | Also: the last hold replaces an attempt in flight, and the margin grows with the rounds of first copies | 0 | 0 | 0 |
 
 A withdrawn copy starts again from its first byte. That wastes at most one transfer per notice.
+
+On real processes, two pairs of notices 0.3 s and 1 s apart caused two rollbacks before these changes and none after.

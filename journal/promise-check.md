@@ -240,3 +240,16 @@ that a job needed. The measured step and the object reductions changed no result
 | No drains in lossless store outages | The test was wrong, but the new one is weaker. Of 158 such scenarios below seed 24,000, 155 passed with their drains. The other 3 pass with more spares, which would keep that coverage. |
 | The simulated rank reports `has_missed_cut` | As strict: the assertions are unchanged, and both cases fail without the restart |
 | The spare's reservation | As strict: both new limits catch a mutation. No case covers a reservation of one bundle. |
+
+### What was done about them
+
+| Case | Change |
+|---|---|
+| 15, 16 | Transfer times are kept per group, and the largest counts. A node stays urgent once it has been. The reproductions repeated no step in 2 of 2 and 6 of 6 runs. |
+| 17 | The hash seed and the thread counts are compared like CPU features. |
+| 18 | `random.seed` is replaced before numba is loaded. |
+| 19 | A node with a stop request is not dismissed. The request is still lost with its node, which the manual now says; a waiting command repeats it. Copying it to every node was rejected: a paused node would wake and stop the next run. |
+| 20 | `checkpoint` waits until the rolled-back work is repeated and stored. `stop` cannot save lost work, and prints its step. |
+| 21 | Output that its reader has not taken waits in a temporary file, in the launcher and in a hand-started agent. Standard output had the same defect. |
+
+The lossless store outages have their drains again, with more spares, and the audit ignores a deposed coordinator's append.

@@ -157,3 +157,18 @@ Small rings may help the allreduce, but rings of 256 KiB had already slowed larg
 
 A stencil step has one halo exchange and one 8-byte `Allreduce`. A solver step has 100 exchanges of
 four 1 KiB faces and 200 such reductions. Computation is a busy loop of the stated duration.
+
+## The stencil's remaining gap
+
+Each phase of a step was timed on every rank, with 2 groups of 4 ranks on three idle 8-core machines, in four alternating
+runs. Medians of the step in ms:
+
+| Machine | MPICH | tideover | Sleeping after 0.2 ms, not 10 | Ranks bound to cores |
+|---|---|---|---|---|
+| 1 | 3.82 | 3.89 | 4.53 | 4.17 |
+| 2 | 8.66 | 8.96 | 12.04 | 9.45 |
+| 3 | 5.20 | 5.28 | 7.11 | 5.43 |
+
+Neither variant was kept. The kernel, the reduction and the waits take no longer than under MPICH. Starting the exchange takes 0.02 to
+0.12 ms more, about the whole gap: a send copies the face into the ring at once, where MPICH can leave it to the receiver. Only
+a single-copy transfer would remove that.
