@@ -92,7 +92,7 @@ Most of a live takeover's loss on such a link is the hold's checkpoint: halos qu
 | Change | Before | After |
 |---|---|---|
 | Waves fill 80% of a step. They were sized from the last wait for a boundary, and stayed at one rank a step. Duration of the waves, one machine, one run each: | 48.0 s | 17.8 s |
-| The wait for shadows to catch up is at most ten times their lag, not 1.5 times the waves. A rehearsal on the machines, from the end of its set-up: | 83 s | about 68 s |
+| The wait for shadows to catch up is at most ten times their lag, not 1.5 times the waves. A whole rehearsal on the machines, one run each: | 95 s | 78 s |
 | A new coordinator takes no early checkpoint before the spares have found it | Waves of 17 s beside that checkpoint | Not timed alone |
 
 The job then held for 0.9 s on one machine, 0.07 of the transfer. Between three 8-core machines, with 1.3 GB a node and
