@@ -31,7 +31,7 @@ formerly failing seed has, so those seeds keep their scenarios.
 
 Seeds 3140 and 3756 repeated steps in a scenario that forbids it: a drain used the only spare, and the last node was then
 reclaimed during a store outage. No protocol can save that state, so the scenario was wrong. Those that rely on a ready
-spare now get more spares for their drains, and still forbid every loss.
+spare now drain single nodes, with one more spare for each, and still forbid every loss.
 
 In seed 25864 a draining coordinator delegated in the middle of a recovery from a pause, which its successor then counted
 as a rollback. A drain now begins only while the plan is running.

@@ -26,4 +26,8 @@ runs with a rollback, of 120 seeds in the first row and 60 in the others:
 
 A withdrawn copy starts again from its first byte. That wastes at most one transfer per notice.
 
+The first version let any number of first copies share the only safe node, and kept them there. In seed 1025700 all 17
+nodes were warned, 32 copies crawled over one link while 15 new nodes were idle, and the commit was lost. A node now
+receives two at a time, and the others go to whichever node is free next.
+
 On real processes, two pairs of notices 0.3 s and 1 s apart caused two rollbacks before these changes and none after.

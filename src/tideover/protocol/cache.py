@@ -63,6 +63,8 @@ class CacheState:
                 self._report_problem(f"the cached copy of {_describe(key)} is corrupt")
                 self.publishing.pop(key, None)
                 self.release(key, is_corrupt=True)
+            case events.FetchFailed() if instructions.CancelFetch(key) in self._output:
+                pass  # It is the failure of a fetch that another one is about to replace.
             case events.FetchFailed() if key in self._fetching:
                 source = self._fetching.pop(key)
                 self._failed_at[key, source] = now

@@ -12,6 +12,8 @@ from tideover.protocol.placement import assign_partners
 
 # A flush is staggered: only this many bundles are uploaded at a time.
 MAX_BACKGROUND_UPLOADS = 16
+# Further first copies wait, so that some finish early and nodes that join can take the others.
+MAX_FIRST_COPIES_PER_NODE = 2
 
 
 class Transfers:
@@ -119,7 +121,8 @@ class Transfers:
         targets = self._targets[key] = self._choose_targets(key, digest, target_count)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
         if targets and self._lacks_safe_copy(key):
-            self.fetch(self._choose_first_target(key, targets), key, digest)
+            if target_id := self._choose_first_target(key, targets):
+                self.fetch(target_id, key, digest)
             return False
         for node_id in targets:
             if key not in self.fetches[node_id] and key[0] != self._map.header.launch_id:
@@ -176,7 +179,7 @@ class Transfers:
         is_held = any(member.is_safe for member in context.members.get_copies(key))
         return not (is_held or context.is_stored(key))
 
-    def _choose_first_target(self, key: BundleKey, targets: list[str]) -> str:
+    def _choose_first_target(self, key: BundleKey, targets: list[str]) -> str | None:
         """Return the safe node with the fewest first copies to receive, ideally in `targets`."""
         task, counts = ("first copy", key), self._first_copy_counts
         node_id = self._workers.get(task) or self._previous_workers.get(task)
@@ -187,6 +190,9 @@ class Transfers:
                 [*reversed(targets), *safe_ids],
                 key=lambda item: (counts[item], item in standby_ids),
             )
+            is_bootstrap = key[0] == self._map.header.launch_id
+            if counts[node_id] >= MAX_FIRST_COPIES_PER_NODE and not is_bootstrap:
+                return None
             counts[node_id] += 1
         self._workers[task] = node_id
         return node_id
