@@ -83,7 +83,9 @@ def test_numba_cache_is_not_shared_between_levels(tmp_path):
     assert results == ["True 0", "False 0", "True 1"]
 
 
-@pytest.mark.parametrize("variable", ["PYTHONHASHSEED", "OPENBLAS_NUM_THREADS"])
+@pytest.mark.parametrize(
+    "variable", ["PYTHONHASHSEED", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS"]
+)
 def test_variable_that_changes_results_is_compared(monkeypatch, variable):
     monkeypatch.setenv(variable, "3")
     assert probe_cpu_features("native")[variable] == "3"

@@ -28,7 +28,7 @@ class LineWriter:
     ) -> None:
         self._write = write
         self._report_error = report_error
-        self._queue: queue.SimpleQueue[bytes | _Spilled | OSError | None] = queue.SimpleQueue()
+        self._queue: queue.SimpleQueue[bytes | _Spilled | None] = queue.SimpleQueue()
         self._spill_file: IO[bytes] | None = None
         self._added_bytes = 0
         self._written_bytes = 0
@@ -37,21 +37,22 @@ class LineWriter:
 
     def add(self, data: bytes) -> None:
         """Queue `data`. Never waits for the reader."""
-        if self._added_bytes - self._written_bytes <= MAX_QUEUED_BYTES:
+        is_behind = self._added_bytes - self._written_bytes > MAX_QUEUED_BYTES
+        self._added_bytes += len(data)
+        if not is_behind:
             self._spill_file = None  # It is closed with its last queued reference.
-            self._added_bytes += len(data)
-            self._queue.put(data)
-            return
+        self._queue.put(self._spill(data) if is_behind else data)
+
+    def _spill(self, data: bytes) -> bytes | _Spilled:
         try:
             file = self._spill_file = self._spill_file or tempfile.TemporaryFile()  # noqa: SIM115
             offset = file.tell()
             file.write(data)
             file.flush()
-        except OSError as error:
-            self._queue.put(error)
-        else:
-            self._added_bytes += len(data)
-            self._queue.put(_Spilled(file, offset, len(data)))
+        except OSError:  # The disk is full, so the data stays in memory.
+            self._spill_file = None
+            return data
+        return _Spilled(file, offset, len(data))
 
     def close(self) -> None:
         """Wait until everything is written."""
@@ -63,8 +64,6 @@ class LineWriter:
         while (item := self._queue.get()) is not None:
             data = b""
             try:
-                if isinstance(item, OSError):
-                    raise item
                 data = item if isinstance(item, bytes) else _read_spilled(item)
                 if is_open:
                     self._write(data)

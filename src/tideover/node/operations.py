@@ -64,14 +64,14 @@ class Operation:
 
     def save_checkpoint(self) -> int:
         """Return the step of a checkpoint in the store that holds all work done before the call."""
-        tails, epoch, required_step = self._follow_log(), None, 0
+        tails, epoch = self._follow_log(), None
+        required_step = self._client.read_status().step
         while (tail := next(tails)).outcome is None:
             if epoch is None:
                 status = self._client.query_status(tail)
                 self._note_answer(status)
                 if status is None or status.step < required_step:
                     continue
-                required_step = required_step or status.step
             progress = self._client.call_leader(tail, SaveRequest(epoch), SaveProgress)
             self._note_answer(progress)
             if progress is not None and progress.stored_step is None:
@@ -82,7 +82,10 @@ class Operation:
                 epoch = None
                 self._show_once(f"the job has rolled back; waiting for step {required_step}")
         stored = tail.newest_store_commit
-        if tail.outcome.state == "failed" or stored is None or stored != tail.newest_commit:
+        is_complete = stored is not None and stored == tail.newest_commit
+        if tail.outcome.state == "failed" or not (
+            stored and is_complete and stored.step >= required_step
+        ):
             raise TideoverError(
                 f"the job has {tail.outcome.state}, so it takes no checkpoint; the store has the "
                 f"steps below {stored.step if stored else 0}"

@@ -10,7 +10,12 @@ from pathlib import Path
 from tideover.errors import ConfigurationError
 
 NATIVE_LEVEL = "native"
-THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+THREAD_COUNT_VARIABLES = (
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMBA_NUM_THREADS",
+)
 NUMPY_CORE_MODULE = "numpy._core._multiarray_umath"
 
 

@@ -8,7 +8,7 @@ from tideover.node.bundles import Bundle
 from tideover.node.context import NodeContext
 from tideover.node.peer_transfer import BundleMissingError, PeerFetch
 from tideover.node.store_transfer import StoreFetch, TransferCancelledError, Upload
-from tideover.protocol import events, instructions
+from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 from tideover.store.throttle import TokenBucket
@@ -124,3 +124,7 @@ class Transfers:
         if self._uploads.get(bundle.key) is upload:
             del self._uploads[bundle.key]
             self._context.submit(event)
+        elif isinstance(event, events.UploadDone):
+            # The cancellation came too late, and a coordinator may find the bundle in the store.
+            digest = compute_bundle_digest(bundle.key, bundle.entries.result())
+            self._context.record(history.BundleStored(*bundle.key, digest=digest))
