@@ -257,7 +257,8 @@ class S3Store(Store):
 
     def _delete_paths(self, key: str, paths: list[str]) -> None:
         if paths:
-            with self._request("delete", key) as client:
+            limits = SMALL_LIMITS if len(paths) == 1 else BULK_LIMITS  # A request has 1,000 keys.
+            with self._request("delete", key, limits) as client:
                 client.delete(paths)
 
     def _get_path(self, key: str) -> str:
