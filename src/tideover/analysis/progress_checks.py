@@ -69,7 +69,9 @@ def find_reclaims(evidence: Evidence) -> list[Reclaim]:
         start_time = min([reclaim.start_time] + [item.start_time for item in reclaim.interruptions])
         end_time = max([reclaim.end_time] + [item.resume_time for item in reclaim.interruptions])
         reclaim.is_single = not any(
-            node_id != reclaim.node_id and start <= end_time and end >= start_time
+            node_id != reclaim.node_id
+            and start <= end_time + evidence.tolerance
+            and end >= start_time - evidence.tolerance
             for node_id, start, end in faults
         )
     return reclaims
