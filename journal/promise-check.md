@@ -253,3 +253,20 @@ that a job needed. The measured step and the object reductions changed no result
 | 21 | Output that its reader has not taken waits in a temporary file, in the launcher and in a hand-started agent. Standard output had the same defect. |
 
 The lossless store outages have their drains again, with more spares, and the audit ignores a deposed coordinator's append.
+
+## Fifth check
+
+The check was repeated on commit `df16c2a`. The audit of seed 51 found no violation in 55,320 step reports and 2,216
+committed bundles. Seed 52, with `--takeover live`, exited with code 1; see case 24. Cases 15 to 18 and 21 are fixed,
+and case 19 behaves as documented. Both changed tests were judged as strict as before.
+
+| | Case | Change |
+|---|---|---|
+| 20 | `checkpoint` could still return with an older step | The required step is read at the call, and applies to the job's outcome too. |
+| 22 | A resume with another `NUMBA_NUM_THREADS` gave another result | The count defaults to 1 and is compared like the other thread counts. |
+| 23 | Output was lost when its temporary file could not be written | It stays in memory. |
+| 24 | An upload that finished after its cancellation recorded no `bundle_stored` event, so the audit lacked evidence | The event is recorded. |
+
+Each change has a test, but **the check was not repeated after them**. Two later changes to tests have had no
+independent review: lossless store outages drain single nodes, with one spare each, and the checker of P4 and P5
+tolerates the offset between the nodes' clocks.

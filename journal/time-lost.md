@@ -1,16 +1,28 @@
 # Time lost on the scaled lab
 
-The figures are in `docs/performance.md`. The targets are missed, for these reasons:
+The figures are in `docs/performance.md`. The targets are missed.
 
-- Each full trace had one rollback from two overlapping 2 s notices. On 4 nodes, three bundles then
-  converge on one node's inbound link, the hold waits for the attempt in flight, and the margin is
-  only two latencies plus 10%.
-- With 16 ranks on 8 cores, a replacement's set-up is too slow for a 2 s notice, so most takeovers
-  were stop-and-copy. On 32 cores, 8 were live, 7 were stop-and-copy and 1 paused the job.
-- Flushes compete for the cores: 1.5% on 8 cores, and 0.21% on 32.
-- The final flush is a fixed cost of nearly 1% of these runs.
+## What was tried
 
-Design C's figure includes an accounting artefact of -0.4 points at start-up, in its favour.
+| Change | Effect |
+|---|---|
+| First copies are scheduled by deadline and inbound load, and transfers are estimated at the whole link rate | Each full trace had one rollback from two overlapping 2 s notices. Three traces now have none. |
+| Uploads are paced by parts | The finish fell from 6.1-7.4 s to 5.0-5.5 s. |
+| One upload stream per node | Worse, 7.0 s. Dropped. |
+| A failure timeout of 1 s in the benchmark | A silent loss is detected 1 s sooner. The default is unchanged. |
+| A spare reserves memory for four bundles | A replacement's set-up fell from 1.05 s to 0.8 s. Of 46 takeovers, 32 were live, 13 stop-and-copy and 1 paused the job. |
 
-Not tried yet: choosing the first copy's target by inbound load, restoring the margin, and shortening
-the final flush and the 2 s detection of a silent loss.
+The earlier figure on 32 cores was also 2.8%, from one run of 108,000 steps. The present one is the mean of three
+runs of 80,000 steps, in which the fixed costs weigh a third more. The two do not establish a gain in the total.
+
+## Why the targets are missed
+
+- The finish, the unwarned loss, checkpoints, flushes and start-up cost about 2.2 points, and design C pays them
+  too. That alone exceeds 2% and a third of C's loss, although a warned reclaim costs about a quarter of C's.
+- The final flush cannot take less than 4.3 s at the scaled store's bandwidth.
+- On one machine, shadow ranks take memory bandwidth from the running ranks, which separate nodes would not.
+- With 16 ranks on 8 cores, a replacement's set-up is too slow for a 2 s notice, so most takeovers were
+  stop-and-copy, and flushes cost 1.5% by competing for the cores.
+
+Design C's 8-core figure includes an accounting artefact of -0.4 points at start-up, in its favour. Designs A and B
+have run on 8 cores only.
