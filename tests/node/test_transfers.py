@@ -1,0 +1,25 @@
+import asyncio
+from unittest.mock import AsyncMock, MagicMock
+
+from tideover.node import transfers
+from tideover.protocol import history
+from tideover.store.checkpoints import compute_bundle_digest
+
+
+def test_upload_that_finishes_after_its_cancellation_is_recorded(monkeypatch):
+    key = ((1, 0, 1), 0)
+    context = MagicMock()
+    bundle = context.cache.pin.return_value
+    bundle.key = key
+    bundle.entries.result.return_value = []
+    monkeypatch.setattr(transfers, "Upload", MagicMock(return_value=MagicMock(run=AsyncMock())))
+    node_transfers = transfers.Transfers(context)
+
+    node_transfers.start_upload(key)
+    node_transfers.cancel_upload(key)
+    asyncio.run(context.tasks.start.call_args.args[0])
+
+    context.submit.assert_not_called()
+    context.record.assert_called_once_with(
+        history.BundleStored(*key, digest=compute_bundle_digest(key, []))
+    )
