@@ -77,6 +77,7 @@ class Operation:
             if progress is not None and progress.stored_step is None:
                 epoch = progress.epoch
             elif progress is not None and progress.stored_step is not None:
+                required_step = max(required_step, progress.interrupted_step)
                 if progress.stored_step >= required_step:
                     return progress.stored_step
                 epoch = None

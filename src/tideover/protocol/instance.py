@@ -76,6 +76,8 @@ class InstanceState:
                     digest=digest,
                     interrupted_step=event.interrupted_step if self._has_joined else None,
                 )
+                if self._has_joined and event.interrupted_step > self.report.interrupted_step:
+                    self._update(interrupted_step=event.interrupted_step)
                 self._has_joined = False
             case events.LoadFailed() if phase == "loading":
                 self._update(phase="held")

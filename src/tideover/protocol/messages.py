@@ -176,6 +176,7 @@ class InstanceReport(Value, frozen=True):
         limit: (checkpoint id, step) such that no rank passes the step before the cut is decided.
         end_step: The step at which all of its ranks reached the end of `job.run`.
         is_routed: The node's plan routes the group to it; otherwise it is a standby.
+        interrupted_step: The highest step at which a rollback interrupted its ranks.
     """
 
     instance_id: str
@@ -191,6 +192,7 @@ class InstanceReport(Value, frozen=True):
     failure: Failure | None = None
     is_routed: bool = False
     shadow: ShadowReport | None = None
+    interrupted_step: int = 0
 
 
 class Progress(Value, frozen=True):

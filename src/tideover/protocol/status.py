@@ -75,7 +75,9 @@ class SaveProgress(msgspec.Struct, frozen=True):
     Attributes:
         epoch: Names the request when it is repeated.
         stored_step: The checkpoint's step, or None while it is not in the store.
+        interrupted_step: The highest step at which a rollback interrupted a surviving rank.
     """
 
     epoch: Epoch
     stored_step: int | None
+    interrupted_step: int = 0

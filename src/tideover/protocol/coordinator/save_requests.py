@@ -25,7 +25,8 @@ class SaveRequests:
         epoch = epoch or self._context.create_epoch()
         stored = self._context.log.tail.newest_store_commit
         if has_adopted and stored is not None and self._is_fresh(stored, epoch):
-            return SaveProgress(epoch, stored.step)
+            steps = [item.interrupted_step for item in self._map.list_instances() if item]
+            return SaveProgress(epoch, stored.step, max(steps, default=0))
         self._epoch = max(self._epoch or NO_EPOCH, epoch)
         return SaveProgress(epoch, None)
 
