@@ -88,6 +88,14 @@ the rest mostly to the versions of output files (1 kB per second here). Receipts
 The squeeze has the scaled lab's bytes per rank, notice and transfer times, but 4 ranks a node: 48 would
 need over 200 GB.
 
+## Repeated after the operating commands
+
+| Run | Result, measured |
+|---|---|
+| `faults --seed 8 --count 1200`, live takeover | 1,026 faults. The harness timed out at 200 s during the finish, with a squeeze on the same cores, just as the job recorded its end. Compared afterwards, all 1,473 files and 29,041 lines are identical. `tideover check` found no violation, and could not verify P3 from the history. |
+| `squeeze`, beside that soak and an audit | Failed its assertion: one revocation and 129 repeated steps, with identical results. The cores were overloaded during its 2 s notices. |
+| `squeeze`, alone | 15 takeovers; no rollback, revocation or repeated step |
+
 ## Faults that users of other systems reported
 
 Paths are relative to `tests/`.

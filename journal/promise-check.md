@@ -267,6 +267,18 @@ and case 19 behaves as documented. Both changed tests were judged as strict as b
 | 23 | Output was lost when its temporary file could not be written | It stays in memory. |
 | 24 | An upload that finished after its cancellation recorded no `bundle_stored` event, so the audit lacked evidence | The event is recorded. |
 
-Each change has a test, but **the check was not repeated after them**. Two later changes to tests have had no
-independent review: lossless store outages drain single nodes, with one spare each, and the checker of P4 and P5
-tolerates the offset between the nodes' clocks.
+## Sixth check
+
+The check was repeated on commit `fb43e92`. The audit of seed 61, with `--takeover live`, found no violation in 54,838
+step reports and 1,712 committed bundles. Cases 22 and 23 are fixed. A unit test covers case 24; the audit is not known
+to have contained a late cancellation.
+
+**Case 20 was still present**, in 7 of 11 runs: the status at the call is stale without a coordinator, and already
+rolled back after a loss. Instances now report the step at which a rollback interrupted them, and `checkpoint`
+requires that step. The checker's script then returned a late enough step in 11 of 11 runs. The author ran those, so
+this last fix has had no independent check.
+
+| Change to a test | Verdict |
+|---|---|
+| Lossless store outages drain only single nodes | Justified by seeds 1002720 and 1016060, which drained every spare, but weaker for 61 other scenarios. It now applies only to jobs of one group. |
+| The checker of P4 and P5 tolerates clock offsets | Justified by seed 1095767, and marginally weaker: of 87 single reclaims in 1,200 seeds, 84 are still examined at the default tolerance of 0.1 s. |
