@@ -95,6 +95,7 @@ need over 200 GB.
 | `faults --seed 8 --count 1200`, live takeover | 1,026 faults. The harness timed out at 200 s during the finish, with a squeeze on the same cores, just as the job recorded its end. Compared afterwards, all 1,473 files and 29,041 lines are identical. `tideover check` found no violation, and could not verify P3 from the history. |
 | `squeeze`, beside that soak and an audit | Failed its assertion: one revocation and 129 repeated steps, with identical results. The cores were overloaded during its 2 s notices. |
 | `squeeze`, alone | 15 takeovers; no rollback, revocation or repeated step |
+| `endurance` | 1,795 checkpoints, 200 replacements, identical results; the agent went from 31.6 to 33.1 MB and from 50 to 52 descriptors, and the launcher from 37.8 to 40.5 MB |
 
 ## Faults that users of other systems reported
 

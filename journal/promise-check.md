@@ -275,8 +275,10 @@ to have contained a late cancellation.
 
 **Case 20 was still present**, in 7 of 11 runs: the status at the call is stale without a coordinator, and already
 rolled back after a loss. Instances now report the step at which a rollback interrupted them, and `checkpoint`
-requires that step. The checker's script then returned a late enough step in 11 of 11 runs. The author ran those, so
-this last fix has had no independent check.
+requires that step. The checker's script then returned a late enough step in 11 of 11 runs. Another independent checker
+confirmed it in 30 of 30 calls, and found one remaining case, in 2 of 2 runs: a takeover discards the reported step, so
+after a loss and a drain of every survivor `checkpoint` returned step 52 where 200 had been reached. The checkpoint is
+valid and its step is printed. This is not fixed; the manual states the limit.
 
 | Change to a test | Verdict |
 |---|---|
