@@ -278,7 +278,8 @@ rolled back after a loss. Instances now report the step at which a rollback inte
 requires that step. The checker's script then returned a late enough step in 11 of 11 runs. Another independent checker
 confirmed it in 30 of 30 calls, and found one remaining case, in 2 of 2 runs: a takeover discards the reported step, so
 after a loss and a drain of every survivor `checkpoint` returned step 52 where 200 had been reached. The checkpoint is
-valid and its step is printed. This is not fixed; the manual states the limit.
+valid and its step is printed. The step is now one job-wide value that the coordinator sends to every node and every
+node reports back, and the coordinator enforces it instead of the client.
 
 | Change to a test | Verdict |
 |---|---|

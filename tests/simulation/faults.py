@@ -262,7 +262,7 @@ class FaultInjector:
                 return
             host = world.hosts[tail.leader.node_id] if tail.leader else None
             if host and host.is_alive and not host.pause_count:
-                progress = host.machine.request_save(epoch)
+                progress = host.machine.request_save(epoch, 0)
             if progress is None or progress.stored_step is None:
                 world.call_later(0.2, repeat, progress.epoch if progress else epoch)
                 return

@@ -96,6 +96,24 @@ def test_requested_checkpoint_reaches_the_store(faults):
         assert 5 < step < 80
 
 
+@pytest.mark.parametrize("method", ["live", "copy"])
+def test_requested_checkpoint_includes_undone_steps_after_every_survivor_has_moved(method):
+    for world in run_seeds(
+        Fault(40, "kill", "node-1"),
+        Fault(47, "drain", "node-0"),
+        Fault(47, "drain", "node-2"),
+        Fault(58, "drain", "coordinator"),
+        Fault(64, "save_request"),
+        spare_count=3,
+        step_count=220,
+        settings={**RARE_CHECKPOINTS, "takeover_method": method},
+    ):
+        loads = select_entries(world, history.Loaded)
+        [(_, step)] = world._injector.saves
+        assert len(list_dismissed_ids(world)) == 3
+        assert max(load.interrupted_step or 0 for load in loads) <= step < 220
+
+
 def test_new_coordinator_reports_state_sizes_and_copies_in_the_store(monkeypatch):
     statuses = []
     monkeypatch.setattr(Invariants, "check_status", lambda _, status: statuses.append(status))

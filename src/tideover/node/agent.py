@@ -248,7 +248,7 @@ class Agent:
                 self._submit(events.StopRequested())
                 await self._context.network.reply(connection, self.get_status())
             case requests.SaveRequest():
-                progress = self._node.request_save(request.epoch)
+                progress = self._node.request_save(request.epoch, request.required_step)
                 await self._context.network.reply(connection, progress)
             case requests.DrainRequest():
                 self._submit(events.DrainRequested(request.is_cancelled))

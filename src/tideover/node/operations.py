@@ -67,26 +67,19 @@ class Operation:
         tails, epoch = self._follow_log(), None
         required_step = self._client.read_status().step
         while (tail := next(tails)).outcome is None:
-            if epoch is None:
-                status = self._client.query_status(tail)
-                self._note_answer(status)
-                if status is None or status.step < required_step:
-                    continue
-            progress = self._client.call_leader(tail, SaveRequest(epoch), SaveProgress)
+            request = SaveRequest(epoch, required_step)
+            progress = self._client.call_leader(tail, request, SaveProgress)
             self._note_answer(progress)
-            if progress is not None and progress.stored_step is None:
-                epoch = progress.epoch
-            elif progress is not None and progress.stored_step is not None:
-                required_step = max(required_step, progress.interrupted_step)
-                if progress.stored_step >= required_step:
-                    return progress.stored_step
-                epoch = None
-                self._show_once(f"the job has rolled back; waiting for step {required_step}")
+            if progress is None:
+                continue
+            if progress.stored_step is not None:
+                return progress.stored_step
+            epoch, required_step = progress.epoch, progress.required_step
+            if progress.step < required_step:
+                self._show_once(f"waiting until the job has repeated the steps to {required_step}")
         stored = tail.newest_store_commit
-        is_complete = stored is not None and stored == tail.newest_commit
-        if tail.outcome.state == "failed" or not (
-            stored and is_complete and stored.step >= required_step
-        ):
+        is_complete = stored == tail.newest_commit and tail.outcome.state != "failed"
+        if stored is None or not is_complete or stored.step < required_step:
             raise TideoverError(
                 f"the job has {tail.outcome.state}, so it takes no checkpoint; the store has the "
                 f"steps below {stored.step if stored else 0}"

@@ -26,9 +26,11 @@ class SaveRequest(Request, frozen=True):
     """Answered by a `SaveProgress`, or by None if the node does not coordinate.
 
     `epoch` is None for a new request, and that of the answer for a repeated one.
+    `required_step` is a step that the job is known to have reached.
     """
 
     epoch: Epoch | None
+    required_step: int
 
 
 class DrainRequest(Request, frozen=True):

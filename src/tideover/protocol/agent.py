@@ -42,12 +42,15 @@ class AgentState:
         self._notice_seconds: float | None = None
         self._is_stop_requested = self._is_draining = False
         self._error: str | None = None
+        self._interrupted_step = 0
 
     def handle(self, event: events.Event, now: float) -> None:
         """Apply an event from the ranks, the cache or the user."""
         match event:
             case events.InstanceEvent() if event.instance_id in self._instances:
-                self._instances[event.instance_id].handle(event)
+                instance = self._instances[event.instance_id]
+                instance.handle(event)
+                self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
             case events.BundleEvent():
                 if failure := self.cache.handle(event, now):
                     self.link_failures.append(failure)
@@ -73,6 +76,7 @@ class AgentState:
     def apply(self, plan: Plan | None, directive: Directive, ballot: Ballot, now: float) -> None:
         """Accept a directive, with the plan that preceded it if there is a new one."""
         self.directive, self._ballot = directive, ballot
+        self._interrupted_step = max(self._interrupted_step, directive.interrupted_step)
         if plan is not None:
             self.plan = plan
             self._owned_groups = [
@@ -113,6 +117,7 @@ class AgentState:
             error=self._error,
             is_store_unreachable=self.store_probe.is_unreachable,
             is_draining=self._is_draining,
+            interrupted_step=self._interrupted_step,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:

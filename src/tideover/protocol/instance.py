@@ -35,6 +35,7 @@ class InstanceState:
     Attributes:
         report: The instance's state, as the coordinator sees it.
         unusable_id: A checkpoint that could not be loaded for lack of its output data.
+        interrupted_step: The highest step at which a rollback interrupted its ranks.
     """
 
     def __init__(
@@ -42,6 +43,7 @@ class InstanceState:
     ) -> None:
         self.report = InstanceReport(order.instance_id, order.group, launch_id, "pending")
         self.unusable_id: str | None = None
+        self.interrupted_step = 0
         self._id = order.instance_id
         self._group = order.group
         self._cache = cache
@@ -76,8 +78,8 @@ class InstanceState:
                     digest=digest,
                     interrupted_step=event.interrupted_step if self._has_joined else None,
                 )
-                if self._has_joined and event.interrupted_step > self.report.interrupted_step:
-                    self._update(interrupted_step=event.interrupted_step)
+                if self._has_joined:
+                    self.interrupted_step = max(self.interrupted_step, event.interrupted_step)
                 self._has_joined = False
             case events.LoadFailed() if phase == "loading":
                 self._update(phase="held")

@@ -116,6 +116,7 @@ class Directive(Message, frozen=True):
         may_return: The last step is committed, so `job.run` returns.
         is_dismissed: Nothing depends on this departing node any more.
         spare_group_bytes: For a spare, the size of the bundle that it may have to load; else 0.
+        interrupted_step: The highest of all nodes' `NodeState.interrupted_step`.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -130,6 +131,7 @@ class Directive(Message, frozen=True):
     is_dismissed: bool = False
     outcome: Outcome | None = None
     spare_group_bytes: int = 0
+    interrupted_step: int = 0
 
 
 class CaptureSummary(Value, frozen=True):
@@ -176,7 +178,6 @@ class InstanceReport(Value, frozen=True):
         limit: (checkpoint id, step) such that no rank passes the step before the cut is decided.
         end_step: The step at which all of its ranks reached the end of `job.run`.
         is_routed: The node's plan routes the group to it; otherwise it is a standby.
-        interrupted_step: The highest step at which a rollback interrupted its ranks.
     """
 
     instance_id: str
@@ -192,7 +193,6 @@ class InstanceReport(Value, frozen=True):
     failure: Failure | None = None
     is_routed: bool = False
     shadow: ShadowReport | None = None
-    interrupted_step: int = 0
 
 
 class Progress(Value, frozen=True):
@@ -241,6 +241,8 @@ class NodeState(Value, frozen=True):
         error: A failure on this node that must stop the job.
         is_store_unreachable: Another holder should do this node's uploads and publications.
         is_draining: The user asked this node to leave as soon as the job can do without it.
+        interrupted_step: The highest step at which a rollback interrupted a rank of any node.
+            Every node repeats it, so that it outlives takeovers and coordinators.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -255,6 +257,7 @@ class NodeState(Value, frozen=True):
     error: str | None = None
     is_store_unreachable: bool = False
     is_draining: bool = False
+    interrupted_step: int = 0
 
 
 class Report(Message, frozen=True):

@@ -61,9 +61,9 @@ class Node:
         """Return the job's status if this node coordinates."""
         return self.coordinator.get_status(now) if self.coordinator else None
 
-    def request_save(self, epoch: Epoch | None) -> SaveProgress | None:
+    def request_save(self, epoch: Epoch | None, required_step: int) -> SaveProgress | None:
         """Start or continue a request for a checkpoint in the store, if this node coordinates."""
-        return self.coordinator.request_save(epoch) if self.coordinator else None
+        return self.coordinator.request_save(epoch, required_step) if self.coordinator else None
 
     def handle(self, event: events.Event, now: float) -> None:
         """Apply one event. Its instructions come with the next `poll`."""

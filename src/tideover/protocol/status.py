@@ -75,9 +75,11 @@ class SaveProgress(msgspec.Struct, frozen=True):
     Attributes:
         epoch: Names the request when it is repeated.
         stored_step: The checkpoint's step, or None while it is not in the store.
-        interrupted_step: The highest step at which a rollback interrupted a surviving rank.
+        required_step: The lowest step that fulfils the request.
+        step: The job's current step. It is lower after a rollback.
     """
 
     epoch: Epoch
     stored_step: int | None
-    interrupted_step: int = 0
+    required_step: int
+    step: int

@@ -23,6 +23,7 @@ class Context:
         costs: The highest costs that the members measured.
         has_safe_member: Otherwise only the store can save a checkpoint.
         first_copy_rounds: How many bundles of warned nodes one safe node has to receive.
+        interrupted_step: The highest step at which a rollback interrupted a rank.
         outcome: How the job is going to end, once that is decided.
         surveyed_since: When the last completed survey of all heartbeats was issued.
         woke_at: When this process last continued after a suspension.
@@ -42,6 +43,7 @@ class Context:
         self.costs = Measurements()
         self.has_safe_member = True
         self.first_copy_rounds = 1
+        self.interrupted_step = 0
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count
         self.surveyed_since = -math.inf
@@ -137,7 +139,8 @@ class Context:
         return is_held or self.is_stored(key)
 
     def note_node_state(self, state: NodeState) -> None:
-        """Remember what a node knows about the store, since that outlives the node."""
+        """Remember the part of a node's state that outlives the node."""
+        self.interrupted_step = max(self.interrupted_step, state.interrupted_step)
         self._stored.update(state.stored)
         self._corrupt_in_store.update(state.corrupt_in_store)
         self.unusable_ids.update(state.unusable_ids)

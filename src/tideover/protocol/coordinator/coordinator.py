@@ -123,9 +123,9 @@ class Coordinator:
             self._context, self._get_job_state(), self._map, self._checkpoints, self._flush, now
         )
 
-    def request_save(self, epoch: Epoch | None) -> SaveProgress:
+    def request_save(self, epoch: Epoch | None, required_step: int) -> SaveProgress:
         """Start or continue a request for a fresh checkpoint in the store."""
-        return self._save_requests.add(epoch, has_adopted=self._has_adopted)
+        return self._save_requests.add(epoch, required_step, has_adopted=self._has_adopted)
 
     def add_member(self, connection_id: str, hello: Hello, now: float) -> None:
         """Accept an agent. One that reconnects keeps its instances."""

@@ -55,6 +55,7 @@ class Directives:
                 may_return=may_return,
                 is_dismissed=not (member.is_safe or is_needed or node_id == leader_id),
                 spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
+                interrupted_step=context.interrupted_step,
             )
             is_plan_new = member.sent_plan_epoch != plan.header.epoch
             if is_plan_new:

@@ -71,6 +71,11 @@ class RankMap:
         samples = map(self._context.members.get_progress, self.plan.routes)
         return max(0, min((sample.step for sample in samples if sample), default=0))
 
+    def get_job_step(self) -> int:
+        """Return the lowest sampled step, or the newest commit's if the samples lag behind it."""
+        newest = self._context.log.tail.newest_commit
+        return max(self.get_lowest_step(), newest.step if newest else 0)
+
     def count_groups(self) -> Counter[str]:
         """Return the number of routed and standby instances per node id."""
         return Counter(route.node_id for _, route in self.list_all_routes())

@@ -11,7 +11,8 @@ from tideover.protocol.status import SaveProgress
 class SaveRequests:
     """A request is an epoch, which its client repeats to every coordinator until it is fulfilled.
 
-    A commit is fresh if its cut began after that epoch, or if no rank has work beyond it.
+    A commit is fresh if its cut began after that epoch, or if no rank has work beyond it. It must
+    also include the steps that a rollback has undone.
     """
 
     def __init__(self, context: Context, rank_map: RankMap, checkpoints: Checkpoints) -> None:
@@ -19,30 +20,40 @@ class SaveRequests:
         self._map = rank_map
         self._checkpoints = checkpoints
         self._epoch: Epoch | None = None
+        self._requested_step = 0
 
-    def add(self, epoch: Epoch | None, *, has_adopted: bool) -> SaveProgress:
+    def add(self, epoch: Epoch | None, required_step: int, *, has_adopted: bool) -> SaveProgress:
         """Start a request if `epoch` is None, or continue it. Return its progress."""
         epoch = epoch or self._context.create_epoch()
-        stored = self._context.log.tail.newest_store_commit
+        self._requested_step = max(self._requested_step, required_step)
+        stored, stored_step = self._context.log.tail.newest_store_commit, None
         if has_adopted and stored is not None and self._is_fresh(stored, epoch):
-            steps = [item.interrupted_step for item in self._map.list_instances() if item]
-            return SaveProgress(epoch, stored.step, max(steps, default=0))
-        self._epoch = max(self._epoch or NO_EPOCH, epoch)
-        return SaveProgress(epoch, None)
+            stored_step = stored.step
+        else:
+            self._epoch = max(self._epoch or NO_EPOCH, epoch)
+        return SaveProgress(epoch, stored_step, self._required_step, self._map.get_job_step())
 
     def needs_checkpoint(self) -> bool:
-        """Return whether a request waits for a commit."""
-        newest = self._context.log.tail.newest_commit
-        return self._epoch is not None and not self._is_fresh(newest, self._epoch)
+        """Return whether a request waits for a commit, and a cut would fulfil it."""
+        return (
+            self._epoch is not None
+            and not self._is_fresh(self._context.log.tail.newest_commit, self._epoch)
+            and self._map.get_job_step() >= self._required_step
+        )
 
     def needs_flush(self) -> bool:
         """Return whether a request waits for the newest commit's flush. Forget a fulfilled one."""
-        if self._epoch and self._is_fresh(self._context.log.tail.newest_store_commit, self._epoch):
+        tail = self._context.log.tail
+        if self._epoch and self._is_fresh(tail.newest_store_commit, self._epoch):
             self._epoch = None
-        return self._epoch is not None and not self.needs_checkpoint()
+        return self._epoch is not None and self._is_fresh(tail.newest_commit, self._epoch)
+
+    @property
+    def _required_step(self) -> int:
+        return max(self._requested_step, self._context.interrupted_step)
 
     def _is_fresh(self, commit: Commit | None, epoch: Epoch) -> bool:
-        if commit is None:
+        if commit is None or (commit.step < self._required_step and not commit.is_final):
             return False
         if commit.is_final or parse_epoch(commit.checkpoint_id) > epoch:
             return True

@@ -23,7 +23,7 @@ def create_status(
     newest, stored = tail.newest_commit, tail.newest_store_commit
     committed_step = newest.step if newest else 0
     step_count = next((item.step_count for item in rank_map.list_instances() if item), None)
-    step = max(rank_map.get_lowest_step(), committed_step)
+    step = rank_map.get_job_step()
     outcome = tail.outcome or context.outcome
     return JobStatus(
         state=state,
