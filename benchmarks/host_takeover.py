@@ -7,7 +7,6 @@ the result. The other group moves between hosts 1 and 2, whose agents get a noti
 """
 
 import argparse
-import json
 import os
 import subprocess
 import sys
@@ -15,16 +14,12 @@ import time
 from pathlib import Path
 from tempfile import gettempdir
 
-import numpy as np
-
-from benchmarks.accounting import compute_account
 from benchmarks.designs import create_design_environment
-from benchmarks.runs import Run, compute_block_size
+from benchmarks.host_costs import print_costs, read_run
+from benchmarks.runs import compute_block_size
 from benchmarks.time_lost import TIMED_STENCIL
 from tideover.job_token import load_token
 from tideover.node.client import query_status
-from tideover.protocol import history
-from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 from tideover.units import parse_size
 
@@ -68,24 +63,6 @@ def wait_for_ranks(store, token, host_index, step):
         time.sleep(POLL_SECONDS)
 
 
-def print_losses(store, timing_path):
-    events = read_events(store)
-    events += [
-        history.FaultInjected("reclaim", (entry.node_id,), None, None, time=entry.time)
-        for entry in events
-        if isinstance(entry, history.NoticeReceived)
-    ]
-    times = np.array(json.loads(timing_path.read_text())["step_end_times"])
-    run = Run(times[-1] - times[0], "", times, events=events)
-    account = compute_account(run)
-    methods = [entry.method for entry in run.select(history.TakeoverFinished)]
-    print(f"step {1000 * run.step_seconds:.1f} ms; methods: {', '.join(methods)}")
-    for loss in account.losses:
-        window = loss.window
-        seconds = window.end_time - window.start_time
-        print(f"{window.kind}: lost {loss.seconds:.2f} s in {seconds:.1f} s")
-
-
 def main():
     options, token = parse_arguments(), load_token(None)
     timing_path = Path(gettempdir(), f"{options.job}-timing.json")
@@ -101,7 +78,7 @@ def main():
     if exit_code := agent.wait():
         raise RuntimeError(f"the agent exited with code {exit_code}")
     if options.index == 0:
-        print_losses(store, timing_path)
+        print_costs(read_run(store, timing_path))
 
 
 if __name__ == "__main__":
