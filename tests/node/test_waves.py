@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from tideover.node.shadows import compute_wave_size
+from tideover.protocol.takeover_policy import compute_wave_size
 
 
 @pytest.mark.parametrize("step_seconds", [0.5, 1.0, 1.6, 5.0])

@@ -12,6 +12,11 @@ from tideover.units import format_size
 MEMORY_RESERVE_SHARE = 0.15
 
 
+def count_cached_copies(replica_count: int) -> int:
+    """Return how many times its state a node caches while a checkpoint is in flight."""
+    return 2 * replica_count
+
+
 def get_free_memory(settings: NodeSettings) -> int:
     """Return this node's share of the memory that is available now."""
     return int(read_memory().available_bytes * settings.memory_share)
@@ -30,7 +35,8 @@ def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int])
     if settings.cache_memory_bytes is None:
         free_bytes = int(get_free_memory(settings) * (1 - MEMORY_RESERVE_SHARE))
         pool.memory_budget_bytes = pool.memory_bytes + free_bytes
-    state_bytes, copy_count = sum(piece_byte_counts), 2 * settings.parameters.replica_count
+    state_bytes = sum(piece_byte_counts)
+    copy_count = count_cached_copies(settings.parameters.replica_count)
     disk_bytes = int(shutil.disk_usage(pool.spill_directory).free * settings.memory_share)
     if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
         return None

@@ -23,17 +23,12 @@ from tideover.node.tasks import gather_all
 from tideover.node.waves import close_stream
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import ShadowState, Source
+from tideover.protocol.takeover_policy import compute_catch_up_timeout, compute_wave_size
 from tideover.rank import messages
 from tideover.rank.shadow_stream import HEADER, TIMINGS, FrameKind
 
 # A rank gets this many waves before the job holds, and this many more afterwards.
 MAX_WAVES_PER_RANK = 2
-# Shadows that have not caught up within this multiple of the waves' duration are not going to.
-CATCH_UP_FACTOR = 1.5
-# The same as a multiple of their lag: a shadow gains its primary's waiting time, a tenth of a step.
-CATCH_UP_LAGS = 10
-# A wave starts only at a step boundary, so it should keep the link busy for this share of a step.
-STEP_SHARE = 0.8
 
 ShadowMessage = (
     messages.ShadowStarted
@@ -41,14 +36,6 @@ ShadowMessage = (
     | messages.ShadowSynchronized
     | messages.ShadowStopped
 )
-
-
-def compute_wave_size(
-    rank_count: int, step_seconds: float, capture_seconds: float, piece_seconds: float
-) -> int:
-    """Balance k waves' k captures against the 1/k of the transfer that they leave as lag."""
-    balanced_size = math.sqrt(rank_count * capture_seconds / piece_seconds)
-    return max(1, round(balanced_size), math.ceil(STEP_SHARE * step_seconds / piece_seconds))
 
 
 @dataclass
@@ -139,9 +126,7 @@ class Shadows:
                 self._fail(f"rank {waiting[0].rank.rank} could not be captured")
             now = time.monotonic()
             if self._state == "starting":
-                ready_time = now + min(
-                    CATCH_UP_FACTOR * (now - start_time), CATCH_UP_LAGS * self._lag_seconds
-                )
+                ready_time = now + compute_catch_up_timeout(now - start_time, self._lag_seconds)
                 self._submit("running")
             has_caught_up = all(item.has_caught_up for item in self._followers if item.wave_id)
             if self._state == "running" and (has_caught_up or now >= ready_time):

@@ -14,6 +14,7 @@ from tideover.protocol.liveness import HeartbeatTracker
 from tideover.protocol.messages import Measurements, NodeState
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Leader, Outcome, Record
+from tideover.protocol.takeover_policy import compute_commit_latency
 
 
 class Context:
@@ -65,8 +66,7 @@ class Context:
     @property
     def latency_seconds(self) -> float:
         """The expected time from the start of a cut until its pieces are on other nodes."""
-        costs = self.costs
-        return 2 * costs.step_seconds + costs.capture_seconds + costs.transfer_seconds
+        return compute_commit_latency(self.costs)
 
     @property
     def is_store_unreachable(self) -> bool:

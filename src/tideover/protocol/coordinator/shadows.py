@@ -8,14 +8,11 @@ from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.messages import InstanceReport, ShadowReport
+from tideover.protocol.takeover_policy import is_live_better
 
-# Waves use the link less fully than one transfer does.
-WAVE_TIME_FACTOR = 1.2
 # Forwarding competes with the job for the link and the cores. Once that has cost this share of a
 # stop-and-copy, the job holds instead of waiting for the shadows any longer.
 SLOWDOWN_BUDGET = 0.5
-# Receive logs that take more of the link than this make a live takeover the slower method.
-MAX_LINK_SHARE = 0.5
 
 
 @dataclass
@@ -126,18 +123,8 @@ class Shadows:
         return slowdown is not None and slowdown.lost_seconds > budget_seconds
 
     def _is_live_better(self, owner: Member) -> bool:
-        context = self._context
-        costs, method = context.costs, context.parameters.takeover_method
-        spare_seconds = self._get_spare_seconds(owner)
-        if method == "copy" or spare_seconds <= 0:
+        costs, method = self._context.costs, self._context.parameters.takeover_method
+        if method == "auto" and self._is_forwarding_too_slow:
             return False
-        # The job waits for the shadow's last step, the captures and the digests.
-        stall_seconds = costs.step_seconds + 3 * costs.capture_seconds
-        log_seconds = owner.measurements.log_share * costs.transfer_seconds
-        link_share = log_seconds / costs.step_seconds if costs.step_seconds else 0.0
-        if method == "live" or link_share > MAX_LINK_SHARE or self._is_forwarding_too_slow:
-            return method == "live"
-        # On average, half of the logs share the link with the waves.
-        transfer_seconds = costs.transfer_seconds / (1 - link_share / 2)
-        wave_seconds = WAVE_TIME_FACTOR * transfer_seconds + 2 * costs.step_seconds
-        return stall_seconds < costs.transfer_seconds and wave_seconds < spare_seconds
+        spare_seconds = self._get_spare_seconds(owner)
+        return is_live_better(method, costs, owner.measurements.log_share, spare_seconds)

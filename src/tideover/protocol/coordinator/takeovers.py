@@ -11,11 +11,8 @@ from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.shadows import Shadows
 from tideover.protocol.messages import InstanceOrder, Route
 from tideover.protocol.records import Outcome
+from tideover.protocol.takeover_policy import compute_safety_margin, may_finish_late
 
-# Beyond the time for the first copies, the last safe moment leaves this many commit latencies, and
-# this share of the notice.
-LATENCY_MARGIN = 1
-NOTICE_MARGIN = 0.1
 MAX_STANDBY_CRASHES = 2
 REHEARSAL_GROUP = 0
 
@@ -84,15 +81,15 @@ class Takeovers:
     def needs_early_checkpoint(self) -> bool:
         """Return whether a takeover may finish late, and no cut has followed its notice."""
         context = self._context
-        takeover_seconds = context.costs.setup_seconds + context.latency_seconds
         # A spare can find a new coordinator a little later than the nodes that run ranks.
         has_met_spares = context.now - self._created_at >= context.parameters.heartbeat_seconds
         return any(
             self._checkpoints.started_at < owner.noticed_at
             and (
                 (has_met_spares and group not in self._map.standbys)
-                or _get_deadline(owner) - owner.noticed_at
-                < 1.25 * takeover_seconds + self._get_margin(owner)
+                or may_finish_late(
+                    context.costs, _get_deadline(owner) - owner.noticed_at, self._get_margin(owner)
+                )
             )
             for group, owner in self._list_warned_owners()
         )
@@ -222,8 +219,8 @@ class Takeovers:
         latency_seconds = self._context.latency_seconds
         if not self._context.has_safe_member:
             latency_seconds += self._checkpoints.upload_seconds
-        latency_count = self._context.first_copy_rounds + LATENCY_MARGIN
-        return latency_count * latency_seconds + NOTICE_MARGIN * notice_seconds
+        rounds = self._context.first_copy_rounds
+        return compute_safety_margin(latency_seconds, rounds, notice_seconds)
 
     def _list_warned_owners(self) -> list[tuple[int, Member]]:
         warned = {
