@@ -66,6 +66,13 @@ def test_script_identity_covers_local_modules_and_distributions():
     assert "solver" not in sys.modules
 
 
+def test_identity_covers_the_libraries_of_the_veros_adapter(project):
+    (project / "ocean.py").write_text("from tideover.veros import run_setup")
+    identity = compute_identity(Program("ocean.py", False, ()), [])
+    for name in ("veros", "scipy", "h5py", "h5netcdf"):
+        assert identity[f"version of {name}"] == metadata.version(name)
+
+
 @pytest.mark.parametrize("is_installed", [False, True])
 def test_module_identity_covers_its_package(project, monkeypatch, is_installed):
     if is_installed:

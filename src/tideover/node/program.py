@@ -15,8 +15,8 @@ import xxhash
 from tideover.errors import ConfigurationError
 
 RUNTIME_PACKAGE = "tideover"
-# Programs that ship with the runtime are scanned like the user's own code.
-EXAMPLES_PACKAGE = "tideover.examples"
+# Programs and model adapters that ship with the runtime are scanned like the user's own code.
+SCANNED_PACKAGES = ("tideover.examples", "tideover.veros")
 # A rank gets the runtime's implementation under this name, whatever is installed.
 REPLACED_PACKAGE = "mpi4py"
 
@@ -177,9 +177,8 @@ class ImportScan:
         top_name = name.partition(".")[0]
         if parent_name:
             self._pending.append(parent_name)
-        if top_name in (RUNTIME_PACKAGE, REPLACED_PACKAGE) and not is_inside(
-            name, EXAMPLES_PACKAGE
-        ):
+        is_scanned = any(is_inside(name, package) for package in SCANNED_PACKAGES)
+        if top_name in (RUNTIME_PACKAGE, REPLACED_PACKAGE) and not is_scanned:
             return
         top_spec = self._find_spec(top_name)
         if top_spec is None or self._is_standard_library(top_spec):

@@ -1,0 +1,20 @@
+"""Veros's idealised Antarctic Circumpolar Current. Needs the extra `tideover[veros]`."""
+
+import argparse
+
+from veros.setups.acc import ACCSetup
+
+from tideover.veros import run_setup
+
+SECONDS_PER_DAY = 86400
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--days", type=float, default=365, help="model time; a step is half a day")
+    options = parser.parse_args()
+    run_setup(ACCSetup(override={"runlen": options.days * SECONDS_PER_DAY}))
+
+
+if __name__ == "__main__":
+    main()
