@@ -12,6 +12,7 @@ from tideover.cli import (
     clean,
     configuration,
     demo,
+    export,
     logs,
     metrics,
     operations,
@@ -42,6 +43,7 @@ app.command("metrics")(metrics.serve_metrics)
 app.command("clean")(clean.clean_job)
 app.command()(check.check)
 app.command()(report.report)
+app.command("export")(export.export_job)
 app.add_typer(store.app, name="store")
 
 

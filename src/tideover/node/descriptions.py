@@ -55,7 +55,7 @@ def describe_start(tail: Record, *, is_late: bool) -> str:
     if tail.outcome is not None:
         return f"has {tail.outcome.state}" if is_late else f"resumes from step {store_step}"
     if tail.leader is None:
-        return "is new"
+        return "is new" if newest is None else f"starts from the imported step {newest.step}"
     if newest is None:
         return "is starting"
     return (

@@ -205,6 +205,8 @@ class Instance:
                 replay_bytes=entry.byte_count if entry else None,
                 replay_digest=entry.digest if entry else None,
                 is_divergence_fatal=context.settings.is_divergence_fatal,
+                seed=context.settings.seed,
+                imported_step=context.settings.imported_step,
             )
             self.ranks.append(
                 RankProcess(

@@ -71,7 +71,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
             preload_modules(settings.program)
         fork_connection = start_fork_server(settings.program, has_own_group=supervisor is None)
         store, job, start_index, outcome = _join_job(settings, is_supervised=supervisor is not None)
-        settings = replace(settings, start_index=start_index)
+        settings = replace(settings, start_index=start_index, seed=job.job_id)
         provisioner = None
         if settings.provisioning:
             provisioner = Provisioner(settings.provisioning, settings, store, job.job_id)

@@ -41,6 +41,9 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         cpu_level: `native`, or the x86-64 level to which the ranks' libraries are pinned.
         cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
+        restart_from: The name of the job, in the same store, from which a new job starts.
+        seed: The job's `JobDescription.seed`, once the agent has joined it.
+        imported_step: The step of the job's imported checkpoint, or 0. Set like `seed`.
         node_id: Unique in the job's whole history.
         failure_domain: Empty for the one that `notice_source` reports.
         advertised_host: The name or address under which other nodes reach this one.
@@ -61,6 +64,9 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     parameters: Parameters
     store_location: str
     job_name: str
+    restart_from: str | None = None
+    seed: str = ""
+    imported_step: int = 0
     token: str
     node_id: str
     failure_domain: str

@@ -21,12 +21,12 @@ def _seed(a: Any = None, version: int = 2) -> None:
 random.seed = _seed
 
 
-def seed_default_generators(job_id: str, rank: int) -> None:
+def seed_default_generators(seed: str, rank: int) -> None:
     """Give every process of this rank the same unseeded numbers, and other ranks and jobs others.
 
     Set-up runs again in each replacement, and may leave what it draws outside the state.
     """
-    entropy = random.Random(f"{job_id} {rank}")
+    entropy = random.Random(f"{seed} {rank}")
     # `SeedSequence` calls this when it has no seed, as in `default_rng()`.
     vars(np.random.bit_generator)["randbits"] = entropy.getrandbits
     os.register_at_fork(after_in_child=use_system_entropy)

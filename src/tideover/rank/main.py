@@ -40,7 +40,7 @@ def run_rank(
     channel, words_descriptor, stdout_descriptor, log_descriptor = descriptors
     faulthandler.enable()
     faulthandler.register(STACK_DUMP_SIGNAL)
-    seed_default_generators(specification.job_id, specification.rank)
+    seed_default_generators(specification.seed, specification.rank)
     words = SharedWords(words_descriptor, specification.group_size)
     os.close(words_descriptor)
     output = OutputDirectory(Path(specification.output_directory))

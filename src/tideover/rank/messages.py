@@ -8,7 +8,12 @@ from tideover.output.manifest import ChunkReference
 
 
 class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
-    """Starts a rank. Descriptors: channel, shared words, standard output, bootstrap log."""
+    """Starts a rank. Descriptors: channel, shared words, standard output, bootstrap log.
+
+    Attributes:
+        seed: Seeds the generators that the program leaves unseeded.
+        imported_step: The step of the checkpoint from `--restart-from`, or 0.
+    """
 
     job_id: str
     launch_id: str
@@ -20,6 +25,8 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     replay_bytes: int | None
     replay_digest: str | None
     is_divergence_fatal: bool = True
+    seed: str = ""
+    imported_step: int = 0
 
 
 class ChannelMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -73,8 +73,7 @@ class PieceWriter:
         header = PieceHeader(
             label, step, partial_line, global_generators, output.byte_count, state_bytes, first_step
         )
-        encoded = msgspec.msgpack.encode(header)
-        self._trailer = encoded + _SUFFIX.pack(_MAGIC, len(encoded))
+        self._trailer = encode_trailer(header)
         self._output, self._state = output, state
         self.byte_count = _align(state_bytes) + _align(output.byte_count) + len(self._trailer)
 
@@ -104,13 +103,20 @@ class PieceReader:
         if magic != _MAGIC or self.header.label != label:
             raise CorruptDataError(f"expected the piece for {label}, found {self.header.label}")
         output_start = _align(self.header.state_bytes)
-        expected_bytes = output_start + _align(self.header.output_bytes) + trailer_bytes
+        self.trailer_offset = output_start + _align(self.header.output_bytes)
+        expected_bytes = self.trailer_offset + trailer_bytes
         if len(buffer) != expected_bytes:
             raise CorruptDataError(
                 f"the piece for {label} has {len(buffer)} bytes, expected {expected_bytes}"
             )
         self.output = buffer[output_start : output_start + self.header.output_bytes]
         self.state = buffer[: self.header.state_bytes]
+
+
+def encode_trailer(header: PieceHeader) -> bytes:
+    """Return the part of a piece that follows its output section."""
+    encoded = msgspec.msgpack.encode(header)
+    return encoded + _SUFFIX.pack(_MAGIC, len(encoded))
 
 
 def _align(byte_count: int) -> int:

@@ -11,7 +11,7 @@ from typing import NoReturn
 from tideover.comm.install import install_mpi4py
 from tideover.comm.messages import SETUP_STEP
 from tideover.comm.shared_memory import fence_memory
-from tideover.errors import CorruptDataError
+from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import BootstrapLog
@@ -97,11 +97,14 @@ class ProtectedJob(Job):
     ) -> None:
         stepper, forwarder = self._stepper, self._forwarder
         try:
+            self._check_step_count(step_count)
             stepper.start(advance, state)
             if not is_ended(0):
                 stepper.run_first_step(self._bootstrap_log)
             self._finish_setup(step_count)
-            while not self._pass_boundary(is_ended):
+            has_ended = self._pass_boundary(is_ended)
+            self._check_imported_step()
+            while not has_ended:
                 if forwarder.is_active:
                     forwarder.run_step()
                 elif self._is_measurement_due:
@@ -109,6 +112,7 @@ class ProtectedJob(Job):
                     stepper.run_measured_step()
                 else:
                     stepper.run_step()
+                has_ended = self._pass_boundary(is_ended)
         except BaseException as error:
             self.fail(error)
         self.has_returned = True
@@ -116,6 +120,24 @@ class ProtectedJob(Job):
         self._pins.unpin_all()
         stepper.release_program()
         self._link.endpoint.begin_step(stepper.step)
+
+    def _check_step_count(self, step_count: int | None) -> None:
+        imported_step = self._specification.imported_step
+        if step_count is not None and step_count < imported_step:
+            raise ProgramError(
+                f"step_count is {step_count}, but the checkpoint from --restart-from is at step "
+                f"{imported_step}. step_count includes the steps of the source job: raise it, and "
+                "start again with --fresh"
+            )
+
+    def _check_imported_step(self) -> None:
+        """A changed program that started from step 0 would give other results."""
+        imported_step = self._specification.imported_step
+        if self._stepper.step < imported_step:
+            raise ProgramError(
+                f"the checkpoint of step {imported_step} from --restart-from has no valid copy "
+                "left; import it again with --fresh"
+            )
 
     def _finish_setup(self, step_count: int | None) -> None:
         self._bootstrap_log.close()

@@ -97,6 +97,10 @@ class CheckpointStore:
                 f"{len(destination)})"
             )
 
+    def has_bundle(self, key: BundleKey) -> bool:
+        """Return whether the bundle is completely uploaded."""
+        return self._store.get_size(self._get_index_key(key)) is not None
+
     def list_bundles(self, checkpoint_id: str) -> list[BundleKey]:
         """Return the completely uploaded bundles of a checkpoint."""
         keys = self._store.list_keys(f"{self._prefix}/{checkpoint_id}/index")

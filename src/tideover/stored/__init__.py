@@ -1,0 +1,1 @@
+"""Uses of a job's store checkpoints outside that job: loading, export and import."""
