@@ -32,7 +32,7 @@ from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.node.transfers import Transfers
 from tideover.protocol import events, history, instructions
-from tideover.protocol.messages import Measurements, NodeDescription
+from tideover.protocol.messages import Measurements, NodeDescription, Report
 from tideover.protocol.node import Node
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.protocol.status import JobStatus
@@ -41,7 +41,10 @@ from tideover.store.throttle import TokenBucket
 
 STATUS_REPORT_SECONDS = 0.2
 STATUS_WRITE_SECONDS = 2.0
+# A status lists every node, so a large job builds it less often.
+STATUS_SECONDS_PER_NODE = 0.001
 MEMORY_SAMPLE_SECONDS = 2.0
+TIMER_RESOLUTION_SECONDS = 0.001
 
 
 class Agent:
@@ -59,6 +62,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
         self._is_poll_scheduled = False
+        self._poll_timer: asyncio.TimerHandle | None = None
         self._program_check: asyncio.Task[None] | None = None
         self._last_problem: history.Problem | None = None
         self._listener = create_listener(settings.listen_host, settings.listen_port)
@@ -167,8 +171,11 @@ class Agent:
 
     def _apply(self, event: events.Event) -> None:
         self._node.handle(event, time.monotonic())
-        if isinstance(event, events.CaptureDone):
-            self._context.tasks.start(self._free_idle_buffers())
+        match event:
+            case events.Received(message=Report(state=None)):
+                return  # A member's heartbeat can wait for the poll of the next sample.
+            case events.CaptureDone():
+                self._context.tasks.start(self._free_idle_buffers())
         if not self._is_poll_scheduled:
             self._is_poll_scheduled = True
             self._loop.call_soon(self._poll)
@@ -185,6 +192,13 @@ class Agent:
             else:
                 self._execute(item)
         self._ranks.reserve_buffers(self._node.agent.directive.spare_group_bytes)
+        if self._poll_timer is None and (poll_time := self._node.get_poll_time()) is not None:
+            delay_seconds = max(TIMER_RESOLUTION_SECONDS, poll_time - time.monotonic())
+            self._poll_timer = self._loop.call_later(delay_seconds, self._handle_poll_timer)
+
+    def _handle_poll_timer(self) -> None:
+        self._poll_timer = None
+        self._poll()
 
     def _execute(self, instruction: instructions.Instruction) -> None:
         context, transfers = self._context, self._transfers
@@ -276,8 +290,9 @@ class Agent:
 
     async def _publish_status_periodically(self) -> None:
         written_at = -STATUS_WRITE_SECONDS
+        node_count = self._settings.parameters.group_count
         while True:
-            await asyncio.sleep(STATUS_REPORT_SECONDS)
+            await asyncio.sleep(max(STATUS_REPORT_SECONDS, STATUS_SECONDS_PER_NODE * node_count))
             now = time.monotonic()
             if status := self.get_status():
                 self._reporter.report_status(status)
@@ -315,8 +330,8 @@ class Agent:
             pass  # Only the event log's end and clean-up are left undone.
 
     def _record(self, entry: history.Entry) -> None:
-        is_notable = isinstance(entry, history.PhaseStarted | history.JobEnded)
-        if is_notable and (status := self.get_status()):
+        is_notable = isinstance(entry, history.RecoveryFinished | history.JobEnded)
+        if (is_notable or self._reporter.has_breakpoint(entry)) and (status := self.get_status()):
             self._reporter.report_status(status)
         stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
         if isinstance(stamped, history.Problem):

@@ -20,7 +20,7 @@ from tideover.node.line_writer import LineWriter, write_all
 from tideover.node.lines import LineFilter
 from tideover.node.log_recorder import LogRecorder
 from tideover.node.tasks import run_in_thread
-from tideover.protocol.history import AnyEntry, Phase, PhaseStarted
+from tideover.protocol.history import AnyEntry, Entry, Phase, PhaseStarted
 from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
@@ -40,6 +40,9 @@ class Reporter(Protocol):
 
     def record(self, entry: AnyEntry) -> None:
         """Add an entry to the event log."""
+
+    def has_breakpoint(self, entry: Entry) -> bool:
+        """Return whether `record` would wait for the launcher to inject a fault."""
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         """Pass on a rank's lines."""
@@ -75,10 +78,13 @@ class SupervisedReporter:
 
     def record(self, entry: AnyEntry) -> None:
         self._send(messages.EntryRecorded(entry))
-        if isinstance(entry, PhaseStarted) and entry.phase in self._breakpoints:
+        if isinstance(entry, PhaseStarted) and self.has_breakpoint(entry):
             self._send(messages.BreakpointReached(entry.phase))
             while not isinstance(self._receive(), messages.Continue):
                 pass
+
+    def has_breakpoint(self, entry: Entry) -> bool:
+        return isinstance(entry, PhaseStarted) and entry.phase in self._breakpoints
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         if not self._lines:
@@ -154,6 +160,9 @@ class StandaloneReporter:
         self._has_entries = True
         if description := describe_entry(entry):
             self._messages.add(f"tideover: {description}\n".encode(errors="backslashreplace"))
+
+    def has_breakpoint(self, entry: Entry) -> bool:
+        return False
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         self._logs.add_lines(lines)

@@ -4,6 +4,7 @@ Safety comes from the log alone: a leader record takes the next slot, so the pre
 append collides. The timers here only keep a cut-off node from deposing a healthy leader.
 """
 
+import bisect
 import math
 
 from tideover.protocol import events, history, instructions
@@ -17,6 +18,9 @@ from tideover.protocol.records import Leader, Outcome, Record
 SURVEY_ID = "election"
 # After this many failure timeouts without its live coordinator, a node exits to be replaced.
 EXCLUSION_TIMEOUTS = 20
+# The nodes of the groups from each of these indices on turn to the store one heartbeat later. A
+# new leader has usually reached them by then, so only a few nodes read the log and campaign.
+SUCCESSION_THRESHOLDS = (4, 16, 64, 256)
 
 
 class Election:
@@ -28,6 +32,7 @@ class Election:
         is_leader_without_store: The leader's last heartbeat said that it cannot read the log.
         outcome: Set when the log says that this run of the job has ended.
         is_excluded: A live leader has long been unreachable, and needs nothing from this node.
+        succession_index: The node's first group. 0 for a spare, which no new leader knows of.
     """
 
     def __init__(
@@ -42,6 +47,7 @@ class Election:
         self.is_leader_without_store = False
         self.outcome: Outcome | None = None
         self.is_excluded = False
+        self.succession_index = 0
         self._node = node
         self._parameters = parameters
         self._start_index = start_index
@@ -54,6 +60,7 @@ class Election:
         self._trusts_refusal = True
         self._has_had_leader = False
         self._is_leader_gone = False
+        self._gone_at = -math.inf
         self._reads_all_heartbeats = False
         self._term_count = 0
         self.campaign_base: Record | None = None
@@ -76,15 +83,15 @@ class Election:
         self._trusts_refusal = self._has_had_leader = True
         self._reset_timers(now)
 
-    def note_refusal(self) -> None:
+    def note_refusal(self, now: float) -> None:
         """The leader's host says that the leader is not there."""
         if self._trusts_refusal and not self._is_leader_gone:
-            self.note_resignation()
+            self.note_resignation(now)
 
-    def note_resignation(self) -> None:
+    def note_resignation(self, now: float) -> None:
         """The leader says that it does not lead."""
         if not self._is_leader_gone:
-            self._is_leader_gone = True
+            self._is_leader_gone, self._gone_at = True, now
             self._surveyed_at = -math.inf
 
     def note_pause(self, now: float) -> None:
@@ -99,7 +106,12 @@ class Election:
 
     def is_watching_store(self, now: float) -> bool:
         """Return whether another leader could take over without this node being told."""
-        return self.is_leader_without_store or self.is_suspicious(now)
+        if self.is_leader_without_store or self.leader is None:
+            return True
+        delay_count = bisect.bisect(SUCCESSION_THRESHOLDS, self.succession_index)
+        since = now - delay_count * self._parameters.heartbeat_seconds
+        is_silent = since - self.heard_at > self._parameters.failure_timeout_seconds / 2
+        return is_silent or (self._is_leader_gone and since >= self._gone_at)
 
     def is_cut_off(self, now: float) -> bool:
         """Return whether a known leader has been silent for the whole failure timeout."""

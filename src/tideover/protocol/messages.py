@@ -69,6 +69,20 @@ class Plan(Message, frozen=True):
     routes: tuple[Route | None, ...]
 
 
+class PlanUpdate(Message, frozen=True):
+    """A plan, given by the routes in which it differs from the receiver's last one."""
+
+    header: PlanHeader
+    routes: dict[int, Route | None]
+
+    def apply_to(self, plan: Plan) -> Plan:
+        """Return the new plan."""
+        routes = list(plan.routes)
+        for group, route in self.routes.items():
+            routes[group] = route
+        return Plan(self.header, tuple(routes))
+
+
 class Cut(Value, frozen=True):
     """A step boundary to capture. `step` is None until every group has reported a limit."""
 
@@ -328,7 +342,9 @@ class Delegation(Message, frozen=True):
     hold: Hold | None = None
 
 
-ControlMessage = Hello | Report | LinkFailure | Plan | Directive | Ping | Redirect | Delegation
+ControlMessage = (
+    Hello | Report | LinkFailure | Plan | PlanUpdate | Directive | Ping | Redirect | Delegation
+)
 
 
 class StoreHeartbeat(msgspec.Struct, frozen=True):

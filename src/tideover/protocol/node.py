@@ -17,8 +17,8 @@ from tideover.protocol.messages import (
     NodeState,
     Ping,
     Plan,
+    PlanUpdate,
     Redirect,
-    Source,
     StoreHeartbeat,
 )
 from tideover.protocol.parameters import Parameters
@@ -65,6 +65,10 @@ class Node:
         """Start or continue a request for a checkpoint in the store, if this node coordinates."""
         return self.coordinator.request_save(epoch, required_step) if self.coordinator else None
 
+    def get_poll_time(self) -> float | None:
+        """Return when `poll` is due without a further event, if that is before the next sample."""
+        return self.coordinator.get_round_time() if self.coordinator else None
+
     def handle(self, event: events.Event, now: float) -> None:
         """Apply one event. Its instructions come with the next `poll`."""
         self._detect_pause(now)
@@ -81,7 +85,7 @@ class Node:
             case events.Disconnected() if event.connection_id == self._connection_id:
                 self._forget_connection()
                 if event.is_refused and self._connected_ballot == self.election.ballot:
-                    self.election.note_refusal()
+                    self.election.note_refusal(now)
             case events.Disconnected():
                 self._early_hellos.pop(event.connection_id, None)
                 if self.coordinator:
@@ -165,14 +169,13 @@ class Node:
     ) -> None:
         if self.coordinator:
             self.coordinator.resign(leader)
-        hosts = [Source(route.node_id, route.address) for route in self.agent.plan.routes if route]
         base = self.election.campaign_base
         self.coordinator = Coordinator(
             self._parameters,
             leader,
             tail,
             delegation,
-            hosts=delegation.hosts if delegation else hosts,
+            previous_plan=self.agent.plan,
             failed_leader=failed_leader,
             are_holders_gone=base is not None
             and base.outcome is not None
@@ -229,7 +232,7 @@ class Node:
         if self._connected_ballot != self.election.ballot:
             return
         if isinstance(message, Redirect):
-            self.election.note_resignation()
+            self.election.note_resignation(now)
             self.election.learn(message.leader, now)
             return
         self._is_welcomed = True
@@ -239,8 +242,13 @@ class Node:
                 self.election.is_leader_without_store = message.is_store_unreachable
             case Plan():
                 self._next_plan = message
+            case PlanUpdate():
+                self._next_plan = message.apply_to(self.agent.plan)
             case Directive():
                 self.agent.apply(self._next_plan, message, self._connected_ballot, now)
+                self.election.succession_index = min(
+                    (order.group for order in message.instances), default=0
+                )
                 self._next_plan = None
             case Delegation():
                 self.election.learn(message.leader, now)

@@ -1,11 +1,11 @@
 """The coordinator: reconciles the members' reports with what the job needs.
 
 Each round derives every node's directive from the current reports, so a round can be repeated or
-interrupted at any point. Its work is proportional to the number of nodes.
+interrupted at any point. Its work is proportional to the number of nodes, so `RoundPacer` limits
+the number of rounds.
 """
 
 import math
-from collections.abc import Sequence
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.coordinator.checkpoints import Checkpoints
@@ -15,6 +15,7 @@ from tideover.protocol.coordinator.drains import Drains
 from tideover.protocol.coordinator.expected_hosts import ExpectedHosts
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.members import Member
+from tideover.protocol.coordinator.pacing import RoundPacer
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
@@ -31,6 +32,7 @@ from tideover.protocol.messages import (
     Hello,
     LinkFailure,
     Ping,
+    Plan,
     Redirect,
     Report,
     Source,
@@ -57,7 +59,7 @@ class Coordinator:
         tail: Record,
         delegation: Delegation | None,
         *,
-        hosts: Sequence[Source],
+        previous_plan: Plan,
         failed_leader: Leader | None,
         are_holders_gone: bool,
         output: Output,
@@ -82,16 +84,19 @@ class Coordinator:
         self._watchdog = Watchdog(
             context, self._map, self._checkpoints, self._recovery, self._takeovers
         )
+        self._previous_plan = previous_plan
+        hosts = tuple(Source(item.node_id, item.address) for item in previous_plan.routes if item)
+        hosts = delegation.hosts if delegation else hosts
         self._knows_hosts = bool(hosts)
-        self._expected_hosts = ExpectedHosts(context, hosts)
+        self._expected_hosts = ExpectedHosts(context, hosts, is_announced=delegation is not None)
         if failed_leader is not None:
             self._expected_hosts.discard(failed_leader.node_id)
         self._failed_leader = None if are_holders_gone else failed_leader
         self._may_have_ranks = tail.index > 1 and not are_holders_gone and delegation is None
         self._started_at = self._log_idle_at = now
         self._has_adopted = False
-        self._is_dirty = True
-        self._reconciled_at = self._pinged_at = -math.inf
+        self._pacer = RoundPacer(parameters.heartbeat_seconds, now)
+        self._pinged_at = -math.inf
         self._kept_in_store: tuple[str, ...] | None = None
         self._is_waiting = False
         self._waiting_since: float | None = None
@@ -106,6 +111,10 @@ class Coordinator:
     def member_count(self) -> int:
         """The number of connected nodes, this one included."""
         return len(self._context.members.by_node)
+
+    def get_round_time(self) -> float | None:
+        """Return when `poll` runs a round that it has deferred, if there is one."""
+        return self._pacer.get_due_time(self.member_count)
 
     def is_self_sufficient(self) -> bool:
         """Return whether each needed bundle is in the store or on two members."""
@@ -138,6 +147,9 @@ class Coordinator:
         else:
             context.output.append(history.NodeJoined(member_id=member.node_id))
         context.members.add(member)
+        for plan in (self._previous_plan, self._map.plan):
+            if hello.report.state and hello.report.state.plan == plan.header:
+                member.plan = plan
         has_no_plan = self._map.header.state == "waiting" and self._recovery.is_first_start
         if (
             self._has_adopted
@@ -174,7 +186,7 @@ class Coordinator:
                     context.handle_survey(event)
                 if not context.log.observe(record):
                     self.has_resigned, self.successor = True, record.leader
-        self._is_dirty = True
+        self._pacer.note_change(now)
 
     def note_pause(self, now: float) -> None:
         """This process was suspended, so the members' silence means nothing."""
@@ -194,13 +206,13 @@ class Coordinator:
         """Run a round if something changed or a timer may have expired."""
         context = self._context
         context.now = now
-        period = context.parameters.heartbeat_seconds
-        if self.has_resigned or not (self._is_dirty or now - self._reconciled_at >= period / 8):
+        if self.has_resigned or not self._pacer.start_round(self.member_count, now):
             return
-        self._is_dirty, self._reconciled_at = False, now
+        silent_since = now - context.parameters.failure_timeout_seconds
         for member in list(context.members.by_node.values()):
-            self._remove_if_lost(member)
-        if now - self._pinged_at >= period:
+            if member.is_closed or member.heard_at < silent_since:
+                self._remove_if_lost(member)
+        if now - self._pinged_at >= context.parameters.heartbeat_seconds:
             self._pinged_at = now
             ping = Ping(context.is_store_unreachable)
             context.output += [Send(key, ping) for key in context.members.by_connection]

@@ -7,8 +7,9 @@ from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.transfers import Transfers
+from tideover.protocol.identifiers import Epoch
 from tideover.protocol.instructions import Send
-from tideover.protocol.messages import Directive, InstanceOrder
+from tideover.protocol.messages import Directive, InstanceOrder, Plan, PlanUpdate
 from tideover.protocol.records import Outcome
 
 
@@ -39,6 +40,7 @@ class Directives:
         newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
         is_stepping = plan.header.state == "running" and self._checkpoints.hold is None
         group_bytes = newest.largest_group_bytes if newest and is_stepping else 0
+        updates: dict[Epoch | None, Plan | PlanUpdate] = {}
         for node_id, member in context.members.by_node.items():
             uploads = tuple(transfers.uploads.get(node_id, ()))
             is_needed = node_id in orders or node_id in transfers.needed_ids
@@ -57,10 +59,13 @@ class Directives:
                 spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
                 interrupted_step=context.interrupted_step,
             )
-            is_plan_new = member.sent_plan_epoch != plan.header.epoch
+            is_plan_new = member.plan is not plan
             if is_plan_new:
-                member.sent_plan_epoch = plan.header.epoch
-                context.output.append(Send(member.connection_id, plan))
+                epoch = member.plan.header.epoch if member.plan else None
+                if epoch not in updates:
+                    updates[epoch] = _create_update(member.plan, plan)
+                member.plan = plan
+                context.output.append(Send(member.connection_id, updates[epoch]))
             if is_plan_new or directive != member.sent_directive:
                 member.sent_directive = directive
                 context.output.append(Send(member.connection_id, directive))
@@ -72,3 +77,11 @@ class Directives:
             if member.sent_directive != directive:
                 member.sent_directive = directive
                 self._context.output.append(Send(member.connection_id, directive))
+
+
+def _create_update(previous: Plan | None, plan: Plan) -> Plan | PlanUpdate:
+    if previous is None:
+        return plan
+    pairs = enumerate(zip(previous.routes, plan.routes, strict=True))
+    routes = {group: new for group, (old, new) in pairs if old != new}
+    return PlanUpdate(plan.header, routes) if len(routes) < len(plan.routes) else plan

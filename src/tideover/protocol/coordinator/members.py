@@ -1,15 +1,17 @@
 """The connected nodes and what they last reported."""
 
+import bisect
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from tideover.protocol.identifiers import BundleKey, Epoch
+from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import (
     Directive,
     InstanceReport,
     Measurements,
     NodeDescription,
     NodeState,
+    Plan,
     Progress,
     Report,
     Route,
@@ -25,6 +27,7 @@ class Member:
         urgent_notice_at: The `noticed_at` of the notice whose last safe moment has come.
         is_quarantined: Its links keep failing. It loses its ranks and is dismissed.
         is_closed: Its connection closed while the coordinator was waking from a suspension.
+        plan: The plan that the node has, or will have after the messages that were sent to it.
     """
 
     node: NodeDescription
@@ -40,12 +43,11 @@ class Member:
     is_quarantined: bool = False
     is_closed: bool = False
     sent_directive: Directive | None = None
-    sent_plan_epoch: Epoch | None = None
+    plan: Plan | None = None
+    node_id: str = field(init=False)
 
-    @property
-    def node_id(self) -> str:
-        """The agent's id."""
-        return self.node.node_id
+    def __post_init__(self) -> None:
+        self.node_id = self.node.node_id
 
     @property
     def is_safe(self) -> bool:
@@ -60,15 +62,18 @@ class Members:
         self.by_node: dict[str, Member] = {}
         self.by_connection: dict[str, Member] = {}
         self._copies: dict[BundleKey, dict[Member, str | None]] = {}
+        self._ordered: list[Member] = []
 
     def add(self, member: Member) -> None:
         """Add a member that has reported nothing yet."""
         self.by_node[member.node_id] = self.by_connection[member.connection_id] = member
+        bisect.insort(self._ordered, member, key=lambda item: (len(item.node_id), item.node_id))
 
     def remove(self, member: Member) -> None:
         """Remove a member and its copies."""
         self._set_state(member, NodeState())
         del self.by_node[member.node_id], self.by_connection[member.connection_id]
+        self._ordered.remove(member)
 
     def update(self, member: Member, report: Report, now: float) -> None:
         """Apply a report."""
@@ -86,8 +91,7 @@ class Members:
 
     def list_safe(self) -> list[Member]:
         """Return the safe members, in natural order of their ids."""
-        safe = [member for member in self.by_node.values() if member.is_safe]
-        return sorted(safe, key=lambda member: (len(member.node_id), member.node_id))
+        return [member for member in self._ordered if member.is_safe]
 
     def get_copies(self, key: BundleKey) -> dict[Member, str | None]:
         """Return the digest per holder; None where the bundle is still being produced."""

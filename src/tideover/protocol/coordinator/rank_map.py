@@ -17,12 +17,14 @@ class RankMap:
     """The one place where ranks are assigned to nodes.
 
     Attributes:
+        routed_ids: The instance ids of the plan's routes.
         standbys: Per group, the instance that is being prepared to replace the routed one.
         hung_ids: Instances that must not be reused if their node reconnects before it ends them.
     """
 
     def __init__(self, context: Context) -> None:
         self.plan = Plan(PlanHeader(), (None,) * context.parameters.group_count)
+        self.routed_ids: set[str] = set()
         self.standbys: dict[int, Route] = {}
         self.hung_ids: set[str] = set()
         self._context = context
@@ -39,6 +41,7 @@ class RankMap:
         self.plan = Plan(
             header, tuple(changed.get(group, old) for group, old in enumerate(self.plan.routes))
         )
+        self.routed_ids = {route.instance_id for route in self.plan.routes if route}
 
     def clear(self) -> None:
         """Remove every instance."""

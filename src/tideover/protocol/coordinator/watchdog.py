@@ -85,7 +85,7 @@ class Watchdog:
         """A route changes at a hold, with no message in flight, so old connections may break."""
         if failure.generation != self._map.header.generation:
             return False
-        routed_ids = {route.instance_id for route in self._map.plan.routes if route}
+        routed_ids = self._map.routed_ids
         is_reporter_routed = failure.instance_id is None or failure.instance_id in routed_ids
         return is_reporter_routed and failure.peer_instance_id in routed_ids
 
