@@ -33,6 +33,7 @@ class Workload:
     state_bytes: int = 200_000
     large_rank_factor: int = 3
     output_interval: int = 5
+    all_to_all_interval: int = 0
 
     def list_arguments(self):
         options = (f"--{name.replace('_', '-')}={value}" for name, value in asdict(self).items())

@@ -21,6 +21,7 @@ parser.add_argument("--steps", type=int, required=True)
 parser.add_argument("--state-bytes", type=int, required=True, help="of each ordinary rank")
 parser.add_argument("--large-rank-factor", type=int, default=3, help="for the state of rank 1")
 parser.add_argument("--output-interval", type=int, default=10, help="in steps")
+parser.add_argument("--all-to-all-interval", type=int, default=0, help="in steps; 0 for never")
 parser.add_argument("--step-seconds", type=float, default=0.05)
 parser.add_argument("--slow-steps", type=int, default=0, help="these last steps sleep for 1 s")
 parser.add_argument("--release-file", type=Path, required=True)
@@ -45,6 +46,10 @@ def advance(state, step):
     halo = np.empty_like(window)
     comm.Sendrecv(window, (rank + 1) % size, recvbuf=halo, source=(rank - 1) % size)
     window[:] = window * MULTIPLIER + halo
+    if arguments.all_to_all_interval and step % arguments.all_to_all_interval == 1:
+        received = np.empty(size, np.uint64)
+        comm.Alltoall(np.resize(window, size), received)
+        window += received.sum()
     total = comm.allreduce(float(window[0]) + state["average"])
     state["average"] += (total / size - state["average"]) / (step + 2)
     if step % arguments.output_interval == 0:

@@ -1,0 +1,1 @@
+"""Measures how the costs of a job grow with its node count."""

@@ -1,0 +1,84 @@
+"""Derives the cost of each event from a finished job's entries and probes."""
+
+from collections import defaultdict
+
+from tideover.protocol import history
+
+
+def select_entries(entries, entry_type, **fields):
+    return [
+        entry
+        for entry in entries
+        if isinstance(entry, entry_type)
+        and all(getattr(entry, name) == value for name, value in fields.items())
+    ]
+
+
+def list_checkpoint_costs(entries, probes):
+    """Return the phases of each memory-level commit whose start is among `entries`."""
+    times = defaultdict(list)
+    for probe in probes:
+        times[probe.kind, probe.subject].append(probe.time)
+    for entry in select_entries(entries, history.Captured | history.BundleHeld):
+        times[type(entry), entry.checkpoint_id].append(entry.time)
+    starts = select_entries(entries, history.PhaseStarted, phase="snapshot")
+    for record in select_entries(entries, history.RecordAppended, kind="commit", level="memory"):
+        cut_times = times["cut", record.checkpoint_id]
+        if start_times := [entry.time for entry in starts if entry.time < min(cut_times)]:
+            captured_time = max(times[history.Captured, record.checkpoint_id])
+            copied_time = max(
+                time
+                for time in times[history.BundleHeld, record.checkpoint_id]
+                if time < record.time
+            )
+            yield {
+                "agreement_seconds": max(cut_times) - max(start_times),
+                "replication_seconds": copied_time - captured_time,
+                "commit_seconds": record.time - copied_time,
+            }
+
+
+def compute_takeover_costs(entries):
+    """Return the costs of the takeovers in `entries`. A stall runs from a hold to its end."""
+    notice_time = select_entries(entries, history.NoticeReceived)[0].time
+    held_times, stall_seconds = {}, 0.0
+    for entry in select_entries(entries, history.Captured, is_hold=True):
+        held_times.setdefault(entry.checkpoint_id, []).append(entry.time)
+    for checkpoint_id, times in held_times.items():
+        if resumed := select_entries(entries, history.Resumed, position=checkpoint_id):
+            stall_seconds += resumed[-1].time - min(times)
+    finished = select_entries(entries, history.TakeoverFinished)
+    changed = select_entries(
+        entries, history.InstanceStarted | history.InstanceEnded | history.Loaded
+    )
+    return {
+        "seconds": finished[-1].time - notice_time,
+        "stall_seconds": stall_seconds,
+        "hold_count": len(held_times),
+        "moved_group_count": len(finished),
+        "changed_node_count": len({entry.node_id for entry in changed}),
+    }
+
+
+def count_new_partners(entries, start_time, end_time):
+    """Return how many groups have holders that in the newest commit at the two times differ."""
+    records = select_entries(entries, history.RecordAppended, kind="commit", level="memory")
+    holders = defaultdict(lambda: defaultdict(set))
+    for entry in select_entries(entries, history.BundleHeld):
+        holders[entry.checkpoint_id][entry.group].add(entry.node_id)
+    before, after = (
+        holders[[record for record in records if record.time < time][-1].checkpoint_id]
+        for time in (start_time, end_time)
+    )
+    return sum(before[group] != after[group] for group in after)
+
+
+def compute_recovery_costs(entries, kill_time):
+    """Return the time from the kill until the last group has resumed."""
+    finished = select_entries(entries, history.RecoveryFinished)
+    resumed = select_entries(entries, history.Resumed)
+    return {
+        "seconds": max((entry.time for entry in resumed), default=kill_time) - kill_time,
+        "kinds": [entry.kind for entry in finished],
+        "lost_node_count": len(select_entries(entries, history.NodeLost)),
+    }
