@@ -221,18 +221,31 @@ class Host:
                 instance.return_from_run()
 
     def _start_operation(self, kind, key, delay, attempt, *arguments):
-        """Call `attempt` after `delay`, and again while it returns False."""
+        """Call `attempt` after `delay`, and again while it returns False.
+
+        A `delay` of None is the time that the store's shared bandwidth needs for a bundle.
+        """
         token = self._operations[kind, key] = object()
 
+        def is_active():
+            return self.is_alive and self._operations.get((kind, key)) is token
+
         def run():
-            if self._operations.get((kind, key)) is not token:
+            if not is_active():
                 return
             if attempt(key, *arguments) is False:
                 self.call_later(0.3, run)
             else:
                 del self._operations[kind, key]
 
-        self.call_later(delay, run)
+        if delay is None:
+            self.world.store.bandwidth.start_transfer(is_active, lambda: self.run(run))
+        else:
+            self.call_later(delay, run)
+
+    def _uses_store_bandwidth(self, key):
+        is_bootstrap = key[0] == self.machine.agent.plan.header.launch_id
+        return self.world.scenario.store_bundle_seconds is not None and not is_bootstrap
 
     def _cancel_operation(self, kind, key):
         self._operations.pop((kind, key), None)
@@ -242,7 +255,9 @@ class Host:
     def _start_fetch(self, order):
         scenario = self.world.scenario
         is_bootstrap = order.key[0] == self.machine.agent.plan.header.launch_id
-        if scenario.is_link_shared and order.source is not None and not is_bootstrap:
+        if order.source is None and self._uses_store_bandwidth(order.key):
+            self._verify_fetch(order, None)
+        elif scenario.is_link_shared and order.source is not None and not is_bootstrap:
             self.fetch_orders[order.key] = order
             self._share_links(order, scenario.transfer_seconds)
         else:
@@ -320,7 +335,9 @@ class Host:
     def _start_upload(self, order):
         bundle = self.cache[order.key]
         write, event = self.world.store.put_bundle, events.UploadDone(order.key)
-        delay = self.world.draw(self.world.scenario.upload_seconds)
+        delay = None
+        if not self._uses_store_bandwidth(order.key):
+            delay = self.world.draw(self.world.scenario.upload_seconds)
         self._start_operation(
             "upload", order.key, delay, self._write_to_store, bundle, write, event
         )

@@ -67,7 +67,8 @@ class Scenario:
 
     A step writes a file, which ends its shadow, with `write_probability`. A shadow's step takes
     `replay_time_factor` times as long as its primary's. With `is_link_shared`, concurrent fetches
-    divide the rate of their source's and their target's link.
+    divide the rate of their source's and their target's link. With `store_bundle_seconds`, all
+    uploads and downloads share a store that moves one bundle in that time.
     """
 
     seed: int = 0
@@ -81,6 +82,7 @@ class Scenario:
     transfer_seconds: float = 0.2
     is_link_shared: bool = False
     upload_seconds: float = 0.4
+    store_bundle_seconds: float | None = None
     boot_seconds: float = 1.0
     write_probability: float = 0.0
     replay_time_factor: float = 0.7

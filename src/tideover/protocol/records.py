@@ -67,6 +67,8 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         job: Present in record 0 only.
         commits: Unrevoked and unretired commits, highest step first.
         revoked: Revoked commits, whose pieces are kept until a higher step commits.
+        flush: A retired memory commit that is still being uploaded. It cannot be restored; it is
+            here so that the next coordinator can finish its flush.
         output: The output directories as they were when every rank had exited.
         observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
     """
@@ -78,6 +80,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     leader: Leader | None = None
     commits: tuple[Commit, ...] = ()
     revoked: tuple[Commit, ...] = ()
+    flush: Commit | None = None
     output: Commit | None = None
     outcome: Outcome | None = None
     observed_seconds: float = 0.0
@@ -112,6 +115,13 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             commits=tuple(kept[: STORE_COMMIT_COUNT + (newest.level == "memory")]),
             revoked=tuple(revoked for revoked in self.revoked if revoked.step >= commit.step),
         )
+
+    def with_flush(self, commit: Commit | None) -> "Record":
+        """Return this record, with `commit` as its flush unless it is among `commits`."""
+        checkpoint_ids = [item.checkpoint_id for item in self.commits]
+        if commit is None or commit.checkpoint_id in checkpoint_ids:
+            return replace(self, flush=None)
+        return replace(self, flush=replace(commit, holders=((),) * len(commit.holders)))
 
     def with_revocation(self) -> "Record":
         """Return the next record, which revokes the newest commit."""

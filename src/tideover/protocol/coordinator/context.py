@@ -101,10 +101,10 @@ class Context:
         return format_epoch(self.create_epoch())
 
     def append(self, record: Record) -> None:
-        """Append a record, with the current failure statistics."""
+        """Append a record, with the current flush and failure statistics."""
         self.log.append(
             replace(
-                record,
+                record.with_flush(self.log.flush),
                 observed_seconds=round(self.observed_seconds, 3),
                 sudden_loss_count=self.sudden_loss_count,
             )

@@ -8,21 +8,31 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import Commit
 
 PRIOR_STORE_BYTES_PER_SECOND = 1e9
+# A flush is abandoned after a bundle has had no holder for this many failure timeouts.
+HOLDER_WAIT_TIMEOUTS = 2
 
 
 class Flush:
-    """Runs one flush at a time.
+    """Runs one flush at a time. The log names it, so a new coordinator continues it.
 
     Attributes:
-        commit: The checkpoint that is being uploaded. Its bundles stay pinned in the caches, even
-            after a newer commit has retired it.
+        remaining: The digests of the flush's bundles that the store lacks. They stay pinned in the
+            caches, even after a newer commit has retired their checkpoint.
     """
 
     def __init__(self, context: Context) -> None:
-        self.commit: Commit | None = None
         self.started_at = context.now
+        self.remaining: dict[BundleKey, str] = {}
         self._context = context
         self._measured_seconds: float | None = None
+        self._is_first_round = True
+        self._is_timed = False
+        self._missing_since: float | None = None
+
+    @property
+    def commit(self) -> Commit | None:
+        """The checkpoint that is being uploaded."""
+        return self._context.log.flush
 
     def get_interval(self) -> float:
         """Return the time between the starts of flushes."""
@@ -36,15 +46,12 @@ class Flush:
 
     def is_behind(self) -> bool:
         """Return whether the newest commit is only in memory and can be uploaded."""
-        newest = self._context.log.tail.newest_commit
-        return newest is not None and newest.level == "memory" and self._is_possible(newest)
-
-    def list_bundles(self) -> list[tuple[BundleKey, str | None]]:
-        """Return the keys and digests of the pinned bundles."""
-        commit = self.commit
-        if commit is None:
-            return []
-        return [((commit.checkpoint_id, group), item) for group, item in enumerate(commit.digests)]
+        context = self._context
+        newest = context.log.tail.newest_commit
+        if newest is None or newest.level != "memory":
+            return False
+        remaining = self._find_remaining(newest)
+        return not self._is_void(newest, remaining) and self._are_available(remaining)
 
     def advance(self, *, is_urgent: bool, is_last: bool) -> None:
         """Start, abandon or record a flush.
@@ -53,34 +60,69 @@ class Flush:
             is_urgent: Start without waiting for the interval.
             is_last: No further commit will follow.
         """
-        context = self._context
-        tail = context.log.tail
-        newest = tail.newest_commit
-        if self.commit is not None:
-            is_superseded = is_last and self.commit != newest
-            stored = tail.newest_store_commit
-            is_obsolete = (
-                stored is not None and stored.step >= self.commit.step and self.commit != newest
+        context, log = self._context, self._context.log
+        newest = log.tail.newest_commit
+        if log.flush is not None:
+            self.remaining = self._find_remaining(log.flush)
+            if self._must_abandon(log.flush, is_last=is_last):
+                self._set_commit(None)
+        if log.flush is None and newest is not None and not log.pending:
+            is_due = is_urgent or is_last or context.now - self.started_at >= self.get_interval()
+            # No record names a flush before a newer commit retires its checkpoint.
+            is_begun = self._is_first_round and any(
+                context.is_stored((newest.checkpoint_id, group)) for group in context.groups
             )
-            is_revoked = newest is None or self.commit.step > newest.step
-            if is_superseded or is_obsolete or is_revoked or not self._is_possible(self.commit):
-                self.commit = None
-        is_due = is_urgent or is_last or context.now - self.started_at >= self.get_interval()
-        if self.commit is None and is_due and not context.log.pending and self.is_behind():
-            self.commit, self.started_at = newest, context.now
-            context.output.append(history.PhaseStarted(phase="store_flush"))
-        if self.commit is None or context.log.pending:
-            return
-        if all(context.is_stored(key) for key, _ in self.list_bundles()):
-            self._measured_seconds = context.now - self.started_at
-            context.append(tail.with_commit(replace(self.commit, level="store")))
-            self.commit = None
+            self._is_first_round = False
+            if (is_due or is_begun) and self.is_behind():
+                self._set_commit(newest)
+                self.started_at, self._is_timed = context.now, not is_begun
+                context.output.append(history.PhaseStarted(phase="store_flush"))
+        commit = log.flush
+        if commit is not None and not self.remaining and not log.pending:
+            if self._is_timed:
+                self._measured_seconds = context.now - self.started_at
+            self._set_commit(None)
+            context.append(log.tail.with_commit(replace(commit, level="store")))
 
-    def _is_possible(self, commit: Commit) -> bool:
+    def _set_commit(self, commit: Commit | None) -> None:
+        self._context.log.flush, self._missing_since = commit, None
+        self.remaining = self._find_remaining(commit) if commit else {}
+
+    def _find_remaining(self, commit: Commit) -> dict[BundleKey, str]:
+        return {
+            key: digest
+            for group, digest in enumerate(commit.digests)
+            if not self._context.is_stored(key := (commit.checkpoint_id, group))
+        }
+
+    def _must_abandon(self, commit: Commit, *, is_last: bool) -> bool:
+        tail = self._context.log.tail
+        newest, stored = tail.newest_commit, tail.newest_store_commit
+        if newest is None or commit.step > newest.step or self._is_void(commit, self.remaining):
+            return True
+        is_obsolete = is_last or (stored is not None and stored.step >= commit.step)
+        return (is_obsolete and commit.checkpoint_id != newest.checkpoint_id) or self._is_lost()
+
+    def _is_lost(self) -> bool:
+        """A missing bundle's holders may reconnect, or one may have uploaded it before its end."""
+        context = self._context
+        if self._are_available(self.remaining):
+            self._missing_since = None
+            return False
+        if self._missing_since is None:
+            self._missing_since = context.now
+        if context.surveyed_since < self._missing_since:
+            context.request_full_survey()
+            return False
+        timeout = context.parameters.failure_timeout_seconds
+        return context.now - self._missing_since > HOLDER_WAIT_TIMEOUTS * timeout
+
+    def _is_void(self, commit: Commit, remaining: dict[BundleKey, str]) -> bool:
         context = self._context
         revoked_ids = [revoked.checkpoint_id for revoked in context.log.tail.revoked]
-        return commit.checkpoint_id not in revoked_ids and all(
-            context.is_available((commit.checkpoint_id, group), digest)
-            and not context.is_corrupt_in_store((commit.checkpoint_id, group))
-            for group, digest in enumerate(commit.digests)
+        return commit.checkpoint_id in revoked_ids or any(
+            map(context.is_corrupt_in_store, remaining)
         )
+
+    def _are_available(self, bundles: dict[BundleKey, str]) -> bool:
+        return all(self._context.is_available(*bundle) for bundle in bundles.items())

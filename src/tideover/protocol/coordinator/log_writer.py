@@ -12,11 +12,13 @@ class LogWriter:
         tail: The last record known to be durable.
         pending: The record whose append is undecided. It may or may not be in the log, so the
             pieces of both `tail` and `pending` must be kept.
+        flush: The checkpoint that is being uploaded. It starts as that of the previous coordinator.
     """
 
     def __init__(self, tail: Record, output: Output) -> None:
         self.tail = tail
         self.pending: Record | None = None
+        self.flush = tail.flush
         self._output = output
 
     def append(self, record: Record) -> None:
@@ -24,6 +26,7 @@ class LogWriter:
         if self.pending is not None or record.index != self.tail.index + 1:
             raise RuntimeError(f"record {record.index} does not follow record {self.tail.index}")
         self.pending = record
+        self.flush = record.flush or self.flush
         self._output += [
             history.AppendStarted(record.index, record.kind, record.checkpoint_id),
             instructions.Append(record),
@@ -67,6 +70,6 @@ class LogWriter:
             commit.checkpoint_id
             for record in (self.tail, self.pending)
             if record is not None
-            for commit in (*record.commits, *record.revoked, record.output)
+            for commit in (*record.commits, *record.revoked, record.flush, record.output)
             if commit is not None
         ]

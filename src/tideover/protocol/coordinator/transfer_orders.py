@@ -60,8 +60,7 @@ class TransferOrders:
                 is_bootstrap_saved &= transfers.protect(key, None)
 
         # A commit that is about to be superseded is copied only where it is in danger.
-        is_restoring = self._map.header.state == "restoring" and all(self._map.plan.routes)
-        is_lazy = is_restoring or bool(self._map.standbys) or bool(attempt and not attempt.is_saved)
+        is_lazy = self._are_links_needed()
         for commit in context.log.list_cached_commits():
             for group, digest in enumerate(commit.digests):
                 transfers.protect((commit.checkpoint_id, group), digest, is_lazy=is_lazy)
@@ -86,12 +85,13 @@ class TransferOrders:
     def order_uploads(self, flush: Flush) -> None:
         """Upload the bundles of the flush, and the bootstrap logs."""
         context, launch_id = self._context, self._map.header.launch_id
-        bundles = flush.list_bundles()
-        if flush.commit not in context.log.list_cached_commits():
-            for key, digest in bundles:
-                self._transfers.protect(key, digest)
+        bundles: list[tuple[BundleKey, str | None]] = []
         if launch_id and self._map.header.state == "running" and context.outcome is None:
             bundles += [((launch_id, group), None) for group in context.groups]
+        bundles += flush.remaining.items()
+        cached_ids = [commit.checkpoint_id for commit in context.log.list_cached_commits()]
+        if flush.commit is not None and flush.commit.checkpoint_id not in cached_ids:
+            self._transfers.pin(flush.remaining, is_lazy=self._are_links_needed())
         self._transfers.upload_in_background(bundles)
 
     def get_publishable_output(self) -> Commit | None:
@@ -118,6 +118,12 @@ class TransferOrders:
                 self._transfers.publish((commit.checkpoint_id, group), digest)
         if len(published) == len(commit.digests):
             self._context.end_job(Outcome("finished"))
+
+    def _are_links_needed(self) -> bool:
+        """Return whether a restore, a takeover or a checkpoint is moving bundles."""
+        attempt = self._checkpoints.attempt
+        is_restoring = self._map.header.state == "restoring" and all(self._map.plan.routes)
+        return is_restoring or bool(self._map.standbys) or bool(attempt and not attempt.is_saved)
 
     def _may_defer(self, key: BundleKey, *, is_moving: bool) -> bool:
         """A shadow makes no copy of the hold, so a departing holder cannot wait for one."""

@@ -130,8 +130,27 @@ class Transfers:
             self.fetch(node_id, key, digest)
         return False
 
+    def pin(self, bundles: dict[BundleKey, str], *, is_lazy: bool) -> None:
+        """Protect the bundles of a retired checkpoint, after the first copies of all others."""
+        members = self._context.members
+        busy_sources = {
+            member
+            for task, key in self._workers
+            if task == "first copy"
+            for member in members.get_copies(key)
+        }
+        for key, digest in bundles.items():
+            holders = members.get_copies(key)
+            if busy_sources.isdisjoint(holders):
+                self.protect(key, digest, is_lazy=is_lazy)
+            else:
+                self.needed_ids.update(member.node_id for member in holders)
+
     def upload_in_background(self, bundles: list[tuple[BundleKey, str | None]]) -> None:
-        """Upload the first few of `bundles` that the store lacks. Urgent uploads go first."""
+        """Upload a few of the `bundles` that the store lacks, those with few safe copies first.
+
+        They all wait while there is an urgent upload.
+        """
         context = self._context
         remaining = [
             (key, holders)
@@ -141,7 +160,12 @@ class Transfers:
             and ("upload", key) not in self._workers
             and (holders := context.members.list_holders(key, digest))
         ]
-        remaining.sort(key=lambda item: ("upload", item[0]) not in self._previous_workers)
+        remaining.sort(
+            key=lambda item: (
+                ("upload", item[0]) not in self._previous_workers,
+                sum(member.is_safe for member in item[1]),
+            )
+        )
         for key, holders in remaining[: 0 if self._has_urgent_upload else MAX_BACKGROUND_UPLOADS]:
             self._assign_worker("upload", key, holders, self.uploads)
 
