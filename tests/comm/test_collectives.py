@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
 
+from benchmarks.collective_growth import count_planned_traffic
 from tests.comm.harness import RankError, run_ranks
 from tideover.comm import mpi
-from tideover.comm.topology import list_subtrees, plan_combinations
+from tideover.comm.shared_memory import ChannelLayout
+from tideover.comm.topology import Topology, list_subtrees, plan_combinations
 
 
 def reduce_pairwise(values, combine):
@@ -88,6 +90,77 @@ def test_collectives_connect_groups_instead_of_ranks():
     # Per pair of groups: leaders and gateways, which may both connect at once.
     socket_count = sum(run_ranks(call_collectives, size, size // group_count)) // 2
     assert socket_count <= 4 * group_count * (group_count - 1) // 2
+
+
+@pytest.mark.parametrize("cluster_sizes", [[3], [1] * 17, [2] * 70, [5, 1, 2] * 9, [1] * 260])
+def test_all_to_all_routes_deliver_every_block(cluster_sizes):
+    members = [8 * group + i for group, count in enumerate(cluster_sizes) for i in range(count)]
+    np.random.default_rng(0).shuffle(members)
+    plans = [Topology(members, rank, 8).exchange_plan for rank in range(len(members))]
+    # The final destinations of the blocks that each rank holds.
+    held = [set(range(len(members))) for _ in members]
+    # A cluster of one rank has no local stages, so stages are aligned by their kind.
+    cursors = [0] * len(members)
+    while any(cursor < len(plan.stages) for cursor, plan in zip(cursors, plans, strict=True)):
+        for is_local in (True, False):
+            arrivals, sent_pairs, expected_pairs = [set() for _ in members], set(), set()
+            for rank, (cluster_indices, stages) in enumerate(plans):
+                is_alone = cluster_sizes[members[rank] // 8] == 1
+                if cursors[rank] == len(stages) or (is_local and is_alone):
+                    arrivals[rank] |= held[rank]
+                    continue
+                destinations, sources, routes = stages[cursors[rank]]
+                cursors[rank] += 1
+                sent_pairs |= {(rank, peer) for peer in destinations}
+                expected_pairs |= {(peer, rank) for peer in sources}
+                for target in held[rank]:
+                    next_rank = target if routes is None else routes[cluster_indices[target]]
+                    assert next_rank in (rank, *destinations)
+                    arrivals[next_rank].add(target)
+            assert sent_pairs == expected_pairs
+            held = arrivals
+    assert held == [{rank} for rank in range(len(members))]
+
+
+def test_all_to_all_in_several_rounds_delivers_blocks_of_any_size():
+    def create_block(source, target):
+        return np.arange([0, 1, 7, 5000][(source + 3 * target) % 4]) + 100 * source + target
+
+    def exchange_blocks(world, host):
+        # One group has a single member, which lowers the radix to 16.
+        comm = world.Split(world.rank == 1, world.rank % 5)
+        blocks = [create_block(comm.rank, peer) for peer in range(comm.size)]
+        expected = [create_block(peer, comm.rank) for peer in range(comm.size)]
+        output = np.zeros_like(np.concatenate(expected))
+        comm.Alltoallv(
+            [np.concatenate(blocks), [*map(len, blocks)]], [output, [*map(len, expected)]]
+        )
+        return np.array_equal(output, np.concatenate(expected))
+
+    assert all(run_ranks(exchange_blocks, 34, 2))
+
+
+@pytest.mark.parametrize(
+    ("node_count", "group_size", "kind", "max_socket_count"),
+    [
+        (64, 48, "world", 64 + 16),
+        (64, 48, "columns", 48 * 32),
+        (1000, 1, "world", 80),
+        (1000, 48, "world", 160),
+        (1000, 48, "columns", 48 * 80),
+    ],
+)
+def test_sockets_and_messages_do_not_grow_as_ranks_squared(
+    node_count, group_size, kind, max_socket_count
+):
+    for node in (0, node_count - 1):
+        socket_count, message_count = count_planned_traffic(node_count, group_size, kind, node)
+        assert socket_count <= max_socket_count
+        assert message_count <= group_size * (3 * group_size + 32)
+
+
+def test_shared_memory_per_rank_is_bounded():
+    assert max(ChannelLayout(size).total_size / size for size in range(1, 513)) < 22 << 20
 
 
 @pytest.mark.parametrize("group_size", [1, 2])

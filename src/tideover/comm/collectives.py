@@ -6,8 +6,10 @@ from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from tideover.comm.endpoint import Endpoint
-from tideover.comm.messages import NO_SIGNATURE, Envelope, Payload
+from tideover.comm.messages import NO_SIGNATURE, Envelope, Payload, Send
 from tideover.comm.topology import AllreducePlan, Merge, Topology
 
 # A larger block travels as a message of its own instead of being copied into a bundle.
@@ -130,15 +132,7 @@ class Collectives:
         upstream, downstream = self._topology.orient(root)
         if upstream is not None:
             payload = self._receive(upstream, payload)
-        sends = [
-            self._endpoint.start_send(
-                self._members[peer], self._context, self.sequence_number, self._signature, payload
-            )
-            for peer in downstream
-        ]
-        for send in sends:
-            if send is not None:
-                self._endpoint.wait(send)
+        self._wait_for_sends([self._start_send(peer, payload) for peer in downstream])
         result: Payload = payload
         return result
 
@@ -148,7 +142,7 @@ class Collectives:
         blocks = {self._rank: block}
         for peer in reversed(downstream):
             ranks = self._topology.list_ranks_behind(peer)
-            blocks.update(zip(ranks, self._receive_blocks(peer, len(ranks)), strict=True))
+            blocks.update(zip(ranks, self._receive_blocks(peer), strict=True))
         ordered_blocks = [blocks[rank] for rank in sorted(blocks)]
         if upstream is None:
             return ordered_blocks
@@ -161,7 +155,7 @@ class Collectives:
         ranks_behind = {peer: self._topology.list_ranks_behind(peer) for peer in downstream}
         ranks = sorted([self._rank, *(rank for part in ranks_behind.values() for rank in part)])
         if upstream is not None:
-            blocks = self._receive_blocks(upstream, len(ranks))
+            blocks = self._receive_blocks(upstream)
         blocks_by_rank = dict(zip(ranks, blocks, strict=True))
         for peer, part in ranks_behind.items():
             self._send_blocks(peer, [blocks_by_rank[rank] for rank in part])
@@ -171,7 +165,7 @@ class Collectives:
         blocks = self.gather(block, 0)
         upstream, downstream = self._topology.orient(0)
         if upstream is not None:
-            blocks = self._receive_blocks(upstream, self._size)
+            blocks = self._receive_blocks(upstream)
         messages = _pack_blocks(blocks) if downstream else []
         for peer in downstream:
             for message in messages:
@@ -179,53 +173,35 @@ class Collectives:
         return blocks
 
     def alltoall(self, blocks: Sequence[Payload]) -> list[Payload]:
-        """Exchange one block per pair of ranks, over one connection per pair of groups.
-
-        In each group one rank is the gateway to each other group. It collects the blocks for that
-        group, exchanges them with that group's gateway, and distributes what it received.
-        """
-        clusters = self._topology.clusters
-        own_index = next(index for index, ranks in enumerate(clusters) if self._rank in ranks)
-        local_ranks = clusters[own_index]
-
-        def get_gateway(index: int, other_index: int) -> int:
-            return clusters[index][(index + other_index) % len(clusters[index])]
-
-        remote_indices: dict[int, list[int]] = {gateway: [] for gateway in local_ranks}
-        for index in range(len(clusters)):
-            if index != own_index:
-                remote_indices[get_gateway(own_index, index)].append(index)
-        remote_ranks = {
-            gateway: [rank for index in indices for rank in clusters[index]]
-            for gateway, indices in remote_indices.items()
-        }
-        served_indices, served_ranks = remote_indices[self._rank], remote_ranks[self._rank]
-        # The blocks that this rank holds, by source and destination.
-        held = {(self._rank, destination): block for destination, block in enumerate(blocks)}
-
-        def send(peer: int, sources: list[int], destinations: list[int]) -> None:
-            if peer != self._rank and sources:
-                pairs = ((source, target) for source in sources for target in destinations)
-                self._send_blocks(peer, [held.pop(pair) for pair in pairs])
-
-        def receive(peer: int, sources: list[int], destinations: list[int]) -> None:
-            if peer != self._rank and sources:
-                pairs = [(source, target) for source in sources for target in destinations]
-                held.update(zip(pairs, self._receive_blocks(peer, len(pairs)), strict=True))
-
-        for peer in local_ranks:
-            send(peer, [self._rank], [peer, *remote_ranks[peer]])
-        for peer in local_ranks:
-            receive(peer, [peer], [self._rank, *served_ranks])
-        for index in served_indices:
-            send(get_gateway(index, own_index), local_ranks, clusters[index])
-        for index in served_indices:
-            receive(get_gateway(index, own_index), clusters[index], local_ranks)
-        for peer in local_ranks:
-            send(peer, served_ranks, [peer])
-        for peer in local_ranks:
-            receive(peer, remote_ranks[peer], [self._rank])
-        return [held[source, self._rank] for source in range(self._size)]
+        """Exchange one block per pair of ranks. Empty blocks do not travel."""
+        cluster_indices, stages = self._topology.exchange_plan
+        rank, size = self._rank, self._size
+        # The blocks that this rank holds. A label is source * size + destination.
+        held = [block for block in blocks if len(block)]
+        labels = np.flatnonzero([len(block) for block in blocks]) + rank * size
+        for destinations, sources, routes in stages:
+            next_ranks = labels % size if routes is None else routes[cluster_indices[labels % size]]
+            # For each next rank: its labels, then its blocks.
+            order = np.argsort(next_ranks, kind="stable")
+            bounds = next_ranks[order].searchsorted(np.add.outer([rank, *destinations], (0, 1)))
+            label_bytes, held = labels[order].tobytes(), [held[index] for index in order.tolist()]
+            kept, *parts = (
+                [label_bytes[8 * start : 8 * stop], *held[start:stop]]
+                for start, stop in bounds.tolist()
+            )
+            sends = [
+                self._start_send(peer, message)
+                for peer, part in zip(destinations, parts, strict=True)
+                for message in _pack_blocks(part)
+            ]
+            parts = [kept, *map(self._receive_blocks, sources)]
+            self._wait_for_sends(sends)
+            labels = np.frombuffer(b"".join([part[0] for part in parts]), np.int64)
+            held = [block for part in parts for block in part[1:]]
+        received: list[Payload] = [b""] * size
+        for source, block in zip((labels // size).tolist(), held, strict=True):
+            received[source] = block
+        return received
 
     def _merge(self, values: list[Any], merges: list[Merge], reduction: Reduction) -> list[Any]:
         """The peers of `merges` are world ranks."""
@@ -243,6 +219,16 @@ class Collectives:
     def _send(self, peer: int, payload: Payload) -> None:
         self._endpoint.send_collective((self._members[peer],), self._envelope, payload)
 
+    def _start_send(self, peer: int, payload: Payload) -> Send | None:
+        return self._endpoint.start_send(
+            self._members[peer], self._context, self.sequence_number, self._signature, payload
+        )
+
+    def _wait_for_sends(self, sends: list[Send | None]) -> None:
+        for send in sends:
+            if send is not None:
+                self._endpoint.wait(send)
+
     def _receive(self, peer: int, buffer: memoryview | None = None) -> Payload:
         return self._endpoint.receive_collective(self._members[peer], self._envelope, buffer)
 
@@ -250,11 +236,11 @@ class Collectives:
         for message in _pack_blocks(blocks):
             self._send(peer, message)
 
-    def _receive_blocks(self, peer: int, count: int) -> list[Payload]:
+    def _receive_blocks(self, peer: int) -> list[Payload]:
         bundle = memoryview(self._receive(peer))
-        offset = 8 * count
+        offset = 8 + 8 * bundle[:8].cast("Q")[0]
         blocks = []
-        for size in bundle[:offset].cast("Q"):
+        for size in bundle[8:offset].cast("Q"):
             if size > _BUNDLE_LIMIT_BYTES:
                 blocks.append(self._receive(peer))
             else:
@@ -264,7 +250,7 @@ class Collectives:
 
 
 def _pack_blocks(blocks: Sequence[Payload]) -> list[Payload]:
-    """Return one message with all sizes and the small blocks, then one per large block."""
+    """Return one message with the count, sizes and small blocks, then one per large block."""
     small_blocks = [block for block in blocks if len(block) <= _BUNDLE_LIMIT_BYTES]
-    bundle = b"".join([array("Q", map(len, blocks)), *small_blocks])
+    bundle = b"".join([array("Q", [len(blocks), *map(len, blocks)]), *small_blocks])
     return [bundle, *(block for block in blocks if len(block) > _BUNDLE_LIMIT_BYTES)]

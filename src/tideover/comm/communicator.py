@@ -11,6 +11,7 @@ import xxhash
 from tideover.comm.collective_calls import CollectiveCalls
 from tideover.comm.collectives import Collectives
 from tideover.comm.endpoint import Endpoint
+from tideover.comm.members import convert_to_array, create_members
 from tideover.comm.messages import PROC_NULL, UNDEFINED, create_signature
 from tideover.comm.point_to_point import TAG_UPPER_BOUND
 from tideover.comm.unsupported import COMM_ALTERNATIVES, add_unsupported_methods
@@ -121,8 +122,10 @@ class Comm(CollectiveCalls):
         members = None
         if self._collectives.begin(create_signature("Split")):
             blocks = self._collectives.allgather(_SPLIT_ENTRY.pack(color, key))
-            entries = sorted((*_SPLIT_ENTRY.unpack(block), i) for i, block in enumerate(blocks))
-            members = [self._members[rank] for other, _, rank in entries if other == color]
+            colors, keys = np.frombuffer(b"".join(blocks), np.int64).reshape(-1, 2).T
+            ranks = np.flatnonzero(colors == color)
+            ranks = ranks[np.argsort(keys[ranks], kind="stable")]
+            members = create_members(convert_to_array(self._members)[ranks])
         members = self._collectives.finish_object(members)
         return Intracomm() if color == UNDEFINED else self._derive(Intracomm(), members, color)
 

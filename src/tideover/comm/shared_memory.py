@@ -42,7 +42,9 @@ class ChannelLayout:
 
     def __init__(self, group_size: int) -> None:
         self.group_size = group_size
-        self.ring_capacity = 1 << 20 if group_size <= 16 else 1 << 18
+        # The rings into one rank hold at most 16 MiB, so memory is linear in the group size.
+        power_of_four = 4 ** (((group_size - 1).bit_length() + 1) // 2)
+        self.ring_capacity = min(1 << 20, (1 << 24) // power_of_four)
         self.chunk_size = self.ring_capacity // 8
         # A record is contiguous: one that starts near the end extends into this margin.
         self._ring_stride = self.ring_capacity + self.chunk_size + mmap.PAGESIZE

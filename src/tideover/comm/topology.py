@@ -13,6 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tideover.comm.exchange import ExchangePlan, plan_exchange
+from tideover.comm.members import convert_to_array
+
 _TREE_RADIX = 4
 
 
@@ -89,7 +92,7 @@ class Topology:
     def __init__(self, members: Sequence[int], rank: int, group_size: int) -> None:
         self.rank = rank
         self.size = len(members)
-        self._groups = np.asarray(members) // group_size
+        self._groups = convert_to_array(members) // group_size
         self._run_bounds = [0, *(np.flatnonzero(np.diff(self._groups)) + 1).tolist(), self.size]
         self._run_index = bisect_right(self._run_bounds, rank) - 1
         run_start, run_stop = self._run_bounds[self._run_index : self._run_index + 2]
@@ -119,12 +122,8 @@ class Topology:
         return next(child for child in self.children if child.start == neighbour)
 
     @cached_property
-    def clusters(self) -> list[list[int]]:
-        """The ranks of each group, adjacent or not."""
-        clusters: dict[int, list[int]] = {}
-        for rank, group in enumerate(self._groups.tolist()):
-            clusters.setdefault(group, []).append(rank)
-        return list(clusters.values())
+    def exchange_plan(self) -> ExchangePlan:
+        return plan_exchange(self._groups, self.rank)
 
     @cached_property
     def reduce_merges(self) -> list[Merge]:
