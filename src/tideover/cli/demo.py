@@ -69,17 +69,13 @@ def demo() -> None:
 
 def find_differences(expected: StencilResult, actual: StencilResult) -> list[str]:
     """Return one line for each difference."""
+    from tideover.output.comparison import compare_contents
+
     differences = []
     if actual.digest != expected.digest:
         differences.append(f"the digest is {actual.digest}, expected {expected.digest}")
-    for name in sorted(expected.files.keys() | actual.files.keys()):
-        if name not in actual.files:
-            differences.append(f"{name} is missing")
-        elif name not in expected.files:
-            differences.append(f"{name} is unexpected")
-        elif actual.files[name] != expected.files[name]:
-            differences.append(f"{name} has different contents")
-    return differences
+    problems = compare_contents(expected.files, actual.files)
+    return differences + [f"{name} {problems[name]}" for name in sorted(problems)]
 
 
 def _run_stencil(

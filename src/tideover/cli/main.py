@@ -20,6 +20,7 @@ from tideover.cli import (
     run,
     status,
     store,
+    verify,
 )
 from tideover.cli.console import print_message
 from tideover.cli.options import PROGRAM_CONTEXT
@@ -34,6 +35,7 @@ app = typer.Typer(
 app.command()(demo.demo)
 app.command(context_settings=PROGRAM_CONTEXT)(run.run)
 app.command(context_settings=PROGRAM_CONTEXT)(agent.agent)
+app.command("verify", context_settings=PROGRAM_CONTEXT)(verify.verify_program)
 app.command()(status.status)
 app.command("logs")(logs.show_logs)
 app.command("checkpoint")(operations.save_checkpoint)

@@ -24,6 +24,7 @@ from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import SharedWords
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.stepper import Stepper
+from tideover.rank.verification import DIRECTORY_VARIABLE
 
 # The agent sends this to a rank that makes no progress, which then prints its stack.
 STACK_DUMP_SIGNAL = signal.SIGUSR2
@@ -48,7 +49,7 @@ def run_rank(
     marker = StepMarker(stdout_descriptor)
     link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output, marker)
     stepper = Stepper(specification, link, output, marker)
-    job = ProtectedJob(link, stepper, words.limit)
+    job = _get_job_class()(link, stepper, words.limit)
     set_current_job(job)
     atexit.register(_flush_sends, link)
     main_module = sys.modules["__main__"] = types.ModuleType("__main__")
@@ -65,6 +66,14 @@ def run_rank(
     # would unwind into the frames of the fork server.
     ctypes.pythonapi.Py_Exit(0)
     os._exit(0)
+
+
+def _get_job_class() -> type[ProtectedJob]:
+    if DIRECTORY_VARIABLE not in os.environ:
+        return ProtectedJob
+    from tideover.rank.verification.job import VerifiedJob
+
+    return VerifiedJob
 
 
 def _run_program(

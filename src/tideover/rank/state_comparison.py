@@ -1,15 +1,19 @@
-"""Finds the first entry in which two encoded states differ."""
+"""Compares encoded states entry by entry."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
 import msgspec
+import xxhash
 
 from tideover.rank import state_format as form
 from tideover.rank.state_decoder import decode_constant
 from tideover.rank.state_format import Array, Value
 from tideover.rank.state_memory import are_bytes_equal
+
+# Later items of a list or tuple count for the container's digest.
+MAX_NAMED_ITEM_COUNT = 100
 
 # A key path, a description without the children, and the array bytes stored for the entry.
 _Entry = tuple[list[Any], object, list[Array]]
@@ -79,3 +83,19 @@ def find_difference(buffer_a: memoryview, buffer_b: memoryview) -> str | None:
         ):
             return form.format_path(max(path_a, path_b, key=len))
     return None
+
+
+def compute_entry_digests(buffer: memoryview) -> dict[str, int]:
+    """Return a digest for each key path, to compare states that are not in memory together."""
+    hashers: dict[tuple[Any, ...], xxhash.xxh3_64] = defaultdict(xxhash.xxh3_64)
+    for path, description, parts in _list_entries(buffer):
+        for length, key in enumerate(path):
+            if type(key) is int and key >= MAX_NAMED_ITEM_COUNT:
+                path = path[:length]
+                break
+        hasher = hashers[tuple(path)]
+        if not isinstance(description, form.Header):  # The header repeats every entry.
+            hasher.update(msgspec.msgpack.encode(description))
+        for part in parts:
+            hasher.update(part.data)
+    return {form.format_path(list(path)): hasher.intdigest() for path, hasher in hashers.items()}

@@ -115,11 +115,11 @@ def _find_array_variables(advance: object, state: object, mutables: list[Any]) -
             arrays.setdefault(name, value)
         elif id(value) not in visited:
             visited[id(value)] = value
-            pending += itertools.islice(_iterate_variables(name, value), MAX_ITEM_COUNT)
+            pending += itertools.islice(iterate_variables(name, value), MAX_ITEM_COUNT)
     return arrays
 
 
-def _iterate_variables(name: str, value: Any) -> Iterator[tuple[str, object]]:
+def iterate_variables(name: str, value: Any) -> Iterator[tuple[str, object]]:
     """Yield what `value` refers to, without running any of the program's code."""
     kind = type(value)
     if issubclass(kind, dict):
@@ -133,7 +133,7 @@ def _iterate_variables(name: str, value: Any) -> Iterator[tuple[str, object]]:
     elif kind is functools.partial:
         yield from ((name, value.func), (f"{name}.args", value.args), (name, value.keywords))
     elif kind is types.FunctionType:
-        if _is_program_module(value.__module__):
+        if is_program_module(value.__module__):
             for variable, cell in zip(
                 value.__code__.co_freevars, value.__closure__ or (), strict=True
             ):
@@ -142,9 +142,9 @@ def _iterate_variables(name: str, value: Any) -> Iterator[tuple[str, object]]:
             yield f"{name}.__defaults__", value.__defaults__
             yield "", value.__globals__  # Without a name, so that its keys read as variables.
     elif kind is types.ModuleType:
-        if _is_program_module(value.__name__):
+        if is_program_module(value.__name__):
             yield from ((f"{name}.{key}", item) for key, item in vars(value).items())
-    elif kind is types.SimpleNamespace or _is_program_module(kind.__module__):
+    elif kind is types.SimpleNamespace or is_program_module(kind.__module__):
         with contextlib.suppress(AttributeError):
             attributes = object.__getattribute__(value, "__dict__")
             yield from ((f"{name}.{key}", item) for key, item in attributes.items())
@@ -155,7 +155,8 @@ def _iterate_variables(name: str, value: Any) -> Iterator[tuple[str, object]]:
                         yield f"{name}.{key}", member.__get__(value)
 
 
-def _is_program_module(name: object) -> bool:
+def is_program_module(name: object) -> bool:
+    """Return whether `name` is neither the runtime's module nor a known library's."""
     return (
         isinstance(name, str)
         and name.partition(".")[0] not in _LIBRARIES

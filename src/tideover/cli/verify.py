@@ -1,0 +1,89 @@
+"""`tideover verify`."""
+
+import dataclasses
+import secrets
+import tempfile
+import textwrap
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from tideover.cli.console import INTERRUPTED_EXIT_CODE, print_message
+from tideover.cli.options import JobOptions, add_job_options, create_count_option
+from tideover.cli.run import create_cluster_settings
+
+EXIT_CODES = {"safe": 0, "not safe": 1, "not verified": 3}
+# The schedule causes every checkpoint and loss, so no timer may.
+_UNREACHED_SECONDS = 86_400.0
+# The injected losses reset their connections. A node that is merely starved must not count as lost.
+_FAILURE_TIMEOUT_SECONDS = 15.0
+
+
+@add_job_options
+def verify_program(
+    options: JobOptions,
+    steps: Annotated[
+        int | None,
+        create_count_option(
+            "COUNT",
+            10,
+            "Cut the program short after this many steps.",
+            show_default="what fits in 10s, from 12 to 1024",
+        ),
+    ] = None,
+    ignore: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NAME",
+            help="A state key, variable, file or `stdout` whose difference is harmless. `*` "
+            "matches any text. Repeatable.",
+        ),
+    ] = None,
+) -> None:
+    """Check in a short run that a program gives identical results with and without faults.
+
+    It takes the command line of `run`, and ignores the options for the store, intervals and faults.
+    """
+    from tideover.cluster.verification.record import IgnoredNames
+    from tideover.cluster.verification.runner import JobRunner
+    from tideover.cluster.verification.verdict import Verifier
+
+    with tempfile.TemporaryDirectory(prefix="tideover-verify-") as name:
+        directory, ignored_names = Path(name), IgnoredNames(ignore or ())
+        settings = create_cluster_settings(
+            _select_options(options, directory), token=secrets.token_hex()
+        )
+        print_message(
+            f"verifying with --nodes {options.nodes} --ranks-per-node {options.ranks_per_node}"
+        )
+        runner = JobRunner(settings, directory, ignored_names)
+        try:
+            verdict = Verifier(runner, ignored_names, print_message).verify(steps)
+        except KeyboardInterrupt:
+            print_message("stopped without a result")
+            raise typer.Exit(INTERRUPTED_EXIT_CODE) from None
+    details = textwrap.indent("".join(f"\n{text}" for text in verdict.details), "  ")
+    text = f"{verdict.result.upper()}: {verdict.summary}{details}"
+    typer.echo(text.encode(errors="backslashreplace"))
+    raise typer.Exit(EXIT_CODES[verdict.result])
+
+
+def _select_options(options: JobOptions, directory: Path) -> JobOptions:
+    """Keep what describes the program and this machine."""
+    return dataclasses.replace(
+        options,
+        store=str(directory / "store"),
+        spares=1,
+        replicas=2,
+        is_fresh=False,
+        checkpoint_interval=_UNREACHED_SECONDS,
+        store_interval=_UNREACHED_SECONDS,
+        max_loss=2 * _UNREACHED_SECONDS,
+        notice=_UNREACHED_SECONDS,
+        failure_timeout=max(options.failure_timeout or 0, _FAILURE_TIMEOUT_SECONDS),
+        takeover="copy",
+        pack_delay=None,
+        flush_bandwidth=None,
+        cache_directory=None,
+    )

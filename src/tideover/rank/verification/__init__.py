@@ -1,0 +1,4 @@
+"""A rank's part of `tideover verify`. Other runs use none of it but the variable's name."""
+
+# Holds the directory with the launcher's socket. It is no option, so it has a private name.
+DIRECTORY_VARIABLE = "_TIDEOVER_VERIFY_DIRECTORY"
