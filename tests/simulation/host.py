@@ -387,6 +387,7 @@ _HANDLERS = {
     instructions.StartUpload: Host._start_upload,
     instructions.CancelUpload: lambda host, order: host._cancel_operation("upload", order.key),
     instructions.ReleaseBundle: Host._release_bundle,
+    instructions.SpillBundle: lambda host, order: require(order.key in host.cache, "not held"),
     instructions.PublishOutput: Host._publish_output,
     instructions.SetUploadRate: lambda host, order: None,
     instructions.Exit: Host._exit,

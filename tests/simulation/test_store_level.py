@@ -7,6 +7,7 @@ import pytest
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
 from tests.simulation.test_scenarios import select_entries
+from tests.simulation.world import World
 from tideover.protocol import history
 from tideover.protocol.coordinator import transfers
 
@@ -32,6 +33,12 @@ def stagger_uploads(monkeypatch):
 
 def run_with_faults(seed, faults, **changes):
     return run_scenario(dataclasses.replace(SCENARIO, seed=seed, faults=tuple(faults), **changes))
+
+
+def run_until(world, is_done):
+    while not is_done():
+        assert world.now < 200
+        world.run_next()
 
 
 def create_flush_fault(delay, kind, selector="random", duration=8.0):
@@ -89,3 +96,54 @@ def test_flush_of_a_lost_bundle_is_replaced(seed):
     assert lost_id not in [commit.checkpoint_id for commit in stored if commit]
     assert lost_id not in [key[0] for key in world.store.bundles]
     assert world.store.records[-1].flush is None
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_retired_bundle_is_pinned_only_until_its_upload(seed):
+    world = run_with_faults(seed, [])
+    flushed_id = list_uploaded_ids(world)[0]
+    upload_times, release_times = (
+        sorted(e.time for e in select_entries(world, entry_type) if e.checkpoint_id == flushed_id)
+        for entry_type in (history.BundleStored, history.BundleReleased)
+    )
+    delays = [time - upload_times[index // 2] for index, time in enumerate(release_times)]
+    assert len(delays) == 2 * GROUP_COUNT
+    assert 0 < min(delays) <= max(delays) < 1
+
+
+@pytest.mark.parametrize("spare_count", [0, 2])
+@pytest.mark.parametrize(
+    ("kind", "selector", "setup_seconds"),
+    [
+        ("reclaim", "coordinator", 0.3),
+        ("silent_kill", "coordinator", 0.3),
+        ("kill", "random", 0.3),
+        # A loss during set-up relaunches all ranks.
+        ("kill", "oldest_host", 20.0),
+        ("kill", "coordinator", 20.0),
+    ],
+)
+def test_restore_from_the_store_repeats_only_the_lost_download(
+    kind, selector, setup_seconds, spare_count
+):
+    scenario = dataclasses.replace(
+        SCENARIO,
+        spare_count=spare_count,
+        setup_seconds=setup_seconds,
+        step_count=45,
+        faults=(Fault(32, "kill", "all"),),
+    )
+    world = World(scenario)
+    bandwidth = world.store.bandwidth
+    run_until(world, lambda: world.store.records[-1].kind == "revoke")
+    first_count = bandwidth.moved_bundle_count
+    run_until(world, lambda: bandwidth.moved_bundle_count > first_count + 1.5)
+    if selector == "oldest_host":
+        leader_id = world.store.records[-1].leader.node_id
+        selector = next(host.id for host in world.get_live_hosts() if host.id != leader_id)
+    world._injector._fire(Fault(0, kind, selector, duration=4.0))
+    run_until(world, lambda: len(select_entries(world, history.RecoveryFinished)) == 2)
+    stored_id = world.store.records[-1].newest_store_commit.checkpoint_id
+    assert {entry.checkpoint_id for entry in select_entries(world, history.Loaded)} == {stored_id}
+    assert GROUP_COUNT - 0.01 < bandwidth.moved_bundle_count - first_count < GROUP_COUNT + 0.6
+    world.run()

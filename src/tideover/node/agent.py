@@ -28,6 +28,7 @@ from tideover.node.program import compute_identity, describe_differences
 from tideover.node.rank_supervisor import RankSupervisor
 from tideover.node.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.node.settings import NodeSettings
+from tideover.node.spill import spill_bundle
 from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.node.transfers import Transfers
@@ -236,6 +237,8 @@ class Agent:
                 transfers.flush_bucket.bytes_per_second = instruction.bytes_per_second
             case instructions.ReleaseBundle():
                 context.cache.release(instruction.key)
+            case instructions.SpillBundle():
+                context.tasks.start(spill_bundle(context, context.cache.pin(instruction.key)))
             case instructions.PublishOutput():
                 bundle, ballot = context.cache.pin(instruction.key), self._node.election.ballot
                 context.tasks.start(

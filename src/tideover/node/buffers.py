@@ -91,6 +91,17 @@ class BufferPool:
         buffer.user = user
         return buffer
 
+    def acquire_on_disk(self, byte_count: int) -> Buffer:
+        """Like `acquire`, but outside the memory budget."""
+        with self._lock:
+            for buffer in self._free:
+                if not buffer.is_in_memory and _is_suitable(buffer, byte_count):
+                    self._free.remove(buffer)
+                    buffer.user, buffer.idle_count, buffer.holder_count = None, 0, 1
+                    buffer.check_size()
+                    return buffer
+        return self._allocate(byte_count, may_use_memory=False)
+
     def retain(self, buffer: Buffer) -> None:
         """Add a holder to an acquired buffer."""
         with self._lock:
@@ -137,10 +148,11 @@ class BufferPool:
         with tempfile.TemporaryFile(dir=self.spill_directory) as file:
             return os.dup(file.fileno())
 
-    def _allocate(self, byte_count: int) -> Buffer:
+    def _allocate(self, byte_count: int, *, may_use_memory: bool = True) -> Buffer:
         capacity = get_capacity(byte_count)
         with self._lock:
-            is_in_memory = self.memory_bytes + capacity <= self.memory_budget_bytes
+            is_within_budget = self.memory_bytes + capacity <= self.memory_budget_bytes
+            is_in_memory = may_use_memory and is_within_budget
             self.memory_bytes += capacity * is_in_memory
         descriptor = os.memfd_create("tideover-piece") if is_in_memory else self.create_file()
         try:

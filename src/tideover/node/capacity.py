@@ -17,6 +17,11 @@ def count_cached_copies(replica_count: int) -> int:
     return 2 * replica_count
 
 
+def count_pinned_copies(replica_count: int) -> int:
+    """Return how many more it keeps, in memory or on disk, while a flush outlasts a commit."""
+    return replica_count
+
+
 def get_free_memory(settings: NodeSettings) -> int:
     """Return this node's share of the memory that is available now."""
     return int(read_memory().available_bytes * settings.memory_share)
@@ -36,13 +41,14 @@ def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int])
         free_bytes = int(get_free_memory(settings) * (1 - MEMORY_RESERVE_SHARE))
         pool.memory_budget_bytes = pool.memory_bytes + free_bytes
     state_bytes = sum(piece_byte_counts)
-    copy_count = count_cached_copies(settings.parameters.replica_count)
+    replica_count = settings.parameters.replica_count
+    copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
     disk_bytes = int(shutil.disk_usage(pool.spill_directory).free * settings.memory_share)
     if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
         return None
     return (
         f"the state does not fit on {settings.node_id}: its ranks hold {format_size(state_bytes)}, "
-        f"and {copy_count} copies while a checkpoint is in flight need "
+        f"and {copy_count} copies during a checkpoint and a flush need "
         f"{format_size(copy_count * state_bytes)}, but the cache has "
         f"{format_size(pool.memory_budget_bytes)} of memory and {format_size(disk_bytes)} of disk "
         f"in {pool.spill_directory}; use more nodes, --cache-memory or --cache-directory"

@@ -26,6 +26,7 @@ class CacheState:
         self._fetching: dict[BundleKey, Source | None] = {}
         self._failed_at: dict[tuple[BundleKey, Source | None], float] = {}
         self._uploading: set[BundleKey] = set()
+        self._spilled: set[BundleKey] = set()
         self._upload_rate: float | None = None
         self._published_early: set[BundleKey] = set()
 
@@ -43,6 +44,7 @@ class CacheState:
         """Drop the bundle, and any transfer of it."""
         self._cancel_fetch(key)
         self._cancel_upload(key)
+        self._spilled.discard(key)
         if key in self.digests:
             if self.digests.pop(key) is not None:
                 self._output.append(
@@ -122,6 +124,13 @@ class CacheState:
             if self.digests.get(key) and key not in self._uploading and key not in self.stored:
                 self._uploading.add(key)
                 self._output += [history.UploadStarted(*key), instructions.StartUpload(key)]
+
+        for key in directive.released:
+            self.release(key)
+        for key in directive.spilled:
+            if self.digests.get(key) and key not in self._spilled and key not in self._uploading:
+                self._spilled.add(key)
+                self._output.append(instructions.SpillBundle(key))
 
         for key in directive.final_publications:
             self._publish(key, is_final=True)

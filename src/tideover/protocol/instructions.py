@@ -181,6 +181,10 @@ class ReleaseBundle(BundleInstruction, frozen=True):
     """Drop from the cache."""
 
 
+class SpillBundle(BundleInstruction, frozen=True):
+    """Move to disk if newer checkpoints need the memory."""
+
+
 class PublishOutput(BundleInstruction, frozen=True):
     """Publish the bundle's output files, retrying on errors. `PublishDone` or `BundleCorrupt`."""
 

@@ -131,6 +131,8 @@ class Directive(Message, frozen=True):
         is_dismissed: Nothing depends on this departing node any more.
         spare_group_bytes: For a spare, the size of the bundle that it may have to load; else 0.
         interrupted_step: The highest of all nodes' `NodeState.interrupted_step`.
+        spilled: Bundles that only wait for their flush, and are the first to leave the memory.
+        released: Bundles of a retained checkpoint that the store has and nothing else needs.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -146,6 +148,8 @@ class Directive(Message, frozen=True):
     outcome: Outcome | None = None
     spare_group_bytes: int = 0
     interrupted_step: int = 0
+    spilled: tuple[BundleKey, ...] = ()
+    released: tuple[BundleKey, ...] = ()
 
 
 class CaptureSummary(Value, frozen=True):

@@ -40,11 +40,13 @@ class Directives:
         newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
         is_stepping = plan.header.state == "running" and self._checkpoints.hold is None
         group_bytes = newest.largest_group_bytes if newest and is_stepping else 0
+        pinned_id = context.log.get_pinned_id()
         updates: dict[Epoch | None, Plan | PlanUpdate] = {}
         for node_id, member in context.members.by_node.items():
             uploads = tuple(transfers.uploads.get(node_id, ()))
             is_needed = node_id in orders or node_id in transfers.needed_ids
             is_needed |= member.state.is_stop_requested  # The request would leave with it.
+            pinned = [key for key, _ in member.state.bundles if key[0] == pinned_id]
             directive = Directive(
                 instances=tuple(orders.get(node_id, ())),
                 cut=cut if node_id in orders else None,
@@ -58,6 +60,8 @@ class Directives:
                 is_dismissed=not (member.is_safe or is_needed or node_id == leader_id),
                 spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
                 interrupted_step=context.interrupted_step,
+                spilled=tuple(key for key in pinned if not context.is_stored(key)),
+                released=tuple(filter(context.is_stored, pinned)),
             )
             is_plan_new = member.plan is not plan
             if is_plan_new:

@@ -64,6 +64,13 @@ class LogWriter:
                     commits[commit.checkpoint_id] = commit
         return list(commits.values())
 
+    def get_pinned_id(self) -> str | None:
+        """Return the id of the flush's checkpoint if only the flush needs its bundles."""
+        cached_ids = [commit.checkpoint_id for commit in self.list_cached_commits()]
+        if self.flush is None or self.flush.checkpoint_id in cached_ids:
+            return None
+        return self.flush.checkpoint_id
+
     def list_referenced_ids(self) -> list[str]:
         """Return the id of every commit that `tail` or `pending` names."""
         return [

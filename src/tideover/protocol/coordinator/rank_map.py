@@ -28,6 +28,7 @@ class RankMap:
         self.standbys: dict[int, Route] = {}
         self.hung_ids: set[str] = set()
         self._context = context
+        self._former_node_ids: dict[int, str] = {}
 
     @property
     def header(self) -> PlanHeader:
@@ -45,6 +46,9 @@ class RankMap:
 
     def clear(self) -> None:
         """Remove every instance."""
+        for group, route in enumerate(self.plan.routes):
+            if route is not None:
+                self._former_node_ids[group] = route.node_id
         self.standbys.clear()
         self.hung_ids.clear()
         self.change(
@@ -54,6 +58,16 @@ class RankMap:
             launch_id=None,
             position=None,
         )
+
+    def find_former_hosts(self) -> dict[int, Member]:
+        """Return the safe members that had a group before `clear`, each with one of its groups."""
+        members = self._context.members.by_node
+        groups = {node_id: group for group, node_id in self._former_node_ids.items()}
+        return {
+            group: members[node_id]
+            for node_id, group in groups.items()
+            if node_id in members and members[node_id].is_safe
+        }
 
     def list_instances(self) -> list[InstanceReport | None]:
         """Return the report of each group's routed instance."""

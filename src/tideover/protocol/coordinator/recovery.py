@@ -192,6 +192,10 @@ class Recovery:
     def _launch(self) -> None:
         hosts = self._choose_hosts(self._context.parameters.group_count, Counter())
         if len(hosts) == self._context.parameters.group_count:
+            # A group stays on the node that has its bundle, or is downloading it.
+            kept = self._map.find_former_hosts()
+            others = (Counter(hosts) - Counter(kept.values())).elements()
+            hosts = [kept.get(group) or next(others) for group in self._context.groups]
             self._map.change(
                 {group: self._map.create_route(host) for group, host in enumerate(hosts)},
                 generation=self._context.create_epoch(),

@@ -31,14 +31,20 @@ class TransferOrders:
     def order_loads(self) -> None:
         """Have each node fetch what its instances still have to replay or load."""
         context, header = self._context, self._map.header
+        newest = context.log.tail.newest_commit
+        if header.state == "waiting" and newest is not None and context.outcome is None:
+            # Downloads go on while a relaunch waits for nodes.
+            for group, host in self._map.find_former_hosts().items():
+                key = (newest.checkpoint_id, group)
+                self._transfers.fetch(host.node_id, key, newest.digests[group])
         for group, route in self._map.list_all_routes() if context.outcome is None else ():
             instance = context.members.get_instance(route)
             if header.state != "launching" and (instance is None or instance.phase == "pending"):
                 self._transfers.fetch(route.node_id, (header.launch_id or "", group), None)
             order = self._takeovers.create_order(group, route)
             position, digest = order.position, order.digest
-            if header.state == "launching" and (commit := context.log.tail.newest_commit):
-                position, digest = commit.checkpoint_id, commit.digests[group]
+            if header.state == "launching" and newest is not None:
+                position, digest = newest.checkpoint_id, newest.digests[group]
             elif instance is not None and (
                 instance.position == position
                 or instance.generation == header.generation
@@ -89,8 +95,7 @@ class TransferOrders:
         if launch_id and self._map.header.state == "running" and context.outcome is None:
             bundles += [((launch_id, group), None) for group in context.groups]
         bundles += flush.remaining.items()
-        cached_ids = [commit.checkpoint_id for commit in context.log.list_cached_commits()]
-        if flush.commit is not None and flush.commit.checkpoint_id not in cached_ids:
+        if context.log.get_pinned_id() is not None:
             self._transfers.pin(flush.remaining, is_lazy=self._are_links_needed())
         self._transfers.upload_in_background(bundles)
 
