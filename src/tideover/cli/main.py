@@ -16,6 +16,7 @@ from tideover.cli import (
     logs,
     metrics,
     operations,
+    plan,
     report,
     run,
     status,
@@ -46,6 +47,7 @@ app.command("clean")(clean.clean_job)
 app.command()(check.check)
 app.command()(report.report)
 app.command("export")(export.export_job)
+app.command("plan")(plan.plan_job)
 app.add_typer(store.app, name="store")
 
 

@@ -2,13 +2,13 @@
 
 import contextlib
 import gc
-import os
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
+from tideover.cli.page_file import check_page_file, write_page_file
 from tideover.cli.status import find_only_job
 from tideover.errors import ConfigurationError
 
@@ -38,7 +38,7 @@ def report(
     job_name = find_only_job(store) if job is None else job
     job_store = open_store(store, job_name, token)
     path = output or Path(f"{job_name}-report.html")
-    _check_output_file(path, SIGNATURE.encode())
+    check_page_file(path, SIGNATURE, "report")
     stored_status, live_status = read_stored_status(job_store), None
     if token is not None:
         # The default token can be another job's, and the store alone is enough for a report.
@@ -48,23 +48,5 @@ def report(
     gc.disable()
     entries = condense_entries(iterate_events(job_store))
     page = render_page(job_name, live_status or stored_status, entries, live_status is not None)
-    try:
-        path.write_text(page, encoding="utf-8", errors="backslashreplace")
-    except OSError as error:
-        raise ConfigurationError(f"cannot write --output {path}: {error.strerror}") from error
+    write_page_file(path, page)
     print(path)
-
-
-def _check_output_file(path: Path, signature: bytes) -> None:
-    """Raise unless `path` is new, empty or starts with `signature`."""
-    if not os.path.isdir(path.parent):
-        raise ConfigurationError(f"--output {path}: the directory {path.parent} does not exist")
-    if not os.path.exists(path):
-        return
-    if path.is_file():
-        with contextlib.suppress(OSError), path.open("rb") as file:
-            if file.read(len(signature)) in (b"", signature):
-                return
-    raise ConfigurationError(
-        f"--output {path} exists and is not a tideover report; delete it or name another file"
-    )

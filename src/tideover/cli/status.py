@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tideover.cli.console import format_table
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
 from tideover.errors import ConfigurationError, StoreError
 from tideover.units import format_duration, format_size
@@ -114,13 +115,13 @@ def format_status(job_name: str, job_status: "JobStatus") -> str:
     if job_status.step_count and job_status.step_seconds and job_status.state == "running":
         remaining_step_count = job_status.step_count - job_status.step
         rows.append(("ETA", format_duration(remaining_step_count * job_status.step_seconds)))
-    sections = [_format_table(rows), job_status.message.rstrip()]
+    sections = [format_table(rows), job_status.message.rstrip()]
     if job_status.last_problem_time is not None:
         age = format_duration(max(0.0, time.time() - job_status.last_problem_time))
         sections.append(f"Last problem, {age} ago: {job_status.last_problem}")
     if job_status.nodes:
         header = ("NODE", "PID", "DOMAIN", "RANKS", "STATE SIZE", "REPLICAS", "NOTES")
-        sections.append(_format_table([header, *map(_format_node, job_status.nodes)]))
+        sections.append(format_table([header, *map(_format_node, job_status.nodes)]))
     return "\n\n".join(filter(None, sections))
 
 
@@ -152,8 +153,3 @@ def _format_node(node: "NodeStatus") -> tuple[str, ...]:
         ",".join([*node.replica_nodes, *(["store"] if node.is_in_store else [])]) or "-",
         ", ".join(notes),
     )
-
-
-def _format_table(rows: Sequence[Sequence[str]]) -> str:
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)

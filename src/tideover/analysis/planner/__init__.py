@@ -1,0 +1,1 @@
+"""Predicts what a job costs on a fleet, and recommends its settings."""

@@ -1,0 +1,115 @@
+"""What a prediction depends on, and where each value comes from."""
+
+import math
+from collections.abc import Mapping
+from typing import Any, Literal
+
+import msgspec
+
+Origin = Literal["default", "measured", "option", "trace"]
+
+LAB_NODE_COUNT = 64
+LAB_SECONDS_PER_RECLAIM = 2400.0
+# The default costs are those of docs/performance.md, in units of one copy of a node's state.
+NODE_COPY_BYTES_PER_SECOND = 40e9 / 1.2
+RANK_COPY_BYTES_PER_SECOND = 6.5e9
+ZERO_COPY_PAUSE_SECONDS = 0.0015
+REPLICATION_COPIES = {False: 1.5, True: 2.1}  # By `is_zero_copy`.
+DIGEST_COPIES = 0.5
+CONTROL_SECONDS = 0.05
+
+
+class Inputs(msgspec.Struct, frozen=True, kw_only=True):
+    """A job, its fleet and the costs of single events. The defaults are the lab's.
+
+    Attributes:
+        state_bytes: Of the largest node.
+        duration_seconds: The time that the steps take without the runtime and without faults.
+        setup_seconds: The program's set-up and step 0, which a replacement repeats.
+        reclaim_interval_seconds: The mean time between reclaims in the whole job.
+        sudden_share: The share of the reclaims that come without notice.
+        boot_seconds: The median time from a request to the new node's agent.
+        burst_share: The share of the nodes that one burst reclaims.
+        pause_seconds: The time for which a checkpoint blocks the ranks.
+        replication_seconds: The time by which one background copy of each node slows the ranks.
+        wave_seconds: The same for one wave of a live takeover.
+        switch_seconds: The hold of a live takeover, beyond the lag of its shadows.
+        restore_seconds: A stop-and-copy or a rollback, beyond the transfer and the set-up.
+        flush_slowdown: The share of a flush's duration that the ranks lose.
+        wait_share: The share of a step in which a rank waits for peers, and its shadow catches up.
+        log_share: The size of one step's receive logs over `state_bytes`.
+        communication_overhead: The fault-free step time over that under MPI, minus 1.
+        spot_price: Per node-hour, in any currency; likewise `on_demand_price`.
+    """
+
+    node_count: int = LAB_NODE_COUNT
+    ranks_per_node: int = 48
+    spare_count: int = 1
+    state_bytes: int = 40_000_000_000
+    duration_seconds: float = 5 * 86_400.0
+    step_seconds: float = 1.0
+    setup_seconds: float = 30.0
+    link_bytes_per_second: float = 25e9 / 8
+    store_bytes_per_second: float = 10e9
+    failure_domain_count: int = 4
+    reclaim_interval_seconds: float = LAB_SECONDS_PER_RECLAIM
+    sudden_share: float = 0.05
+    notice_seconds: float = 120.0
+    boot_seconds: float = 150.0
+    burst_interval_seconds: float = math.inf
+    burst_share: float = 0.125
+    pause_seconds: float
+    replication_seconds: float
+    wave_seconds: float
+    switch_seconds: float
+    restore_seconds: float
+    flush_slowdown: float = 0.036
+    wait_share: float = 0.1
+    log_share: float = 0.0125
+    communication_overhead: float = 0.0
+    spot_price: float = 1.0
+    on_demand_price: float = 3.0
+
+
+def compute_default_costs(
+    state_bytes: int, ranks_per_node: int, *, is_zero_copy: bool
+) -> dict[str, float]:
+    """Return the fields of `Inputs` that grow with the state."""
+    copy_seconds = state_bytes / NODE_COPY_BYTES_PER_SECOND
+    return {
+        "pause_seconds": ZERO_COPY_PAUSE_SECONDS + (0.0 if is_zero_copy else copy_seconds),
+        "replication_seconds": REPLICATION_COPIES[is_zero_copy] * copy_seconds,
+        "wave_seconds": state_bytes / ranks_per_node / RANK_COPY_BYTES_PER_SECOND,
+        "switch_seconds": CONTROL_SECONDS + DIGEST_COPIES * copy_seconds,
+        "restore_seconds": CONTROL_SECONDS + (1 + DIGEST_COPIES) * copy_seconds,
+    }
+
+
+def combine_inputs(
+    options: Mapping[str, Any], measured: Mapping[str, Any], *, is_zero_copy: bool = False
+) -> tuple[Inputs, dict[str, Origin]]:
+    """Return the inputs and their origins. An option overrides a measurement, and that a default.
+
+    The reclaim rate follows the node count. A measured cost follows the state's size by the
+    default cost per byte, because a small job's costs are mostly fixed.
+    """
+    defaults = {field.name: field.default for field in msgspec.structs.fields(Inputs)}
+    base = {**defaults, **measured}
+    values = {**base, **options}
+    costs, base_costs = (
+        compute_default_costs(
+            item["state_bytes"], item["ranks_per_node"], is_zero_copy=is_zero_copy
+        )
+        for item in (values, base)
+    )
+    for name in costs.keys() & measured.keys():
+        proportional_seconds = measured[name] * min(1.0, costs[name] / base_costs[name])
+        costs[name] = max(proportional_seconds, measured[name] + costs[name] - base_costs[name])
+    rate_source = base if "reclaim_interval_seconds" in measured else defaults
+    node_ratio = rate_source["node_count"] / values["node_count"]
+    values |= costs | {"reclaim_interval_seconds": base["reclaim_interval_seconds"] * node_ratio}
+    origins: dict[str, Origin] = {
+        name: "option" if name in options else "measured" if name in measured else "default"
+        for name in defaults
+    }
+    return Inputs(**{**values, **options}), origins

@@ -1,0 +1,249 @@
+"""Averages simulated runs into predictions, and compares settings on the same faults."""
+
+import math
+import statistics
+from collections.abc import Callable, Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from tideover.analysis.planner.inputs import Inputs, Origin
+from tideover.analysis.planner.schedule import Schedule, count_burst_nodes
+from tideover.analysis.planner.simulation import CAUSES, EVENTS, Simulation
+from tideover.analysis.planner.timing import Timing
+from tideover.errors import ConfigurationError
+from tideover.node.capacity import MEMORY_RESERVE_SHARE, count_cached_copies, count_pinned_copies
+from tideover.protocol.parameters import Parameters
+
+# A prediction averages as many runs as have about this many checkpoints and losses together.
+EVENT_BUDGET = 12_000
+MAX_RUN_COUNT = 200
+MAX_EVENTS_PER_RUN = 100_000
+INTERVAL_FACTORS = (1 / 8, 1 / 4, 1 / 2, 0.7, 1, 1.4, 2, 4)
+# Another interval or replica count must save this share of the time lost, which is above the noise.
+MIN_GAIN = 0.05
+
+ScheduleFactory = Callable[[Inputs, int, int], Schedule]
+"""Takes the inputs, the replica count and the index of a run."""
+
+
+class Prediction(msgspec.Struct, frozen=True, kw_only=True):
+    """The mean of several runs under one choice of settings.
+
+    Attributes:
+        checkpoint_interval_seconds: For `auto`, the value that the runtime converges to.
+        memory_bytes: Per node, with the whole piece cache in memory.
+        spill_bytes: More memory or local disk, for a flush that outlasts the next commit.
+        lost_percent: The time lost, over the wall time; both without the wait for capacity.
+        lost_percent_range: The lowest and the highest among the runs.
+        node_hours: The agents' lifetimes, as in a job's summary. `cost` adds `boot_node_hours`.
+    """
+
+    is_finished: bool
+    checkpoint_interval_seconds: float
+    is_interval_automatic: bool
+    store_interval_seconds: float
+    spare_count: int
+    replica_count: int
+    memory_bytes: int
+    spill_bytes: int
+    wall_seconds: float
+    lost_seconds: dict[str, float]
+    lost_percent: float
+    lost_percent_range: tuple[float, float]
+    node_hours: float
+    boot_node_hours: float
+    cost: float
+    event_counts: dict[str, float]
+
+    def get_percent(self, *causes: str) -> float:
+        """Return the part of `lost_percent` that is due to `causes`."""
+        seconds = sum(self.lost_seconds[cause] for cause in causes)
+        return 100 * seconds / (self.wall_seconds - self.lost_seconds["capacity"])
+
+
+class OnDemand(msgspec.Struct, frozen=True):
+    """The same job under MPI, on nodes that are never reclaimed."""
+
+    wall_seconds: float
+    node_hours: float
+    cost: float
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    """`prediction` is for the given settings. `intervals` has the recommended spares."""
+
+    inputs: Inputs
+    origins: dict[str, Origin]
+    run_count: int
+    prediction: Prediction
+    recommendation: Prediction
+    on_demand: OnDemand
+    intervals: list[Prediction]
+    spares: list[Prediction]
+    replicas: list[Prediction]
+    notes: list[str]
+
+
+def create_plan(
+    inputs: Inputs,
+    origins: dict[str, Origin],
+    parameters: Parameters,
+    create_schedule: ScheduleFactory,
+    notes: list[str],
+) -> Plan:
+    """Choose the spares, then the replicas, then the interval, each for the lowest cost."""
+    predictor = _Predictor(inputs, parameters, create_schedule)
+    prediction = predictor.predict(inputs.spare_count, parameters)
+    automatic = replace(parameters, checkpoint_interval_seconds=None, store_interval_seconds=None)
+    spares = list(_compare_spares(predictor, inputs.node_count, automatic))
+    spare_count = min(spares, key=_get_cost).spare_count
+    replicas = [
+        predictor.predict(spare_count, replace(automatic, replica_count=count))
+        for count in sorted({2, 3, parameters.replica_count})
+    ]
+    best = _choose_prediction(replicas[0], replicas)
+    # A fixed checkpoint interval would otherwise shorten the store interval.
+    fixed = replace(
+        automatic,
+        replica_count=best.replica_count,
+        store_interval_seconds=best.store_interval_seconds,
+    )
+    timing = Timing(inputs, replace(parameters, checkpoint_interval_seconds=math.inf))
+    max_seconds = timing.compute_checkpoint_interval(math.inf)
+    candidates = {
+        min(max_seconds, max(timing.commit_seconds, factor * best.checkpoint_interval_seconds))
+        for factor in INTERVAL_FACTORS
+    }
+    intervals = [
+        predictor.predict(spare_count, replace(fixed, checkpoint_interval_seconds=seconds))
+        for seconds in sorted(candidates)
+    ]
+    wall_seconds = inputs.setup_seconds + inputs.duration_seconds
+    node_hours = inputs.node_count * wall_seconds / 3600
+    return Plan(
+        inputs=inputs,
+        origins=origins,
+        run_count=predictor.run_count,
+        prediction=prediction,
+        recommendation=_choose_prediction(best, intervals),
+        on_demand=OnDemand(wall_seconds, node_hours, node_hours * inputs.on_demand_price),
+        intervals=intervals,
+        spares=spares,
+        replicas=replicas,
+        notes=[*notes, *_list_warnings(inputs, timing, max_seconds)],
+    )
+
+
+class _Predictor:
+    """Simulates each choice of settings once."""
+
+    def __init__(
+        self, inputs: Inputs, parameters: Parameters, create_schedule: ScheduleFactory
+    ) -> None:
+        self._inputs = inputs
+        self._create_schedule = create_schedule
+        self._predictions: dict[tuple[int, Parameters], Prediction] = {}
+        timing = Timing(inputs, parameters)
+        interval_seconds = timing.compute_checkpoint_interval(_get_seconds_per_loss(inputs))
+        rate = (
+            1 / max(interval_seconds, timing.commit_seconds) + 1 / inputs.reclaim_interval_seconds
+        )
+        rate += count_burst_nodes(inputs) / inputs.burst_interval_seconds
+        event_count = rate * inputs.duration_seconds
+        if event_count > MAX_EVENTS_PER_RUN:
+            raise ConfigurationError(
+                f"the job would have {event_count:,.0f} checkpoints and reclaims, and the limit is "
+                f"{MAX_EVENTS_PER_RUN:,}; plan a shorter --duration"
+            )
+        self.run_count = min(MAX_RUN_COUNT, math.ceil(EVENT_BUDGET / max(1.0, event_count)))
+
+    def predict(self, spare_count: int, parameters: Parameters) -> Prediction:
+        key = (spare_count, parameters)
+        if key not in self._predictions:
+            inputs = replace(self._inputs, spare_count=spare_count)
+            self._predictions[key] = self._simulate(inputs, parameters)
+        return self._predictions[key]
+
+    def _simulate(self, inputs: Inputs, parameters: Parameters) -> Prediction:
+        runs = []
+        for index in range(self.run_count):
+            schedule = self._create_schedule(inputs, parameters.replica_count, index)
+            runs.append(Simulation(inputs, parameters, schedule).run())
+            if not runs[-1].is_finished:
+                runs = runs[-1:]
+                break
+        mean, timing = statistics.fmean, Timing(inputs, parameters)
+        lost = {cause: mean(run.lost_seconds[cause] for run in runs) for cause in CAUSES}
+        wall_seconds = mean(run.wall_seconds for run in runs)
+        percents = [_compute_lost_percent(run.lost_seconds, run.wall_seconds) for run in runs]
+        node_hours = mean(run.node_seconds for run in runs) / 3600
+        boot_node_hours = mean(run.boot_seconds for run in runs) / 3600
+        interval_seconds = timing.compute_checkpoint_interval(_get_seconds_per_loss(inputs))
+        state_count = 1 + count_cached_copies(parameters.replica_count)
+        return Prediction(
+            is_finished=runs[-1].is_finished,
+            checkpoint_interval_seconds=interval_seconds,
+            is_interval_automatic=parameters.checkpoint_interval_seconds is None,
+            store_interval_seconds=timing.store_interval_seconds,
+            spare_count=inputs.spare_count,
+            replica_count=parameters.replica_count,
+            memory_bytes=math.ceil(state_count * inputs.state_bytes / (1 - MEMORY_RESERVE_SHARE)),
+            spill_bytes=count_pinned_copies(parameters.replica_count) * inputs.state_bytes,
+            wall_seconds=wall_seconds,
+            lost_seconds=lost,
+            lost_percent=_compute_lost_percent(lost, wall_seconds),
+            lost_percent_range=(min(percents), max(percents)),
+            node_hours=node_hours,
+            boot_node_hours=boot_node_hours,
+            cost=(node_hours + boot_node_hours) * inputs.spot_price,
+            event_counts={name: mean(run.event_counts[name] for run in runs) for name in EVENTS},
+        )
+
+
+def _compare_spares(
+    predictor: _Predictor, node_count: int, parameters: Parameters
+) -> Iterator[Prediction]:
+    """Add spares until the next ones would cost more than all takeovers and waits do."""
+    spare_count = 0
+    while spare_count <= node_count:
+        item = predictor.predict(spare_count, parameters)
+        yield item
+        added_count = max(1, spare_count // 2)
+        # The losses in units of nodes.
+        wait_cost = node_count * item.get_percent("capacity") / 100
+        avoidable_cost = wait_cost + node_count * item.get_percent("takeovers") / 100
+        if spare_count >= 2 and (wait_cost < 0.1 or avoidable_cost < added_count):
+            return
+        spare_count += added_count
+
+
+def _choose_prediction(default: Prediction, others: list[Prediction]) -> Prediction:
+    best = min(others, key=_get_cost)
+    threshold = _get_cost(default) * (1 - MIN_GAIN * default.lost_percent / 100)
+    return best if _get_cost(best) < threshold else default
+
+
+def _get_cost(prediction: Prediction) -> float:
+    hours = prediction.node_hours + prediction.boot_node_hours
+    return hours if prediction.is_finished else math.inf
+
+
+def _get_seconds_per_loss(inputs: Inputs) -> float:
+    """Return a finite time, since Daly's formula is undefined for infinity."""
+    rate = inputs.sudden_share / inputs.reclaim_interval_seconds
+    return 1 / max(rate, 1e-9)
+
+
+def _compute_lost_percent(lost_seconds: dict[str, float], wall_seconds: float) -> float:
+    capacity_seconds = lost_seconds["capacity"]
+    return 100 * (sum(lost_seconds.values()) - capacity_seconds) / (wall_seconds - capacity_seconds)
+
+
+def _list_warnings(inputs: Inputs, timing: Timing, max_interval_seconds: float) -> Iterator[str]:
+    if not inputs.communication_overhead:
+        yield "Communication overhead is not included; --communication-overhead adds it."
+    if inputs.notice_seconds < timing.commit_seconds:
+        yield "The notice is shorter than a checkpoint, so a reclaim can cause a rollback."
+    if max_interval_seconds < timing.commit_seconds:
+        yield "A checkpoint takes too long for --max-loss, so checkpoints run back to back."
