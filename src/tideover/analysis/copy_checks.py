@@ -60,7 +60,7 @@ def check_saved_checkpoints(evidence: Evidence, copies: Copies) -> Verdict:
     """P1: two copies or a stored one before each record, and none given up while it is needed."""
     verdict, record_count, release_count = Verdict("P1"), 0, 0
     for record in evidence.records:
-        if record.kind not in ("commit", "output"):
+        if record.kind not in ("commit", "output") or record.is_import:
             continue
         candidates = (*record.commits, record.output)
         commit = next(

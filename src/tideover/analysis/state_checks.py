@@ -57,7 +57,10 @@ def check_results(evidence: Evidence, copies: Copies) -> Verdict:
     """P3, as far as one run can show it: consistent cuts, identical copies, committed output."""
     verdict, commits = Verdict("P3"), _index_commits(evidence)
     cuts = group_by(evidence.select(Captured), lambda entry: entry.checkpoint_id)
+    imported_ids = {record.checkpoint_id for record in evidence.records[:2] if record.is_import}
     for checkpoint_id, commit in commits.items():
+        if checkpoint_id in imported_ids:
+            continue
         captures = cuts.get(checkpoint_id, [])
         if steps := sorted({capture.step for capture in captures} - {commit.step}):
             verdict.violations.append(

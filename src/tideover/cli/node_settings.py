@@ -76,6 +76,7 @@ def create_node_settings(
         parameters=parameters,
         store_location=resolve_location(options.store),
         job_name=get_default_job_name(program) if options.job is None else options.job,
+        restart_from=options.restart_from,
         token=token,
         node_id="",
         failure_domain="",

@@ -141,6 +141,12 @@ class JobOptions:
             case_sensitive=False,
         ),
     ] = "native"
+    restart_from: Annotated[
+        str | None,
+        typer.Option(
+            metavar="JOB", help="Start from the newest store checkpoint of this other job."
+        ),
+    ] = None
     is_fresh: Annotated[
         bool, typer.Option("--fresh", help="Discard the job's state and output first.")
     ] = False

@@ -8,6 +8,7 @@ from tideover.cluster.settings import ClusterSettings
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.node.client import is_job_running
 from tideover.node.registration import check_prefix, describe_job, register_job
+from tideover.node.restart import add_origin, import_origin
 from tideover.node.settings import NodeSettings
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import Outcome, Record
@@ -27,9 +28,11 @@ def prepare_job(settings: ClusterSettings) -> tuple[Store, Record]:
     store = open_store(node.store_location, node.job_name, node.token, create=True)
     if CommitLog(store).read_job() and is_job_running(store, node.token, node.parameters):
         raise create_running_error(node.store_location, node.job_name)
+    proposed = add_origin(proposed, node, store, is_fresh=settings.is_fresh)
     if settings.is_fresh:
         discard_job(store)
-    register_job(store, proposed)
+    job = register_job(store, proposed)
+    import_origin(node, store, job, lease_seconds=0)
     log = CommitLog(store)
     tail = log.read_tail()
     if tail is None:
@@ -50,10 +53,11 @@ def discard_idle_job(settings: NodeSettings) -> None:
     tail = CommitLog(store).read_tail()
     if tail is None or is_job_running(store, settings.token, settings.parameters):
         return
+    proposed = add_origin(proposed, settings, store, is_fresh=True)
     if not tail.commits and not tail.outcome:
         with contextlib.suppress(ConfigurationError):
-            register_job(store, proposed)
-            return
+            if register_job(store, proposed).origin == proposed.origin:
+                return
     discard_job(store)
 
 

@@ -7,7 +7,6 @@ import os
 import resource
 import signal
 import socket
-import sys
 import time
 from types import ModuleType
 
@@ -17,12 +16,14 @@ from msgspec.structs import replace
 
 from tideover.errors import CorruptDataError, StoreError, TideoverError
 from tideover.node.agent import Agent
+from tideover.node.console import print_message
 from tideover.node.descriptions import describe_start
 from tideover.node.fork_server import start_fork_server
 from tideover.node.framing import encode_frame
 from tideover.node.program import Program, list_imported_packages
 from tideover.node.provisioning.provisioner import Provisioner
 from tideover.node.registration import describe_job, register_job
+from tideover.node.restart import add_origin, import_origin
 from tideover.node.runs import join_run
 from tideover.node.settings import NodeSettings
 from tideover.node.supervisor_messages import AgentFailed
@@ -70,8 +71,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         if supervisor is None:
             preload_modules(settings.program)
         fork_connection = start_fork_server(settings.program, has_own_group=supervisor is None)
-        store, job, start_index, outcome = _join_job(settings, is_supervised=supervisor is not None)
-        settings = replace(settings, start_index=start_index, seed=job.job_id)
+        store, job, settings, outcome = _join_job(settings, is_supervised=supervisor is not None)
         provisioner = None
         if settings.provisioning:
             provisioner = Provisioner(settings.provisioning, settings, store, job.job_id)
@@ -88,7 +88,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         return EXIT_FAILED
     if supervisor is None:
         reason = _describe_outcome(settings, outcome, is_late) if outcome else departure_reason
-        _print_message(f"{settings.node_id} exits: {reason}")
+        print_message(f"{settings.node_id} exits: {reason}")
     if provisioner and may_release:
         provisioner.release_all()
     if outcome and outcome.state == "finished":
@@ -106,11 +106,6 @@ def _describe_outcome(settings: NodeSettings, outcome: Outcome, is_late: bool) -
     if is_late:
         text = f"run {settings.run_id} has ended, and only a new --run-id resumes the job; {text}"
     return text
-
-
-def _print_message(message: str) -> None:
-    with contextlib.suppress(OSError):  # A closed pipe must not end the node.
-        print(f"tideover: {message}", file=sys.stderr, flush=True)
 
 
 async def _serve(
@@ -148,10 +143,10 @@ def _grow_descriptor_table(size: int) -> None:
 
 def _join_job(
     settings: NodeSettings, *, is_supervised: bool
-) -> tuple[Store, JobDescription, int | None, Outcome | None]:
+) -> tuple[Store, JobDescription, NodeSettings, Outcome | None]:
     """Wait for the store: a node that boots during an outage joins after it.
 
-    Also return the run's start index, and its outcome if it has ended already.
+    Also return the settings with what the store adds, and the outcome of a run that has ended.
     """
     proposed = describe_job(settings)
     has_reported = is_supervised
@@ -160,23 +155,26 @@ def _join_job(
             store = open_store(
                 settings.store_location, settings.job_name, settings.token, create=not is_supervised
             )
-            job = register_job(store, proposed)
-            start_index, outcome = settings.start_index, None
+            job = register_job(store, add_origin(proposed, settings, store))
+            lease_seconds = settings.parameters.failure_timeout_seconds
+            step = import_origin(settings, store, job, lease_seconds=lease_seconds)
+            settings, outcome = replace(settings, seed=job.seed, imported_step=step), None
             if is_supervised:
-                return store, job, start_index, outcome
+                return store, job, settings, outcome
             tail = CommitLog(store).read_tail()
             if tail is None:
                 raise CorruptDataError("the commit log was deleted while the agent was starting")
             if settings.run_id is not None:
                 start_index, outcome = join_run(store, job.job_id, settings.run_id, tail)
+                settings = replace(settings, start_index=start_index)
             state = describe_start(tail, is_late=outcome is not None or tail.kind == "finish")
-            _print_message(
+            print_message(
                 f"{settings.node_id} starts: the job {settings.job_name!r} in "
                 f"{settings.store_location} {state}"
             )
-            return store, job, start_index, outcome
+            return store, job, settings, outcome
         except StoreError as error:
             if not has_reported:
-                _print_message(f"waiting for the store: {error}")
+                print_message(f"waiting for the store: {error}")
             has_reported = True
             time.sleep(settings.parameters.heartbeat_seconds)

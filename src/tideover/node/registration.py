@@ -37,8 +37,8 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
     Raises:
-        ConfigurationError: The job has another program, rank layout or CPU features, its
-            prefix holds files that are not a job's, or the store cannot be used.
+        ConfigurationError: The job has another origin, program, rank layout or CPU features,
+            its prefix holds files that are not a job's, or the store cannot be used.
         StoreError: The store is unavailable for now.
     """
     log = CommitLog(store)
@@ -53,6 +53,11 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
             store.check_access()
     if job is None:
         raise CorruptDataError("record 0 of the commit log does not describe a job")
+    if proposed.origin not in (None, job.origin):
+        raise ConfigurationError(
+            "the job exists in the store, and was not started with this --restart-from; nothing "
+            "was changed. Choose another --job, or discard its state with --fresh."
+        )
     differences = describe_differences(job.identity, proposed.identity)
     if job.group_count != proposed.group_count:
         differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
@@ -65,7 +70,7 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
             "the job in the store was started with a different program or rank layout:\n"
             + "".join(f"  {difference}\n" for difference in differences)
             + "Undo the change to resume it, choose another --job, or discard its state with "
-            "--fresh."
+            "--fresh. A new --job can continue from its checkpoint with --restart-from."
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
     return job

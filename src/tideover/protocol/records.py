@@ -20,6 +20,14 @@ Level = Literal["memory", "store"]
 RecordKind = Literal["job", "leader", "commit", "revoke", "output", "stop", "finish"]
 
 
+class Origin(msgspec.Struct, frozen=True):
+    """The job whose checkpoint is this job's first commit, in record 1."""
+
+    job_name: str
+    job_id: str
+    seed: str
+
+
 class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     """What every node of a job must agree on."""
 
@@ -29,6 +37,12 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     group_size: int
     identity: dict[str, str]
     cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
+    origin: Origin | None = None
+
+    @property
+    def seed(self) -> str:
+        """Seeds the generators that the program leaves unseeded."""
+        return self.origin.seed if self.origin else self.job_id
 
 
 class Leader(msgspec.Struct, frozen=True):
@@ -90,6 +104,11 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def ballot(self) -> Ballot:
         """The highest recorded ballot."""
         return self.leader.ballot if self.leader else NO_BALLOT
+
+    @property
+    def is_import(self) -> bool:
+        """Whether this record commits the checkpoint of the job's `origin`."""
+        return self.kind == "commit" and self.index == 1 and self.leader is None
 
     @property
     def newest_commit(self) -> Commit | None:

@@ -1,5 +1,6 @@
 """Writes one rank's variables as a NetCDF-4 file."""
 
+import math
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -29,9 +30,12 @@ def write_netcdf(path: Path, variables: Sequence[Variable], attributes: Mapping[
             for part, properties in _convert_variable(variable):
                 array = part.array
                 if array.ndim > MAX_DIMENSION_COUNT:
-                    properties["numpy_shape"], array = array.shape, array.reshape(-1)
+                    properties["numpy_shape"] = array.shape
+                    array = array.reshape(math.prod(array.shape[:-1]), array.shape[-1])
                 # Equal names let xarray combine the variables that have equal shapes.
                 names = [f"axis{axis}_{size}" for axis, size in enumerate(array.shape)]
+                if array.dtype.kind == "S":  # xarray joins characters only along such a dimension.
+                    names[-1] = f"characters_{array.shape[-1]}"
                 for name, size in zip(names, array.shape, strict=True):
                     if name not in dimensions:
                         dimensions[name] = dataset.createDimension(name, size)
@@ -84,6 +88,6 @@ def _convert_variable(variable: Variable) -> Iterator[tuple[Variable, dict[str, 
 
 def _split_items(array: Array, byte_dtype: str) -> Array:
     """Return the bytes of each item along a new last axis."""
-    if array.dtype.kind == "S" or array.size == 0:
-        array = np.asarray(array, f"S{max(array.itemsize, 1)}" if byte_dtype == "S1" else None)
+    if byte_dtype == "S1":
+        array = np.asarray(array, f"S{max(array.itemsize, 1)}")
     return np.frombuffer(array.tobytes(), byte_dtype).reshape(*array.shape, array.itemsize)

@@ -15,7 +15,7 @@ from tideover.rank.state_format import Array, format_path
 MAX_NAME_BYTES = 200
 _PLAIN_KEY = re.compile(r"\w+(?:[ -]\w+)*")
 # A list index, a dimension or a coordinate of the NetCDF file, or a prefix that its library strips.
-_RESERVED_KEY = re.compile(r"[0-9]+|axis[0-9]+_[0-9]+|tideover_rank|tideover_step|_nc4_.*")
+_RESERVED_KEY = re.compile(r"[0-9]+|(axis[0-9]+|characters)_[0-9]+|tideover_(rank|step)|_nc4_.*")
 _MAX_EXACT_INTEGER = 2**53
 
 

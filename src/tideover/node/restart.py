@@ -1,0 +1,103 @@
+"""`--restart-from`: gives a new job another job's newest store checkpoint as its first commit."""
+
+import math
+import time
+
+from msgspec.structs import replace
+
+from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
+from tideover.node.console import print_message
+from tideover.node.settings import NodeSettings
+from tideover.protocol.records import JobDescription, Origin
+from tideover.store.base import Store, refuse_rejected_requests
+from tideover.store.commit_log import CommitLog
+from tideover.stored.importer import CheckpointImport
+from tideover.stored.reader import CheckpointReader, StoredJob
+
+PROGRESS_INTERVAL_SECONDS = 10.0
+
+
+def add_origin(
+    proposed: JobDescription, settings: NodeSettings, store: Store, *, is_fresh: bool = False
+) -> JobDescription:
+    """Return `proposed` with the origin that `--restart-from` names. Nothing is changed.
+
+    A job that has this origin already does not need the source, unless it is to be discarded.
+
+    Raises:
+        ConfigurationError: The job cannot start from the source.
+    """
+    name = settings.restart_from
+    if name is None:
+        return proposed
+    if name == settings.job_name:
+        raise _create_same_job_error(name)
+    existing = CommitLog(store).read_job()
+    if existing and existing.origin and existing.origin.job_name == name and not is_fresh:
+        return replace(proposed, origin=existing.origin)
+    source = StoredJob(settings.store_location, name, settings.token)
+    job = source.description
+    if existing and existing.job_id == job.job_id:
+        raise _create_same_job_error(name)
+    if source.rank_count != proposed.group_count * proposed.group_size:
+        raise ConfigurationError(
+            f"--restart-from {name}: that job has {source.rank_count} ranks (--nodes "
+            f"{job.group_count} --ranks-per-node {job.group_size}), but this one has "
+            f"{proposed.group_count * proposed.group_size}; the rank counts must be equal"
+        )
+    source.read_checkpoint(None, lambda checkpoint: checkpoint.read_entry(0))
+    return replace(proposed, origin=Origin(name, job.job_id, job.seed))
+
+
+@refuse_rejected_requests()
+def import_origin(
+    settings: NodeSettings, store: Store, job: JobDescription, *, lease_seconds: float
+) -> int:
+    """Complete the import of a job that has an origin. Return the job's first step."""
+    origin, log = job.origin, CommitLog(store)
+    if origin is None:
+        return 0
+    reported_at = -math.inf
+
+    def import_checkpoint(checkpoint: CheckpointReader) -> None:
+        def report_progress(group_count: int) -> None:
+            nonlocal reported_at
+            if time.monotonic() - reported_at >= PROGRESS_INTERVAL_SECONDS:
+                reported_at = time.monotonic()
+                print_message(
+                    f"importing step {checkpoint.commit.step} of the job {origin.job_name!r}: "
+                    f"{group_count * job.group_size} of {checkpoint.job.rank_count} ranks copied"
+                )
+
+        CheckpointImport(checkpoint, store, job, lease_seconds, report_progress).run()
+
+    if log.read(1) is None:
+        try:
+            _open_source(settings, origin).read_checkpoint(None, import_checkpoint)
+        except TideoverError:
+            # Another node may have completed the import, after which the source may be deleted.
+            if log.read(1) is None:
+                raise
+    record = log.read(1)
+    if record is None or record.newest_commit is None:
+        raise CorruptDataError("record 1 of the commit log is not the imported checkpoint")
+    return record.newest_commit.step
+
+
+def _open_source(settings: NodeSettings, origin: Origin) -> StoredJob:
+    problem = f"the import of the job {origin.job_name!r} is incomplete"
+    try:
+        source = StoredJob(settings.store_location, origin.job_name, settings.token)
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{problem}, and {error}") from error
+    if source.description.job_id != origin.job_id:
+        raise ConfigurationError(
+            f"{problem}, and another job has that name now; add --fresh to import that one"
+        )
+    return source
+
+
+def _create_same_job_error(name: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"--restart-from {name} names this job itself; give the new job another name with --job"
+    )

@@ -1,0 +1,67 @@
+"""A small finished job in the current format version, which every later release must read.
+
+Until that version is released, regenerate it after a change of the format with
+
+    uv run python -m tests.compatibility.stored_job
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files
+from tideover.protocol.records import FORMAT_VERSION
+
+MODEL = Path(__file__).with_name("model.py")
+STORE_PATH = Path(__file__).with_name("store")
+STORED_JOB_NAME = f"version-{FORMAT_VERSION}"
+STORED_STEP_COUNT = 6
+RANK_COUNT = 4
+
+_SEEDED_PROGRAM = """
+import runpy, sys
+from mpi4py import MPI
+from tideover.rank.global_generators import seed_default_generators
+seed_default_generators(sys.argv[1], MPI.COMM_WORLD.rank)
+sys.argv = sys.argv[2:]
+runpy.run_path(sys.argv[0], run_name="__main__")["log"].close()
+"""
+
+
+def run_reference(directory, seed, step_count):
+    """Run the model under mpiexec, seeded as the job with the id `seed`. Return its files."""
+    directory.mkdir()
+    launcher = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANK_COUNT)]
+    subprocess.run(
+        [*launcher, sys.executable, "-c", _SEEDED_PROGRAM, seed, MODEL, str(step_count)],
+        cwd=directory,
+        stdin=subprocess.DEVNULL,
+        check=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    return read_files(directory / "output")
+
+
+def regenerate_job():
+    with tempfile.TemporaryDirectory() as directory:
+        options = ["--nodes", "2", "--ranks-per-node", "2", "--spares", "0"]
+        options += ["--job", STORED_JOB_NAME, "--checkpoint-interval", "0.1s"]
+        subprocess.run(
+            [sys.executable, "-m", "tideover", "run", *options, MODEL, str(STORED_STEP_COUNT)],
+            cwd=directory,
+            env={**os.environ, "TIDEOVER_TOKEN": "stored-job-token"},
+            check=True,
+        )
+        shutil.rmtree(STORE_PATH / STORED_JOB_NAME, ignore_errors=True)
+        shutil.copytree(
+            Path(directory, "tideover-store", STORED_JOB_NAME),
+            STORE_PATH / STORED_JOB_NAME,
+            ignore=shutil.ignore_patterns(".tideover-staging"),
+        )
+
+
+if __name__ == "__main__":
+    regenerate_job()

@@ -1,0 +1,89 @@
+"""`--restart-from`, with a source that the test runs or that the repository stores."""
+
+import shutil
+import signal
+
+import pytest
+
+from tests.compatibility.stored_job import (
+    MODEL,
+    STORE_PATH,
+    STORED_JOB_NAME,
+    STORED_STEP_COUNT,
+    run_reference,
+)
+from tests.end_to_end import gated_jobs as gated
+from tests.end_to_end.harness import JOB_NAME, read_files, wait_until
+from tests.end_to_end.test_agents import serve_store
+from tideover import load_checkpoint
+from tideover.store.commit_log import CommitLog
+from tideover.store.location import open_store
+
+LAYOUT = ["--nodes", 2, "--ranks-per-node", 2, *gated.LONG_FAILURE_TIMEOUT]
+
+
+def read_job_id(job, name):
+    return CommitLog(open_store(str(job.store_path), name)).read_job().job_id
+
+
+@pytest.fixture
+def source_path(job):
+    return shutil.copytree(STORE_PATH / STORED_JOB_NAME, job.store_path / "source")
+
+
+def test_twice_extended_run_equals_an_uninterrupted_run(job, source_path):
+    seed, source_files = read_job_id(job, "source"), read_files(source_path)
+    # Agents share the import through the file server, and have another layout than the source.
+    options = ["--store", serve_store(job), "--job", "middle", "--restart-from", "source"]
+    options += ["--nodes", 4, *gated.LONG_FAILURE_TIMEOUT]
+    agents = [job.start_agent(*options, MODEL, 9) for _ in range(4)]
+    assert [agent.wait() for agent in agents] == [0] * 4
+    assert read_files(source_path) == source_files
+    shutil.rmtree(source_path)
+
+    arguments = [*LAYOUT, "--restart-from", "middle", MODEL, 14]
+    (job.directory / "block-10").touch()
+    job.start(*arguments)
+    wait_until((job.directory / "reached-3").exists, "step 10")
+    assert "importing step 9 of the job 'middle'" in job.launcher.stderr
+    job.launcher.kill()
+    shutil.rmtree(job.store_path / "middle")
+    (job.directory / "block-10").rename(job.directory / "block-12")
+    (job.directory / "reached-3").unlink()
+    job.start(*arguments)
+    wait_until((job.directory / "reached-3").exists, "step 12")
+    assert 9 <= load_checkpoint(job.store_path, JOB_NAME).step <= 12
+    status = job.wait_for_status(lambda status: status.state == "running")
+    gated.kill(next(node for node in status.nodes if node.ranks and not node.is_coordinator))
+    (job.directory / "block-12").unlink()
+    summary = job.finish()
+
+    assert summary["rollback_count"] + summary["relaunch_count"] >= 1
+    assert read_files(job.output_path) == run_reference(job.directory / "reference", seed, 14)
+
+
+def test_changed_program_continues_but_never_starts_over(job, source_path):
+    options = ["--nodes", 1, "--ranks-per-node", 4, "--spares", 0, "--restart-from", "source"]
+    assert job.start(*options, MODEL, STORED_STEP_COUNT - 1).wait() == 1
+    assert "step_count is 5, but the checkpoint from --restart-from is at step 6" in (
+        job.launcher.stderr
+    )
+
+    # The multiplier changes step 0 too, which must not count as a divergence.
+    job.start(*options, "--fresh", MODEL, 8, 5)
+    job.finish()
+    expected_log = (source_path / "output" / "rank_0.log").read_text().splitlines()[:-1]
+    log = (job.output_path / "rank_0.log").read_text().splitlines()
+    assert (log[:-3], [line.split()[0] for line in log[-3:]]) == (expected_log, ["6", "7", "end"])
+
+    options += ["--job", "damaged", "--failure-timeout", "2s"]
+    (job.directory / "block-0").touch()
+    (job.directory / "reached-0").unlink(missing_ok=True)
+    job.start(*options, MODEL, 8, 5)
+    wait_until((job.directory / "reached-0").exists, "step 0")
+    job.launcher.process.send_signal(signal.SIGINT)
+    assert job.launcher.wait() == 130
+    (job.directory / "block-0").unlink()
+    next(job.store_path.glob("damaged/checkpoints/*/0-0-*/0-3.piece")).write_bytes(b"damaged")
+    assert job.start(*options, MODEL, 8, 5).wait() == 1
+    assert "step 6 from --restart-from has no valid copy left" in job.launcher.stderr
