@@ -59,7 +59,8 @@ def test_round_trip(store, size):
     store.put_stream("a/b", (data[i : i + 700_001] for i in range(0, size, 700_001)))
     assert store.get_size("a/b") == size
     assert store.get("a/b") == data
-    assert b"".join(store.get_stream("a/b")) == data
+    for offset in (0, size // 3, size, size + 1):
+        assert b"".join(store.get_stream("a/b", offset)) == data[offset:]
 
 
 def test_parts_may_be_typed_views_of_a_reused_buffer(store):

@@ -1,8 +1,10 @@
 """Copies bundles between the cache and the store, in threads."""
 
+import asyncio
 import time
 from collections.abc import Callable, Sequence
 
+from tideover.errors import StoreError
 from tideover.node.buffers import Buffer
 from tideover.node.bundles import Bundle, split_indices
 from tideover.node.context import NodeContext
@@ -22,7 +24,10 @@ class TransferCancelledError(Exception):
 
 
 class StoreFetch:
-    """Downloads one bundle. A `StoreError` ends it, so that another source can be tried.
+    """Downloads one bundle.
+
+    A `StoreError` before the first byte ends it, so that another source can be tried. After a later
+    one it resumes, since a download of a large job's restore lasts as long as the whole restore.
 
     Attributes:
         buffers: The buffers acquired so far, by piece index. The caller owns them.
@@ -33,7 +38,8 @@ class StoreFetch:
         self._context = context
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._key = key
-        self._is_cancelled = False
+        self._loop = asyncio.get_running_loop()
+        self._is_cancelled = self._has_progress = False
 
     def cancel(self) -> None:
         """Make `run` raise `TransferCancelledError` soon."""
@@ -52,11 +58,20 @@ class StoreFetch:
             entry = entries[index]
             buffer = self.buffers[index] = self._context.cache.pool.acquire(entry.byte_count)
             view = buffer.view[: entry.byte_count]
-            self._checkpoints.download_piece(self._key, index, view, entry.digest, self._pace)
+            self._checkpoints.download_piece(
+                self._key, index, view, entry.digest, self._pace, self._wait_for_retry
+            )
+
+    def _wait_for_retry(self, error: StoreError) -> None:
+        if self._is_cancelled or not self._has_progress:
+            raise error
+        self._loop.call_soon_threadsafe(self._context.report_store_error, error)
+        time.sleep(self._context.settings.parameters.heartbeat_seconds)
 
     def _pace(self, byte_count: int) -> None:
         if self._is_cancelled:
             raise TransferCancelledError
+        self._has_progress = True
         self._context.inbound.consume(byte_count)
 
 

@@ -37,8 +37,8 @@ class Store(ABC):
         """Return the object, or None if it does not exist."""
 
     @abstractmethod
-    def get_stream(self, key: str) -> Iterator[Bytes]:
-        """Yield the object in order. Raise `FileNotFoundError` if it does not exist."""
+    def get_stream(self, key: str, offset: int = 0) -> Iterator[Bytes]:
+        """Yield the object from `offset` on. Raise `FileNotFoundError` if it does not exist."""
 
     @abstractmethod
     def get_size(self, key: str) -> int | None:

@@ -5,9 +5,9 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 import msgspec
 import xxhash
 
-from tideover.errors import CorruptDataError
+from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.identifiers import BundleKey, Epoch, parse_epoch
-from tideover.store.base import Store
+from tideover.store.base import Bytes, Store
 from tideover.store.digests import (
     PART_BYTES,
     combine_part_digests,
@@ -73,13 +73,22 @@ class CheckpointStore:
             raise CorruptDataError(f"{index_key} in the store is invalid: {error}") from error
 
     def download_piece(
-        self, key: BundleKey, index: int, destination: memoryview, digest: str, pace: Pace
+        self,
+        key: BundleKey,
+        index: int,
+        destination: memoryview,
+        digest: str,
+        pace: Pace,
+        handle_error: Callable[[StoreError], None] | None = None,
     ) -> None:
-        """Fill `destination`. Raise `CorruptDataError` unless the piece has `digest`."""
+        """Fill `destination`. Raise `CorruptDataError` unless the piece has `digest`.
+
+        If `handle_error` returns from a `StoreError`, the download resumes where it stopped.
+        """
         piece_key, offset = self._get_piece_key(key, index), 0
         part_digests: list[bytes] = []
         try:
-            for data in self._store.get_stream(piece_key):
+            for data in self._stream_object(piece_key, handle_error):
                 pace(len(data))
                 start, offset = offset, offset + len(data)
                 if offset > len(destination):
@@ -112,6 +121,21 @@ class CheckpointStore:
             if checkpoint_id not in kept_ids and parse_epoch(checkpoint_id) <= epoch:
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}/index")
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}")
+
+    def _stream_object(
+        self, object_key: str, handle_error: Callable[[StoreError], None] | None
+    ) -> Iterator[Bytes]:
+        offset = 0
+        while True:
+            try:
+                for data in self._store.get_stream(object_key, offset):
+                    offset += len(data)
+                    yield data
+                return
+            except StoreError as error:
+                if handle_error is None:
+                    raise
+                handle_error(error)
 
     def _get_piece_key(self, key: BundleKey, index: int) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}-{index}.piece"

@@ -78,11 +78,12 @@ class DirectoryStore(Store):
         with translate_os_errors("read", self.root / key), file:
             return file.readall()
 
-    def get_stream(self, key: str) -> Iterator[Bytes]:
+    def get_stream(self, key: str, offset: int = 0) -> Iterator[Bytes]:
         file = self.open_object(key)
         if file is None:
             raise FileNotFoundError(errno.ENOENT, "no such object", str(self.root / key))
         with translate_os_errors("read", self.root / key), file:
+            file.seek(offset)
             while data := file.read(_READ_SIZE):
                 yield data
 

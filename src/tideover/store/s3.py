@@ -100,9 +100,16 @@ class S3Store(Store):
             return bytes(client.get(self._get_path(key)).bytes())
         return None
 
-    def get_stream(self, key: str) -> Iterator[Bytes]:
+    def get_stream(self, key: str, offset: int = 0) -> Iterator[Bytes]:
+        options: Any = {"range": {"offset": offset}} if offset else None
         with self._request("read", key, BULK_LIMITS, may_be_absent=True) as client:
-            for chunk in client.get(self._get_path(key)).stream(_DOWNLOAD_CHUNK_SIZE):
+            try:
+                result = client.get(self._get_path(key), options=options)
+            except exceptions.GenericError as error:
+                if _find_element("Code", error) == "InvalidRange":
+                    return
+                raise
+            for chunk in result.stream(_DOWNLOAD_CHUNK_SIZE):
                 yield memoryview(chunk)
 
     def get_size(self, key: str) -> int | None:

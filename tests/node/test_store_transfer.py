@@ -1,0 +1,117 @@
+"""Downloads from a store that fails, and bundles that wait on disk for their upload."""
+
+import asyncio
+import random
+from unittest.mock import Mock
+
+import pytest
+
+from tideover.errors import StoreError
+from tideover.node.buffers import BufferPool, get_capacity
+from tideover.node.bundles import Bundle, BundleCache
+from tideover.node.spill import spill_bundle
+from tideover.node.store_transfer import StoreFetch, Upload
+from tideover.store.digests import PART_BYTES
+from tideover.store.location import open_store
+from tideover.store.throttle import TokenBucket
+
+KEY = ("1-0-5", 0)
+PIECES = [random.Random(size).randbytes(size) for size in (2 * PART_BYTES + 11, 1000)]
+BUNDLE_CAPACITY = sum(get_capacity(len(piece)) for piece in PIECES)
+
+
+def create_context(directory, memory_budget_bytes=1 << 30):
+    async def call_store(function, *arguments):
+        return function(*arguments)
+
+    context = Mock(job_id="id", call_store=call_store, outbound=TokenBucket(None))
+    context.store = open_store(str(directory), "job", create=True)
+    context.cache = BundleCache(BufferPool(memory_budget_bytes, str(directory)), Mock())
+    context.settings.parameters = Mock(heartbeat_seconds=0, replica_count=2)
+    return context
+
+
+async def capture_bundle(cache, key=KEY):
+    byte_counts = list(map(len, PIECES))
+    bundle = Bundle(key, list(map(cache.pool.acquire, byte_counts)), byte_counts)
+    for index, piece in enumerate(PIECES):
+        bundle.get_view(index)[:] = piece
+    cache.add_unhashed(bundle)
+    await cache.compute_digests(bundle)
+    return bundle
+
+
+async def upload_and_fetch(context, bundle):
+    await Upload(context, bundle, TokenBucket(None)).run()
+    fetch = StoreFetch(context, KEY)
+    await fetch.run(lambda entries: None)
+    return [fetch.buffers[index].view[: len(piece)] for index, piece in enumerate(PIECES)]
+
+
+def interrupt_streams(store, byte_count):
+    """Make each stream fail after `byte_count` bytes. Return the list of the sizes read."""
+    sizes = []
+
+    def get_stream(key, offset):
+        data = store.get(key)[offset:]
+        if data[:byte_count]:
+            sizes.append(len(data[:byte_count]))
+            yield data[:byte_count]
+        if len(data) >= byte_count:
+            raise StoreError("the connection was reset")
+
+    store.get_stream = get_stream
+    return sizes
+
+
+@pytest.mark.parametrize("byte_count", [1000, PART_BYTES + 1])
+def test_interrupted_download_reads_each_byte_once(tmp_path, byte_count):
+    async def run():
+        return await upload_and_fetch(context, await capture_bundle(context.cache))
+
+    context = create_context(tmp_path)
+    sizes = interrupt_streams(context.store, byte_count)
+    assert asyncio.run(run()) == PIECES
+    assert sum(sizes) == sum(map(len, PIECES))
+    context.report_store_error.assert_called()
+
+
+def test_download_without_progress_fails_so_that_a_peer_can_be_tried(tmp_path):
+    async def run():
+        await upload_and_fetch(context, await capture_bundle(context.cache))
+
+    context = create_context(tmp_path)
+    interrupt_streams(context.store, 0)
+    with pytest.raises(StoreError, match="reset"):
+        asyncio.run(run())
+
+
+@pytest.mark.parametrize(("budget_bundle_count", "is_spilled"), [(4, True), (6, False)])
+def test_pinned_bundle_spills_before_a_capture_does(tmp_path, budget_bundle_count, is_spilled):
+    async def run():
+        await capture_bundle(cache)
+        await spill_bundle(context, cache.pin(KEY))
+        newer = [await capture_bundle(cache, ("1-0-6", group)) for group in range(4)]
+        assert all(buffer.is_in_memory for bundle in newer for buffer in bundle.buffers)
+        pinned = cache.bundles[KEY]
+        assert [not buffer.is_in_memory for buffer in pinned.buffers] == [is_spilled] * 2
+        assert await upload_and_fetch(context, pinned) == PIECES
+
+    context = create_context(tmp_path, budget_bundle_count * BUNDLE_CAPACITY)
+    cache = context.cache
+    asyncio.run(run())
+
+
+def test_bundle_that_is_released_during_its_spill_stays_released(tmp_path):
+    async def run():
+        bundle = await capture_bundle(cache)
+        spill = spill_bundle(context, cache.pin(KEY))
+        cache.release(KEY)
+        await spill
+        assert (cache.bundles, bundle.reference_count) == ({}, 0)
+        buffers = [cache.pool.take_free(len(PIECES[0]), None) for _ in range(2)]
+        assert [buffer.is_in_memory for buffer in buffers] == [True, False]
+
+    context = create_context(tmp_path, BUNDLE_CAPACITY)
+    cache = context.cache
+    asyncio.run(run())
