@@ -33,12 +33,15 @@ class Verdict:
     examined: str = ""
     violations: list[str] = field(default_factory=list)
     doubts: list[str] = field(default_factory=list)
+    is_applicable: bool = True
 
     @property
-    def status(self) -> Literal["kept", "not verifiable", "violated"]:
+    def status(self) -> Literal["kept", "not applicable", "not verifiable", "violated"]:
         """The worst finding."""
         if self.violations:
             return "violated"
+        if not self.is_applicable:
+            return "not applicable"
         return "not verifiable" if self.doubts else "kept"
 
     def add_finding(self, message: str, *, is_certain: bool) -> None:

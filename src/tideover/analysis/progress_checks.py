@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from tideover.analysis.event_index import group_by
 from tideover.analysis.evidence import Evidence, Verdict
 from tideover.analysis.losses import Interruption, compute_losses
+from tideover.node.program import EXECUTABLE_KEY
 from tideover.protocol.history import (
     BundleReleased,
     Captured,
@@ -103,6 +104,9 @@ def check_loss_bound(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
 def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
     """P5: surviving ranks keep running, and a takeover at a cut repeats no step."""
     verdict, rollback_count = Verdict("P5"), 0
+    job = evidence.records[0].job
+    if job is not None and EXECUTABLE_KEY in job.identity:
+        return Verdict("P5", "nothing; --exec relaunches every rank", is_applicable=False)
     commit_times = [
         (evidence.proposal_times[record.index], record.newest_commit.is_final)
         for record in evidence.records

@@ -138,6 +138,8 @@ def agent(
             or (host_name if listen_host in ("0.0.0.0", "::") else listen_host),
             work_directory=create_directory(prepare_directory(work_directory, "--work-directory")),
             cache_directory=settings.cache_directory and create_directory(settings.cache_directory),
+            restart_directory=settings.restart_directory
+            and create_directory(settings.restart_directory),
         )
         exit_code = run_agent(settings, None)
     if options.summary:

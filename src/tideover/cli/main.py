@@ -13,6 +13,7 @@ from tideover.cli import (
     configuration,
     demo,
     export,
+    include_directory,
     logs,
     metrics,
     operations,
@@ -48,6 +49,7 @@ app.command()(check.check)
 app.command()(report.report)
 app.command("export")(export.export_job)
 app.command("plan")(plan.plan_job)
+app.command("include-directory")(include_directory.print_include_directory)
 app.add_typer(store.app, name="store")
 
 

@@ -5,7 +5,8 @@ import os
 import tempfile
 from pathlib import Path
 
-from tideover.cli.options import JobOptions
+from tideover.cli.model_options import check_script_options, create_model_program
+from tideover.cli.options import DEFAULT_RESTART_DIRECTORY, JobOptions
 from tideover.errors import ConfigurationError
 from tideover.node.preflight import check_descriptor_limit, check_memory
 from tideover.node.program import Program, get_default_job_name
@@ -50,7 +51,7 @@ def create_parameters(
         pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
         flush_bytes_per_second=options.flush_bandwidth
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
-        takeover_method=options.takeover,
+        takeover_method="copy" if options.is_executable else options.takeover,
         time_scale=time_scale,
     )
 
@@ -66,9 +67,17 @@ def create_node_settings(
     for argument in options.command:
         if not is_encodable(argument):
             raise ConfigurationError(f"the program argument {argument!r} is not valid UTF-8")
-    if not options.is_module:
-        target = os.path.abspath(target)
-    program = Program(target, options.is_module, tuple(arguments))
+    restart_directory = None
+    if options.is_executable:
+        shared_directory = prepare_directory(options.shared_directory, "--shared-directory")
+        program = create_model_program(options, shared_directory)
+        restart_directory = prepare_directory(
+            options.restart_directory or Path(DEFAULT_RESTART_DIRECTORY), "--restart-directory"
+        )
+    else:
+        check_script_options(options)
+        target = target if options.is_module else os.path.abspath(target)
+        program = Program(target, options.is_module, tuple(arguments))
     settings = NodeSettings(
         program=program,
         input_files=tuple(str(path.absolute()) for path in options.input_files or ()),
@@ -82,6 +91,7 @@ def create_node_settings(
         failure_domain="",
         notice_seconds=options.notice,
         work_directory=tempfile.gettempdir(),
+        restart_directory=restart_directory,
         is_divergence_fatal=not options.ignore_divergence,
         cache_memory_bytes=options.cache_memory,
         cache_directory=prepare_directory(options.cache_directory, "--cache-directory"),

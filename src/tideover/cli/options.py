@@ -16,6 +16,7 @@ from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import TakeoverMethod
 
 DEFAULT_STORE = "./tideover-store"
+DEFAULT_RESTART_DIRECTORY = "/dev/shm"
 # Option parsing ends at the first argument that is not an option, and the rest is the program's.
 PROGRAM_CONTEXT = {"allow_interspersed_args": False}
 
@@ -119,6 +120,9 @@ class JobOptions:
     ]
     is_module: Annotated[
         bool, typer.Option("-m", help="SCRIPT is a module name, as for `python -m`.")
+    ] = False
+    is_executable: Annotated[
+        bool, typer.Option("--exec", help="SCRIPT is a compiled MPI program, or another command.")
     ] = False
     nodes: Annotated[int, create_count_option("N", 1, "The number of nodes that run ranks.")] = 2
     ranks_per_node: Annotated[int, create_count_option("R", 1, "The job has N x R ranks.")] = 1
@@ -239,6 +243,50 @@ class JobOptions:
     cache_directory: Annotated[
         Path | None,
         typer.Option(metavar="PATH", help="Where the piece cache spills beyond its budget."),
+    ] = None
+    restart_marker: Annotated[
+        str | None,
+        typer.Option(
+            metavar="REGEX",
+            help="With --exec and no client: the line that each rank prints after its restart "
+            "files are complete. The first group is the step.",
+        ),
+    ] = None
+    restart_patterns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--restart-files",
+            metavar="PATTERN",
+            help="With --exec: the restart files in the model's working directory. May contain "
+            "{step} and {rank}. Repeatable.",
+        ),
+    ] = None
+    final_step: Annotated[
+        int | None, create_count_option("STEP", 1, "The step of the last --restart-marker.")
+    ] = None
+    restart_hook: Annotated[
+        str | None,
+        typer.Option(
+            metavar="COMMAND",
+            help="With --exec: runs in the model's working directory before each restart. May "
+            "contain {step} and {rank}.",
+        ),
+    ] = None
+    restart_directory: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="PATH",
+            help="With --exec: a node-local directory for the client's restart files.",
+            show_default=DEFAULT_RESTART_DIRECTORY,
+        ),
+    ] = None
+    shared_directory: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="PATH",
+            help="With --exec: give all ranks one working directory below PATH, which every node "
+            "mounts. Needed for MPI-IO and parallel HDF5.",
+        ),
     ] = None
 
 

@@ -12,6 +12,7 @@ import typer
 from tideover.cli.console import INTERRUPTED_EXIT_CODE, print_message
 from tideover.cli.options import JobOptions, add_job_options, create_count_option
 from tideover.cli.run import create_cluster_settings
+from tideover.errors import ConfigurationError
 
 EXIT_CODES = {"safe": 0, "not safe": 1, "not verified": 3}
 # The schedule causes every checkpoint and loss, so no timer may.
@@ -45,6 +46,11 @@ def verify_program(
 
     It takes the command line of `run`, and ignores the options for the store, intervals and faults.
     """
+    if options.is_executable:
+        raise ConfigurationError(
+            "verify does not support --exec; compare the output of `run --faults` with that of a "
+            "run without faults"
+        )
     from tideover.cluster.verification.record import IgnoredNames
     from tideover.cluster.verification.runner import JobRunner
     from tideover.cluster.verification.verdict import Verifier

@@ -253,6 +253,8 @@ class Agent:
                 await self._control.accept(connection)
             case requests.RankRequest():
                 await self._ranks.accept_rank_connection(connection, request)
+            case requests.FenceRequest():
+                await self._ranks.serve_fence(connection, request)
             case requests.PiecesRequest():
                 await send_pieces(self._context, connection, request)
             case requests.WaveRequest():

@@ -20,6 +20,7 @@ from tideover.node.rank_signals import discard_stop_signals, ignore_stop_signals
 from tideover.node.standard_error import ErrorPipe
 from tideover.node.supervisor_messages import ErrorTextPrinted
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
+from tideover.rank.compiled.driver import Driver
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
 
@@ -145,6 +146,9 @@ def _serve(connection: socket.socket, program: Program) -> NoReturn:
             os.close(descriptors.pop())
             _die_with_parent()
             discard_stop_signals()
+            if program.model:
+                command = [program.target, *program.arguments]
+                Driver(message.specification, descriptors, command, program.model).run()
             run_rank(
                 message.specification,
                 descriptors,

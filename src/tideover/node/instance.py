@@ -16,6 +16,7 @@ from tideover.node.capacity import check_cache_capacity
 from tideover.node.captures import Captures
 from tideover.node.context import NodeContext
 from tideover.node.fork_server import ForkServer
+from tideover.node.mpi_world import MpiWorld
 from tideover.node.output_files import prefetch_for_rank, read_section, stage_for_rank
 from tideover.node.rank_links import RankLinks
 from tideover.node.rank_process import RankProcess, describe_exit
@@ -64,6 +65,9 @@ class Instance:
         self._started_at = time.monotonic()
         self._directory = Path(context.settings.work_directory, start.instance_id)
         self._staging_directory = self._directory / "staging"
+        self._restart_directory = Path(
+            context.settings.restart_directory or self._directory, start.instance_id
+        )
         self._is_stopped = self._is_returning = self._has_failed = False
         self._channels: GroupChannels | None = None
         self._attached_generation: Epoch | None = None
@@ -78,6 +82,9 @@ class Instance:
             context, self.instance_id, self.group, self._words, self.ranks, self.flush_lines
         )
         self.waves = Waves(context, self.instance_id, self.group)
+        self.world: MpiWorld | None = None
+        if context.settings.program.model:
+            self.world = MpiWorld(context, self.instance_id, self.group, self.ranks)
         self._shadows: Shadows | None = None
         self._shadow_buffers: dict[str, Buffer] = {}
         # Other ranks print the lines of a bootstrap and of a shadow's steps.
@@ -126,6 +133,8 @@ class Instance:
                     self._is_muted = False
                 if instruction.generation != self._attached_generation:
                     self._attach(instruction.generation)
+                if self.world:
+                    self.world.join(self.links.plan)
                 self.captures.is_held = False
                 self._broadcast(messages.Proceed())
             case instructions.ReturnFromRun():
@@ -147,7 +156,8 @@ class Instance:
             ),
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             in_flight_balance=sum(rank.words[IN_FLIGHT_BALANCE] for rank in self.ranks),
-            has_missed_cut=any(map(self.captures.has_missed, self.ranks)),
+            # A compiled model may count in strides, and captures at its first step from the cut on.
+            has_missed_cut=not self.world and any(map(self.captures.has_missed, self.ranks)),
         )
 
     def flush_lines(self) -> None:
@@ -207,6 +217,8 @@ class Instance:
                 is_divergence_fatal=context.settings.is_divergence_fatal,
                 seed=context.settings.seed,
                 imported_step=context.settings.imported_step,
+                restart_directory=str(self._restart_directory / str(rank)),
+                is_loopback=context.settings.advertised_host in ("127.0.0.1", "localhost", "::1"),
             )
             self.ranks.append(
                 RankProcess(
@@ -252,6 +264,8 @@ class Instance:
         self._stop_shadows()
         for rank in self.ranks:
             rank.send_signal()
+        if self.world:
+            self.world.leave()
         self.links.detach()
         self._clean_up()
 
@@ -274,7 +288,8 @@ class Instance:
         self._log_descriptors.clear()
         for rank in self.ranks:
             rank.lines.close()
-        self._context.tasks.start(self._delete_directory(self._directory))
+        for directory in (self._directory, self._restart_directory):
+            self._context.tasks.start(self._delete_directory(directory))
 
     def _handle_message(self, rank: RankProcess, message: messages.FromRank) -> None:
         match message:
@@ -300,6 +315,8 @@ class Instance:
                 self.links.connect(rank, message.peer_rank)
             case messages.LinkLost():
                 self.links.report_loss(message)
+            case messages.Fence() | messages.ModelFailed() if self.world:
+                self.world.handle(message)
             case messages.Blocked():
                 rank.blocked_call = message.description
             case messages.SetupComplete():

@@ -13,8 +13,12 @@ import msgspec
 import xxhash
 
 from tideover.errors import ConfigurationError
+from tideover.node.executable import describe_settings, is_python_command, list_libraries
+from tideover.rank.compiled.settings import ModelSettings
 
 RUNTIME_PACKAGE = "tideover"
+# The identity of a job has this key if and only if the job runs with `--exec`.
+EXECUTABLE_KEY = "executable"
 # Programs and model adapters that ship with the runtime are scanned like the user's own code.
 SCANNED_PACKAGES = ("tideover.examples", "tideover.veros")
 # A rank gets the runtime's implementation under this name, whatever is installed.
@@ -22,15 +26,21 @@ REPLACED_PACKAGE = "mpi4py"
 
 
 class Program(msgspec.Struct, frozen=True):
-    """A script path, or a module name as for `python -m`, and its arguments."""
+    """A script path, or a module name as for `python -m`, and its arguments.
+
+    With `model`, the target is the path of an executable.
+    """
 
     target: str
     is_module: bool
     arguments: tuple[str, ...]
+    model: ModelSettings | None = None
 
 
 def get_default_job_name(program: Program) -> str:
     """Return the script's stem, or the last component of the module's name."""
+    if program.model and is_python_command(program.target, program.arguments):
+        return Path(program.arguments[0]).stem
     return program.target.rpartition(".")[2] if program.is_module else Path(program.target).stem
 
 
@@ -40,6 +50,27 @@ def compute_identity(program: Program, input_files: Sequence[Path]) -> dict[str,
     Nothing of the program is imported. Raise `ConfigurationError` if the program or an input file
     is missing, or if a scanned source file has a syntax error.
     """
+    identity = _describe_executable(program) if program.model else _describe_script(program)
+    for index, path in enumerate(input_files, start=1):
+        identity[f"input file {index} ({path.name})"] = compute_file_digest(path, "input file")
+    return dict(sorted(identity.items()))
+
+
+def _describe_executable(program: Program) -> dict[str, str]:
+    identity = {
+        EXECUTABLE_KEY: compute_file_digest(Path(program.target), "executable"),
+        "arguments": shlex.join(program.arguments),
+        f"version of {RUNTIME_PACKAGE}": metadata.version(RUNTIME_PACKAGE),
+        **(describe_settings(program.model) if program.model else {}),
+    }
+    for name, path in list_libraries(program.target).items():
+        identity[f"library {name}"] = compute_file_digest(path, "library")
+    if is_python_command(program.target, program.arguments):
+        identity |= _describe_script(Program(program.arguments[0], False, program.arguments[1:]))
+    return identity
+
+
+def _describe_script(program: Program) -> dict[str, str]:
     scan = ImportScan(program)
     identity = {
         "python": f"{sys.version_info.major}.{sys.version_info.minor}",
@@ -51,9 +82,7 @@ def compute_identity(program: Program, input_files: Sequence[Path]) -> dict[str,
     for package in {RUNTIME_PACKAGE, "numpy", *scan.packages}:
         for name, version in find_versions(package).items():
             identity[f"version of {name}"] = version
-    for index, path in enumerate(input_files, start=1):
-        identity[f"input file {index} ({path.name})"] = compute_file_digest(path, "input file")
-    return dict(sorted(identity.items()))
+    return identity
 
 
 def describe_differences(expected: dict[str, str], actual: dict[str, str]) -> list[str]:
@@ -71,7 +100,7 @@ def describe_differences(expected: dict[str, str], actual: dict[str, str]) -> li
 
 def list_imported_packages(program: Program) -> set[str]:
     """Return the third-party packages that `program` imports, except tideover and mpi4py."""
-    return ImportScan(program).packages
+    return set() if program.model else ImportScan(program).packages
 
 
 def compute_file_digest(path: Path, description: str) -> str:

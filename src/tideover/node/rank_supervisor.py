@@ -6,10 +6,17 @@ import time
 from collections.abc import Callable
 
 from tideover.node.context import NodeContext
+from tideover.node.fences import FenceTable
 from tideover.node.fork_server import ForkServer
 from tideover.node.instance import Instance
 from tideover.node.rank_process import RankProcess
-from tideover.node.requests import ChunkRequest, ManifestRequest, RankRequest, WaveRequest
+from tideover.node.requests import (
+    ChunkRequest,
+    FenceRequest,
+    ManifestRequest,
+    RankRequest,
+    WaveRequest,
+)
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.node.tasks import run_in_thread
 from tideover.output.chunks import read_local_chunk
@@ -41,7 +48,8 @@ class RankSupervisor:
         self._changed = asyncio.Event()
         self._step_entry = (-1, 0.0)
         self._stalled_since: dict[tuple[str, int], float | None] = {}
-        self._has_reserved = False
+        self._reserved_bytes = 0
+        self._fences = FenceTable(context.settings.parameters.group_count)
 
     @property
     def log_share(self) -> float:
@@ -51,10 +59,10 @@ class RankSupervisor:
         return max((instance.log_share for instance in self.instances.values()), default=0.0)
 
     def reserve_buffers(self, group_bytes: int) -> None:
-        """Allocate a spare's buffers in the background, once, for pieces of equal size."""
-        if self._has_reserved or not group_bytes:
+        """Allocate a spare's buffers in the background, again if the pieces' size doubles."""
+        if group_bytes <= 2 * self._reserved_bytes:
             return
-        self._has_reserved = True
+        self._reserved_bytes = group_bytes
         pool, parameters = self._context.cache.pool, self._context.settings.parameters
         used_count = 2 * parameters.replica_count
         # Uneven pieces may fit none of them, and must not spill to disk because of that.
@@ -69,6 +77,8 @@ class RankSupervisor:
         self.plan = plan
         for instance in self.instances.values():
             instance.links.apply_plan(plan)
+            if instance.world:
+                instance.world.apply_plan(plan)
         self._announce_change()
 
     def execute(self, instruction: instructions.InstanceInstruction) -> None:
@@ -113,6 +123,12 @@ class RankSupervisor:
                     return
                 await self._changed.wait()
         connection.close()
+
+    async def serve_fence(self, connection: socket.socket, request: FenceRequest) -> None:
+        """Answer before the caller's timeout, whether or not the fence is decided."""
+        network = self._context.network
+        result = await self._fences.enter(request, network.timeout_seconds / 2)
+        await network.reply(connection, result)
 
     async def start_wave(self, connection: socket.socket, request: WaveRequest) -> None:
         """Connect a rank to its shadow, if the rank runs in the shadow's generation."""

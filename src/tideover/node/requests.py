@@ -49,6 +49,15 @@ class RankRequest(Request, frozen=True):
     target_rank: int
 
 
+class FenceRequest(Request, frozen=True):
+    """A group enters a fence of compiled ranks, or withdraws. Answered by a `FenceResult`."""
+
+    world_id: str
+    key: str
+    group: int
+    entries: dict[str, str] | None
+
+
 class PiecesRequest(Request, frozen=True):
     """Asks for one of the shares into which `split_parts` divides a bundle.
 
@@ -88,6 +97,7 @@ AnyRequest = (
     | SaveRequest
     | DrainRequest
     | RankRequest
+    | FenceRequest
     | PiecesRequest
     | WaveRequest
     | ManifestRequest

@@ -48,6 +48,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         failure_domain: Empty for the one that `notice_source` reports.
         advertised_host: The name or address under which other nodes reach this one.
         work_directory: An existing, private, node-local directory for the ranks' output.
+        restart_directory: A private directory, normally in memory, for the files of `--exec`.
         cache_memory_bytes: The cache's memory budget; None to derive it from free memory.
         cache_directory: Where the cache spills beyond its budget; None for `work_directory`.
         memory_share: The fraction of this machine's memory and disk that the node may use.
@@ -75,6 +76,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     advertised_host: str = "127.0.0.1"
     notice_seconds: float = 120.0
     work_directory: str
+    restart_directory: str | None = None
     cache_memory_bytes: int | None = None
     cache_directory: str | None = None
     memory_share: float = 1.0

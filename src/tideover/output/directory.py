@@ -2,7 +2,7 @@
 
 import os
 import stat
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from itertools import groupby
 from pathlib import Path
 
@@ -110,10 +110,10 @@ class OutputDirectory:
         """Record that the store holds these chunks, so that later snapshots omit their bytes."""
         self._stored_digests.update(digests)
 
-    def snapshot(self) -> OutputSnapshot:
-        """Describe the directory. Only files that may have changed are read."""
+    def snapshot(self, excluded_paths: Set[str] = frozenset()) -> OutputSnapshot:
+        """Describe all but `excluded_paths`. Only files that may have changed are read."""
         try:
-            manifest = self._build_manifest()
+            manifest = self._build_manifest(excluded_paths)
         except (FileNotFoundError, PermissionError) as error:
             raise ProgramError(
                 f"output path {error.filename!r} cannot be read at a checkpoint: {error.strerror}"
@@ -152,11 +152,11 @@ class OutputDirectory:
         self._root.mkdir(parents=True, exist_ok=True)
         return RestorePlan(self._root, self._scanner, section)
 
-    def _build_manifest(self) -> Manifest:
+    def _build_manifest(self, excluded_paths: Set[str]) -> Manifest:
         files: list[FileEntry] = []
         directories: list[DirectoryEntry] = []
         tree = list_tree(self._root)
-        for path in sorted(tree):
+        for path in sorted(tree.keys() - excluded_paths):
             status = tree[path]
             # A new hard link changes the file's signature, so a cached entry needs no check.
             if entry := self._scanner.get_cached_entry(path, status):

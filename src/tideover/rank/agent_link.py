@@ -58,7 +58,7 @@ class AgentLink:
         self.may_return = False
         self._connection = connection
         self.words = words
-        self._output = output
+        self.output = output
         self._marker = marker
         self._mappings: dict[int, memoryview] = {}
         self._route_change_count = 0
@@ -99,11 +99,15 @@ class AgentLink:
             self.handle_control()
 
     def handle_control(self) -> None:
-        """Apply one message from the agent."""
+        """Receive and apply one message from the agent."""
         try:
             message, descriptors = receive_message(self._connection, _decoder)
         except EOFError:
             os._exit(1)
+        self.apply_message(message, descriptors)
+
+    def apply_message(self, message: messages.ToRank, descriptors: list[int]) -> None:
+        """Apply one message from the agent."""
         match message:
             case messages.Attach():
                 self._route_change_count += 1
@@ -136,7 +140,7 @@ class AgentLink:
             case messages.ChunksStaged():
                 self.staging_result = message
             case messages.ChunksStored():
-                self._output.mark_stored(message.digests)
+                self.output.mark_stored(message.digests)
             case messages.Proceed():
                 self.is_held, self.held_capture_id = False, None
             case messages.Return():

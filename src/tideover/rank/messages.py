@@ -13,6 +13,8 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         seed: Seeds the generators that the program leaves unseeded.
         imported_step: The step of the checkpoint from `--restart-from`, or 0.
+        restart_directory: Where a compiled model's client writes its restart files.
+        is_loopback: All nodes of the job are on this machine.
     """
 
     job_id: str
@@ -27,6 +29,8 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     is_divergence_fatal: bool = True
     seed: str = ""
     imported_step: int = 0
+    restart_directory: str = ""
+    is_loopback: bool = False
 
 
 class ChannelMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -106,6 +110,35 @@ class Proceed(ChannelMessage, frozen=True):
 
 class Return(ChannelMessage, frozen=True):
     """Let `job.run` return."""
+
+
+class JoinWorld(ChannelMessage, frozen=True):
+    """Precedes `Proceed` for a compiled model, which is launched again if the id is new."""
+
+    world_id: str
+
+
+class Fence(ChannelMessage, frozen=True):
+    """Enter a barrier of all ranks, or withdraw with `entries` None. Answered by `FenceDone`."""
+
+    world_id: str
+    key: str
+    entries: dict[str, str] | None
+
+
+class FenceDone(ChannelMessage, frozen=True):
+    """Has the entries of all ranks, or None if one withdrew before the last had entered."""
+
+    world_id: str
+    key: str
+    entries: dict[str, str] | None
+
+
+class ModelFailed(ChannelMessage, frozen=True):
+    """A compiled model's process has ended after `step`. Its driver waits for a load."""
+
+    step: int
+    message: str
 
 
 class SetupComplete(ChannelMessage, frozen=True):
@@ -234,7 +267,7 @@ class Blocked(ChannelMessage, frozen=True):
 class Failed(ChannelMessage, frozen=True):
     """The rank exits."""
 
-    kind: Literal["error", "mismatch", "divergence"]
+    kind: Literal["error", "crash", "mismatch", "divergence"]
     message: str
 
 
@@ -251,6 +284,8 @@ ToRank = (
     | ChunksStored
     | Proceed
     | Return
+    | JoinWorld
+    | FenceDone
 )
 FromRank = (
     SetupComplete
@@ -272,4 +307,6 @@ FromRank = (
     | LinkLost
     | Blocked
     | Failed
+    | Fence
+    | ModelFailed
 )

@@ -2,14 +2,12 @@
 
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import psutil
 import xxhash
 
 from tideover.comm.messages import SETUP_STEP
-from tideover.errors import CorruptDataError
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
 from tideover.rank import messages
@@ -21,6 +19,7 @@ from tideover.rank.global_generators import (
     save_global_generators,
     use_system_entropy,
 )
+from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import LOG_BYTES, STEP, STEP_NANOSECONDS
@@ -34,7 +33,6 @@ from tideover.rank.state import (
 )
 from tideover.rank.state_encoder import Placements
 from tideover.rank.state_swaps import SwapCheck
-from tideover.store.digests import compute_piece_digest
 
 
 class Stepper:
@@ -137,19 +135,13 @@ class Stepper:
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
         """Verify a piece's digest and label."""
-        buffer = buffer[: request.byte_count]
-        if compute_piece_digest(buffer) != request.digest:
-            raise CorruptDataError(
-                f"the cached piece of rank {self.specification.rank} for checkpoint "
-                f"{request.checkpoint_id} does not match its digest"
-            )
-        return PieceReader(buffer, self._get_label(request.checkpoint_id))
+        return open_piece(self.specification, request, buffer)
 
     def restore(self, piece: PieceReader) -> None:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
         self._compare_first_step(piece.header.first_step)
         self.marker.abort_step(self.step)
-        self._restore_output(OutputSection(piece.output))
+        restore_output(self.specification, self._link, OutputSection(piece.output))
         restore_state(self._state, piece.state, self._origins)
         restore_global_generators(piece.header.global_generators)
         self._words[STEP] = self.step = piece.header.step
@@ -172,17 +164,6 @@ class Stepper:
         self._endpoint.end_step()
         self.marker.end_step(self.step)
         self._words[STEP] = self.step = self.step + 1
-
-    def _restore_output(self, section: OutputSection) -> None:
-        link = self._link
-        self.output.flush_open_files()
-        if references := self.output.find_missing_chunks(section):
-            link.send(messages.ChunksMissing(references))
-            link.wait_until(lambda: link.staging_result is not None)
-            result, link.staging_result = link.staging_result, None
-            if result is not None and result.error is not None:
-                raise CorruptDataError(result.error)
-        self.output.restore(section, Path(self.specification.staging_directory))
 
     def _get_label(self, checkpoint_id: str) -> PieceLabel:
         return PieceLabel(self.specification.job_id, checkpoint_id, self.specification.rank)

@@ -1,0 +1,44 @@
+"""The Python client of `tideover run --exec`, for programs that need the real mpi4py.
+
+Every rank calls the same functions with the same steps, from one thread. Without tideover they do
+nothing. The clients for C and Fortran are in this directory too.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from tideover.output.open_files import OpenFileTracker
+
+DESCRIPTOR_VARIABLE = "TIDEOVER_CLIENT_DESCRIPTOR"
+MAX_MESSAGE_BYTES = 4096
+
+
+def get_restart_directory() -> Path | None:
+    """Return the directory with this rank's restart files, or None to start as usual."""
+    return _call_driver("restart")
+
+
+def begin_checkpoint(step: int, is_last: bool) -> Path | None:
+    """Return the directory in which to write the restart files now, or None.
+
+    Call after each step, with the number of completed steps and with no message in flight.
+    """
+    return _call_driver(f"step {step:d} {bool(is_last):d}")
+
+
+def end_checkpoint() -> None:
+    """Report that the restart files are complete. Flushes Python's and C's open files."""
+    while path := _call_driver("end"):
+        OpenFileTracker(path.parent).flush_files()
+
+
+def _call_driver(request: str) -> Path | None:
+    if DESCRIPTOR_VARIABLE not in os.environ:
+        return None
+    descriptor = int(os.environ[DESCRIPTOR_VARIABLE])
+    sys.stdout.flush()
+    os.write(descriptor, request.encode())
+    if not (reply := os.read(descriptor, MAX_MESSAGE_BYTES)):
+        raise ConnectionError("tideover: the connection to the rank's driver is closed")
+    return Path(os.fsdecode(reply)) if reply.startswith(b"/") else None

@@ -1,0 +1,59 @@
+"""Describes the executable of `--exec`: its libraries and its settings."""
+
+import os
+import re
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from tideover.errors import ConfigurationError
+from tideover.rank.compiled.environment import get_collective_variables
+from tideover.rank.compiled.settings import ModelSettings
+
+# Libraries there change with every security update, and libm is probed with the CPU's features.
+_SYSTEM_DIRECTORIES = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
+_OPEN_MPI_LIBRARIES = ("libopen-pal.", "libmpi.so.40")
+
+
+def is_python_command(executable: str, arguments: Sequence[str]) -> bool:
+    """Return whether the command has the form `python SCRIPT.py ...`."""
+    is_python = re.fullmatch(r"python[0-9.]*", os.path.basename(executable)) is not None
+    return is_python and bool(arguments) and arguments[0].endswith(".py")
+
+
+def list_libraries(executable: str) -> dict[str, Path]:
+    """Return the MPI libraries, and those outside the system's directories, by name.
+
+    Raises:
+        ConfigurationError: A library is missing, or belongs to Open MPI.
+    """
+    result = subprocess.run(
+        ["ldd", executable], capture_output=True, env={**os.environ, "LC_ALL": "C"}, check=False
+    )
+    libraries = dict(
+        re.findall(r"^\s*(\S+) => (.*?)(?: \(0x\w+\))?$", os.fsdecode(result.stdout), re.M)
+    )
+    if any(name.startswith(_OPEN_MPI_LIBRARIES) for name in libraries):
+        raise ConfigurationError(
+            f"{executable} is linked with Open MPI, which needs a PMIx server. --exec supports "
+            "MPICH and libraries derived from it; rebuild the model with MPICH's compiler wrappers"
+        )
+    if missing_names := [name for name, path in libraries.items() if path == "not found"]:
+        raise ConfigurationError(
+            f"{executable} needs libraries that were not found: {', '.join(missing_names)}; "
+            "check LD_LIBRARY_PATH"
+        )
+    return {
+        name: Path(path)
+        for name, path in libraries.items()
+        if name.startswith("libmpi") or not path.startswith(_SYSTEM_DIRECTORIES)
+    }
+
+
+def describe_settings(settings: ModelSettings) -> dict[str, str]:
+    """Return the settings on which the content of a piece, or the model's result, depends."""
+    return {
+        **get_collective_variables(),
+        "--restart-marker": "set" if settings.restart_marker else "not set",
+        "--shared-directory": "set" if settings.shared_directory else "not set",
+    }

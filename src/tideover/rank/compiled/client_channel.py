@@ -1,0 +1,99 @@
+"""A model that calls the client. Each request and each reply is one packet.
+
+| Request | Reply |
+| `restart` | The directory of the restart files, or `-` at the beginning of the job |
+| `step N IS_LAST` | The directory in which to write, or `-` |
+| `end` | An open file to flush before the client repeats the request, or `-` |
+"""
+
+import os
+import selectors
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+
+import psutil
+
+from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES
+from tideover.errors import ProgramError
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.model_process import Boundary, ModelFailure, ModelProcess
+from tideover.rank.messages import RankSpecification
+
+
+class ClientModel(ModelProcess):
+    """`restart_directory` is None if the model starts from the beginning."""
+
+    def __init__(
+        self,
+        specification: RankSpecification,
+        link: DriverLink,
+        command: Sequence[str],
+        directory: Path,
+        environment: dict[str, str],
+        restart_directory: Path | None,
+    ) -> None:
+        super().__init__(specification, link)
+        self._directory = directory
+        self._restart_directory = restart_directory
+        self._has_asked_for_restart = self._is_writing = self._has_ended_write = False
+        self._connection, model_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._cleanup.enter_context(self._connection)
+        self._cleanup.enter_context(model_end)
+        link.selector.register(self._connection, selectors.EVENT_READ, self._read_request)
+        self._cleanup.callback(link.selector.unregister, self._connection)
+        environment = {**environment, DESCRIPTOR_VARIABLE: str(model_end.fileno())}
+        self._start(command, directory, environment, [model_end.fileno()])
+
+    def write_restart(self, directory: Path) -> None:
+        self._is_writing = True
+        self._reply_and_wait(directory)
+        for path in self._list_writable_files((self._directory, directory)):
+            self._reply_and_wait(path)
+        self._is_writing = False
+
+    def release(self) -> None:
+        self.boundary = None
+        self._reply(None)
+
+    def _reply_and_wait(self, path: Path) -> None:
+        self._has_ended_write = False
+        self._reply(path)
+        self._link.wait_until(lambda: self._has_ended_write or self.has_ended)
+        if not self._has_ended_write:
+            raise ModelFailure(f"{self.describe_end()} before it called tideover_end_checkpoint")
+
+    def _read_request(self) -> None:
+        match self._connection.recv(MAX_MESSAGE_BYTES).split():
+            case [b"step", step, is_last] if self.boundary is None:
+                if not self._has_asked_for_restart:
+                    raise ProgramError(
+                        "the model must call tideover_get_restart_directory before "
+                        "tideover_begin_checkpoint"
+                    )
+                self.boundary = Boundary(int(step), is_last == b"1")
+            case [b"end"] if self._is_writing:
+                self._has_ended_write = True
+            case [b"restart"] if not self.has_reached_boundary:
+                self._has_asked_for_restart = True
+                self._reply(self._restart_directory)
+            case [b"end"] if self.boundary is None:
+                self._reply(None)
+            case request:
+                expected = "end" if self._is_writing else "begin"
+                raise ProgramError(
+                    f"the model's client sent {b' '.join(request).decode(errors='replace')!r}, "
+                    f"but the next call must be tideover_{expected}_checkpoint"
+                )
+
+    def _list_writable_files(self, directories: Sequence[Path]) -> list[Path]:
+        try:
+            files = psutil.Process(self.mpi_pid or self._process.pid).open_files()
+        except psutil.NoSuchProcess as error:
+            raise ModelFailure("ended during a checkpoint") from error
+        roots = [directory.resolve() for directory in directories]
+        paths = {Path(file.path) for file in files if file.flags & os.O_ACCMODE != os.O_RDONLY}
+        return sorted(path for path in paths if any(map(path.is_relative_to, roots)))
+
+    def _reply(self, path: Path | None) -> None:
+        self._connection.send(os.fsencode(path or "-"))

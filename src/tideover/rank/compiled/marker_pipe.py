@@ -1,0 +1,158 @@
+"""A model without the client, which prints a marker after it has written its restart files.
+
+Its standard output is a pipe on which the kernel sends SIGSTOP inside every write. So the model
+cannot touch a file between its marker and the driver's SIGCONT, however late the driver runs.
+"""
+
+import contextlib
+import os
+import re
+import select
+import selectors
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+import psutil
+
+from tideover.errors import ProgramError
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.model_process import (
+    Boundary,
+    ModelFailure,
+    ModelProcess,
+    create_no_pmi_error,
+    signal_on_activity,
+    wait_for_status,
+)
+from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.stdio_buffers import find_unflushed_file
+from tideover.rank.messages import RankSpecification
+from tideover.rank.standard_output import STDOUT_DESCRIPTOR
+
+_READ_BYTES = 1 << 20
+_STOPPED_STATUSES = (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+
+
+class MarkerModel(ModelProcess):
+    """Passes the model's lines on, and keeps it stopped at each marker."""
+
+    def __init__(
+        self,
+        specification: RankSpecification,
+        link: DriverLink,
+        command: Sequence[str],
+        directory: Path,
+        environment: dict[str, str],
+        settings: ModelSettings,
+    ) -> None:
+        super().__init__(specification, link)
+        self._directory = directory
+        self._pattern = re.compile(settings.restart_marker or "")
+        self._final_step = settings.final_step or 0
+        self._partial_line = b""
+        self._was_continued = False
+        self._pipe, model_end = self._create_pipe()
+        os.set_blocking(self._pipe, False)
+        link.selector.register(self._pipe, selectors.EVENT_READ, self._read_lines)
+        self._cleanup.callback(link.selector.unregister, self._pipe)
+        link.handle_idle = self._continue_if_idle
+        self._cleanup.callback(setattr, link, "handle_idle", lambda: None)
+        signal.signal(signal.SIGCONT, self._note_continuation)
+        environment = {**environment, "GFORTRAN_UNBUFFERED_ALL": "y", "PYTHONUNBUFFERED": "1"}
+        self._start(["stdbuf", "-oL", *command], directory, environment, stdout=model_end)
+
+    def write_restart(self, directory: Path) -> None:
+        self.check_still_waiting()
+        if path := find_unflushed_file(self.mpi_pid or 0, self._directory):
+            raise ProgramError(
+                f"the model printed its restart marker while data for {path!r} was still in a "
+                "stdio buffer, so a restart would lose that data; the model must call fflush or "
+                "fclose before the marker, or use the client"
+            )
+
+    def release(self) -> None:
+        self.boundary = None
+        self._continue()
+
+    def check_still_waiting(self) -> None:
+        if self._was_continued:
+            raise ModelFailure("was resumed by SIGCONT while its restart files were being read")
+
+    def wait_for_boundary(self) -> Boundary | None:
+        if (boundary := super().wait_for_boundary()) is None:
+            self._copy_text()
+        return boundary
+
+    def _adopt_mpi_process(self, pid: int) -> None:
+        super()._adopt_mpi_process(pid)
+        signal_on_activity(self._pipe, pid, signal.SIGSTOP)
+
+    def _read_lines(self) -> None:
+        if self.mpi_pid is not None:
+            # The pipe is readable just before the kernel's SIGSTOP, which must precede SIGCONT.
+            self._send_signal(signal.SIGSTOP)
+            wait_for_status(self.mpi_pid, _STOPPED_STATUSES)
+        *lines, self._partial_line = (self._partial_line + self._copy_text()).split(b"\n")
+        for index, line in enumerate(lines if self.boundary is None else ()):
+            if match := self._pattern.search(line.decode(errors="replace")):
+                following = b"".join([*lines[index + 1 :], self._partial_line])
+                self.boundary = self._parse_marker(match, following)
+                return
+        if self.boundary is None:
+            self._continue()
+
+    def _parse_marker(self, match: re.Match[str], following_text: bytes) -> Boundary:
+        if self.mpi_pid is None:
+            raise create_no_pmi_error()
+        if following_text.strip():
+            raise ProgramError(
+                f"the restart marker {match.string!r} arrived together with later text, so the "
+                "model buffers its standard output and its files may have changed since; the "
+                "model must flush standard output after the marker, or use the client"
+            )
+        if not re.fullmatch(r"\s*[0-9]{1,18}\s*", match[1] or ""):
+            raise ProgramError(
+                f"the first group of --restart-marker matched {match[1]!r} in the line "
+                f"{match.string!r}; expected the step as an integer"
+            )
+        if (step := int(match[1])) > self._final_step:
+            raise ProgramError(
+                f"the model printed a restart marker for step {step}, and none for "
+                f"--final-step {self._final_step}"
+            )
+        return Boundary(step, step == self._final_step)
+
+    def _copy_text(self) -> bytes:
+        try:
+            text = os.read(self._pipe, _READ_BYTES)
+        except BlockingIOError:
+            return b""
+        os.write(STDOUT_DESCRIPTOR, text)
+        return text
+
+    def _continue(self) -> None:
+        self._was_continued = False
+        self._send_signal(signal.SIGCONT)
+
+    def _continue_if_idle(self) -> None:
+        """Another process's write can stop the model just after the pipe was read."""
+        if self.boundary is not None or self.mpi_pid is None:
+            return
+        with contextlib.suppress(psutil.NoSuchProcess):
+            is_stopped = psutil.Process(self.mpi_pid).status() == psutil.STATUS_STOPPED
+            poller = select.poll()
+            poller.register(self._pipe, select.POLLIN)
+            if not poller.poll(0):
+                self._was_continued = False
+                if is_stopped:
+                    self._continue()
+
+    def _note_continuation(self, *_: object) -> None:
+        """A scheduler that resumes a suspended job signals the driver along with the model."""
+        self._was_continued = True
+
+    def _send_signal(self, signal_number: int) -> None:
+        if self.mpi_pid is not None and not self.has_ended:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.mpi_pid, signal_number)

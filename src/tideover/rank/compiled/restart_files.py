@@ -1,0 +1,112 @@
+"""The state section of a compiled rank's piece: its restart files.
+
+Layout: the files' bytes, each at a multiple of the page size, then the index (MessagePack), the
+magic, and the index's size as a little-endian 64-bit integer.
+"""
+
+import mmap
+import os
+import stat
+import struct
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from tideover.alignment import round_up
+from tideover.errors import CorruptDataError, ProgramError
+from tideover.output.manifest import is_valid_path
+
+_MAGIC = b"TDFILES\x01"  # The last byte is the format version.
+_SUFFIX = struct.Struct("<8sQ")
+
+Location = Literal["restart", "run"]
+"""The client's restart directory, or the run directory."""
+
+
+class RestartFile(msgspec.Struct, frozen=True, array_like=True):
+    """A file, directory or symbolic link. `mode` includes its type."""
+
+    location: Location
+    path: str
+    mode: int
+    size: int
+    link_target: str | None
+
+
+class RestartIndex(msgspec.Struct, frozen=True):
+    """`is_beginning`: the model starts without restart files. `is_final`: no step follows."""
+
+    is_beginning: bool
+    is_final: bool
+    files: tuple[RestartFile, ...] = ()
+
+
+def describe_files(
+    location: Location, root: Path, tree: Mapping[str, os.stat_result]
+) -> Iterable[RestartFile]:
+    """Describe the entries of `tree`, parents first."""
+    for path, status in sorted(tree.items()):
+        is_link = stat.S_ISLNK(status.st_mode)
+        if not (is_link or stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)):
+            raise ProgramError(f"restart file {path!r} is a special file")
+        if not is_valid_path(path):
+            raise ProgramError(f"restart file {path!r} has a name that cannot be stored")
+        size = status.st_size if stat.S_ISREG(status.st_mode) else 0
+        link_target = os.readlink(root / path) if is_link else None
+        yield RestartFile(location, path, status.st_mode, size, link_target)
+
+
+class RestartSection:
+    """A section of `byte_count` bytes. The files must not change before `write_to` returns."""
+
+    def __init__(self, index: RestartIndex, roots: Mapping[Location, Path]) -> None:
+        self._index = index
+        self._roots = roots
+        encoded = msgspec.msgpack.encode(index)
+        self._trailer = encoded + _SUFFIX.pack(_MAGIC, len(encoded))
+        self.byte_count = sum(_get_padded_size(file) for file in index.files) + len(self._trailer)
+
+    def write_to(self, buffer: memoryview) -> None:
+        """Write the section to the start of `buffer`."""
+        offset = 0
+        for file in self._index.files:
+            end, padded_end = offset + file.size, offset + _get_padded_size(file)
+            if file.size:
+                with open(self._roots[file.location] / file.path, "rb") as source:
+                    if source.readinto(buffer[offset:end]) != file.size or source.read(1):
+                        raise ProgramError(
+                            f"restart file {file.path!r} changed during a checkpoint; threads and "
+                            "child processes must finish their writes first"
+                        )
+            buffer[end:padded_end] = bytes(padded_end - end)
+            offset = padded_end
+        buffer[offset : self.byte_count] = self._trailer
+
+
+def extract_files(section: memoryview, roots: Mapping[Location, Path]) -> RestartIndex:
+    """Create the files of a verified section, none of which may exist."""
+    magic, index_bytes = _SUFFIX.unpack(section[-_SUFFIX.size :])
+    if magic != _MAGIC:
+        raise CorruptDataError(f"the restart section ends with {magic!r}, expected {_MAGIC!r}")
+    encoded = section[-_SUFFIX.size - index_bytes : -_SUFFIX.size]
+    index, offset = msgspec.msgpack.decode(encoded, type=RestartIndex), 0
+    for file in index.files:
+        if not is_valid_path(file.path):
+            raise CorruptDataError(f"the restart section has the invalid path {file.path!r}")
+        path = roots[file.location] / file.path
+        if file.link_target is not None:
+            path.symlink_to(file.link_target)
+        elif stat.S_ISDIR(file.mode):
+            path.mkdir()
+        else:
+            with open(path, "xb") as target:
+                target.write(section[offset : offset + file.size])
+            path.chmod(stat.S_IMODE(file.mode))
+        offset += _get_padded_size(file)
+    return index
+
+
+def _get_padded_size(file: RestartFile) -> int:
+    return round_up(file.size, mmap.PAGESIZE)

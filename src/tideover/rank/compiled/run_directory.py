@@ -1,0 +1,185 @@
+"""The model's working directory, and which of its files are input, restart state and output."""
+
+import contextlib
+import fnmatch
+import os
+import secrets
+import shutil
+import stat
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from tideover.errors import ProgramError
+from tideover.output.directory import OutputDirectory, OutputSnapshot
+from tideover.output.scanner import list_tree
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.placeholders import fill_placeholders
+from tideover.rank.compiled.restart_files import RestartFile, describe_files
+from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.messages import RankSpecification
+
+
+class RunDirectory:
+    """A rank's own run directory, which is its output directory.
+
+    The links to the inputs and the files that the hook creates are *temporary*: they are neither
+    saved nor published, unless the model changes them.
+    """
+
+    def __init__(
+        self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
+    ) -> None:
+        self._rank = specification.rank
+        self._settings = settings
+        self._link = link
+        self._temporary_signatures: dict[str, tuple[int, ...]] = {}
+
+    def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
+        """Link the inputs and run the hook. Return the model's working directory."""
+        root = self._link.output.path
+        self._remove_temporary_files()
+        saved_paths = list_tree(root).keys()
+        for path in map(Path, self._settings.input_files):
+            if path.name not in saved_paths:
+                (root / path.name).symlink_to(path)
+        if restart_step is not None and self._settings.restart_hook:
+            self._run_hook(restart_step, environment)
+        self._temporary_signatures = {
+            path: _get_signature(status)
+            for path, status in list_tree(root).items()
+            if path not in saved_paths and not stat.S_ISDIR(status.st_mode)
+        }
+        return root
+
+    def prepare_restore(self) -> None:
+        """Call after the model's process has ended, and before the files are restored."""
+        self._temporary_signatures.clear()
+
+    def synchronize(self, key: str) -> None:
+        """Wait for the other ranks that use the directory."""
+
+    def snapshot(self, step: int, is_beginning: bool) -> tuple[list[RestartFile], OutputSnapshot]:
+        """Divide the files into restart state, which includes symbolic links, and output."""
+        output = self._link.output
+        tree = list_tree(output.path)
+        patterns = [fill_placeholders(item, step, self._rank) for item in self._list_patterns()]
+        temporary_paths = set(self._iterate_temporary_paths(tree))
+        matching_paths = {
+            path
+            for path, status in tree.items()
+            if not stat.S_ISDIR(status.st_mode)
+            and any(fnmatch.fnmatchcase(path, pattern) for pattern in patterns)
+        }
+        if patterns and not (matching_paths or is_beginning or self._rank):
+            raise ProgramError(
+                f"no file matches --restart-files {self._settings.restart_patterns[0]!r} at step "
+                f"{step}; the run directory has {', '.join(sorted(tree)[:8]) or 'no file'}"
+            )
+        restart_tree = {
+            path: status
+            for path, status in tree.items()
+            if path not in temporary_paths
+            and (path in matching_paths or stat.S_ISLNK(status.st_mode))
+        }
+        files = list(describe_files("run", output.path, restart_tree))
+        return files, output.snapshot(temporary_paths | restart_tree.keys())
+
+    def finish(self) -> None:
+        """Leave only what is to be published, after the model has exited."""
+        root = self._link.output.path
+        self._remove_temporary_files()
+        for path, status in list_tree(root).items():
+            if stat.S_ISLNK(status.st_mode):
+                (root / path).unlink()
+
+    def _list_patterns(self) -> list[str]:
+        """A pattern that matches a directory covers the files below it."""
+        return [item + suffix for item in self._settings.restart_patterns for suffix in ("", "/*")]
+
+    def _iterate_temporary_paths(self, tree: dict[str, os.stat_result]) -> Iterator[str]:
+        for path, signature in self._temporary_signatures.items():
+            if path in tree and _get_signature(tree[path]) == signature:
+                yield path
+
+    def _remove_temporary_files(self) -> None:
+        root = self._link.output.path
+        for path in self._iterate_temporary_paths(list_tree(root)):
+            (root / path).unlink()
+
+    def _run_hook(self, step: int, environment: dict[str, str]) -> None:
+        program, *templates = self._settings.restart_hook
+        command = [program, *(fill_placeholders(item, step, self._rank) for item in templates)]
+        root = self._link.output.path
+        try:
+            # Its lines go to standard error, since only the model's lines belong to a step.
+            subprocess.run(
+                command, cwd=root, env={**environment, "PWD": str(root)}, stdout=2, check=True
+            )
+        except (OSError, subprocess.CalledProcessError) as error:
+            raise ProgramError(f"--restart-hook failed for step {step}: {error}") from error
+
+
+class SharedRunDirectory(RunDirectory):
+    """One directory for all ranks, on a shared file system. It is rank 0's output directory.
+
+    Each restore uses a new copy, so that a process of an earlier launch, on a node that is merely
+    cut off, cannot write to it.
+    """
+
+    def __init__(
+        self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
+    ) -> None:
+        super().__init__(specification, settings, link)
+        self._parent = Path(settings.shared_directory or "", f"tideover-{specification.job_id}")
+        self._local_path = Path(specification.output_directory)
+        self._has_directory = False
+
+    def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
+        if self._rank:
+            path = self._parent / self._link.pass_fence("launch")["directory"]
+            if not path.is_dir():
+                raise ProgramError(
+                    f"rank 0's run directory {path} does not exist on this node; "
+                    "--shared-directory must be on a file system that all nodes mount"
+                )
+            return path
+        if not self._has_directory:
+            self.prepare_restore()
+        path = super().prepare_launch(restart_step, environment)
+        # Only a launch that all ranks join after this listing may delete what it shows.
+        stale_paths = [item for item in self._parent.iterdir() if item != path]
+        self._link.pass_fence("launch", {"directory": path.name})
+        for stale_path in stale_paths:
+            shutil.rmtree(stale_path, ignore_errors=True)
+        return path
+
+    def prepare_restore(self) -> None:
+        super().prepare_restore()
+        if self._rank:
+            return
+        previous, path = self._link.output, self._parent / secrets.token_hex(8)
+        self._link.output = OutputDirectory(path)
+        # The restore verifies the copy, and fetches what it lacks.
+        with contextlib.suppress(OSError):
+            shutil.copytree(previous.path, path, symlinks=True, dirs_exist_ok=True)
+        shutil.rmtree(previous.path, ignore_errors=True)
+        self._local_path.unlink(missing_ok=True)
+        self._local_path.symlink_to(path)  # The agent serves a replacement from this path.
+        self._has_directory = True
+
+    def synchronize(self, key: str) -> None:
+        self._link.pass_fence(key)
+
+    def finish(self) -> None:
+        self.synchronize("exit")
+        if not self._rank:
+            super().finish()
+            self._local_path.unlink()
+            shutil.move(self._link.output.path, self._local_path)
+            with contextlib.suppress(OSError):
+                self._parent.rmdir()
+
+
+def _get_signature(status: os.stat_result) -> tuple[int, ...]:
+    return status.st_ino, status.st_size, status.st_mtime_ns

@@ -1,0 +1,23 @@
+"""How the driver runs the executable of `--exec`."""
+
+import msgspec
+
+
+class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """Without a `restart_marker` the model uses the client.
+
+    Attributes:
+        input_files: Linked into the run directory under their base names.
+        restart_patterns: Glob patterns, relative to the run directory, with `{step}` and `{rank}`.
+        restart_marker: A regular expression whose first group is the step.
+        final_step: The step of the last marker.
+        restart_hook: A command, with `{step}` and `{rank}`, that precedes each restart.
+        shared_directory: Holds one run directory for all ranks, in place of one for each.
+    """
+
+    input_files: tuple[str, ...] = ()
+    restart_patterns: tuple[str, ...] = ()
+    restart_marker: str | None = None
+    final_step: int | None = None
+    restart_hook: tuple[str, ...] = ()
+    shared_directory: str | None = None
