@@ -28,3 +28,37 @@ def test_first_partner_is_in_another_failure_domain(node_count, domain_count):
 def test_placement_does_not_depend_on_the_order_of_joining():
     domains = create_domains(9, 3)
     assert assign_partners(dict(reversed(domains.items())), 3) == assign_partners(domains, 3)
+
+
+def list_sets(partners):
+    return {frozenset([node, *others]) for node, others in partners.items()}
+
+
+@given(st.integers(4, 70), st.integers(1, 8), st.integers(2, 3), st.randoms())
+def test_updated_placement_is_as_good_as_a_new_one(node_count, domain_count, replica_count, random):
+    domains = create_domains(node_count, domain_count)
+    partners = assign_partners(domains, replica_count)
+    for index in range(6):
+        if random.random() < 0.7 and len(domains) > 1:
+            del domains[random.choice(sorted(domains))]
+        if random.random() < 0.7:
+            domains[f"new-{index}"] = f"domain-{random.randrange(domain_count)}"
+        partners = assign_partners(domains, replica_count, partners)
+        sets, new_sets = list_sets(partners), list_sets(assign_partners(domains, replica_count))
+        assert sorted(node for members in sets for node in members) == sorted(domains)
+        assert len(sets) == len(new_sets)
+        assert min(map(len, sets)) >= min(len(domains), replica_count)
+        updated_count, new_count = (
+            sum(min(replica_count, len(set(map(domains.get, members)))) for members in item)
+            for item in (sets, new_sets)
+        )
+        assert updated_count == new_count
+
+
+@given(st.integers(0, 199), st.integers(0, 3))
+def test_replacement_changes_at_most_two_sets(node_index, domain_index):
+    domains = create_domains(200, 4)
+    previous = assign_partners(domains, 2)
+    del domains[f"node-{node_index}"]
+    domains["new"] = f"domain-{domain_index}"
+    assert len(list_sets(assign_partners(domains, 2, previous)) - list_sets(previous)) <= 2

@@ -7,7 +7,7 @@ import msgspec
 from tests.simulation.invariants import require
 from tests.simulation.ranks import Instance
 from tideover.protocol import events, history, instructions
-from tideover.protocol.messages import Measurements, NodeDescription, Plan
+from tideover.protocol.messages import Measurements, NodeDescription, Plan, PlanUpdate
 from tideover.protocol.node import Node
 
 
@@ -130,7 +130,7 @@ class Host:
         self.world.network.connect(self, order.connection_id, self.world.hosts[order.node_id])
 
     def _send(self, order):
-        if isinstance(order.message, Plan):
+        if isinstance(order.message, Plan | PlanUpdate):
             self.world.invariants.observe_plan(order.message.header)
         if endpoint := self.endpoints.get(order.connection_id):
             endpoint.send(order.message)
@@ -153,10 +153,11 @@ class Host:
         store = self.world.store
 
         def read_objects():
+            is_outnumbered = len(store.heartbeats) > (order.member_count or math.inf)
             heartbeats = tuple(
                 heartbeat
                 for node_id, heartbeat in store.heartbeats.items()
-                if order.node_ids is None or node_id in order.node_ids
+                if order.node_ids is None or node_id in order.node_ids or is_outnumbered
             )
             stored = tuple(key for key in store.bundles if key[0] in order.checkpoint_ids)
             return heartbeats, stored

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import os
 import shutil
 import signal
 import socket
@@ -41,6 +42,9 @@ LAUNCHER_ID = "launcher"
 MAX_FAILURE_COUNT = 5
 _SILENT_KILL_TIMEOUT_COUNT = 4
 _DRAIN_TIMEOUT_SECONDS = 5.0
+# Hundreds of agents that start at once would starve the running ones beyond the failure timeout.
+_MIN_CONCURRENT_START_COUNT = 8
+_START_TIMEOUT_SECONDS = 2.0
 
 _decoder: msgspec.msgpack.Decoder[ToSupervisor] = msgspec.msgpack.Decoder(ToSupervisor)
 
@@ -101,6 +105,9 @@ class Cluster:
         self._fork_client = fork_client
         self._tasks: set[asyncio.Task[None]] = set()
         self._node_tasks: set[asyncio.Task[None]] = set()
+        core_count = len(os.sched_getaffinity(0))
+        self._start_semaphore = asyncio.Semaphore(max(_MIN_CONCURRENT_START_COUNT, core_count))
+        self._start_timers: dict[str, asyncio.TimerHandle] = {}
         self._failure_message: str | None = None
         self._recorded_kills: set[str] = set()
         self._coordinator = history.CoordinatorStarted(ballot=NO_BALLOT)
@@ -211,9 +218,17 @@ class Cluster:
         self._node_tasks.add(self.start_task(self._run_node(index, request)))
 
     async def _run_node(self, index: int, request: NodeRequest) -> None:
+        node_id, loop = format_node_id(index), asyncio.get_running_loop()
+        await self._start_semaphore.acquire()
+        if self.outcome.done():
+            self._start_semaphore.release()
+            return
+        self._start_timers[node_id] = loop.call_later(
+            _START_TIMEOUT_SECONDS, self._finish_start, node_id
+        )
         try:
             forked, connection = await self._fork_client.start_node(
-                StartNode(format_node_id(index), request.slot.failure_domain)
+                StartNode(node_id, request.slot.failure_domain)
             )
         except TideoverError as error:
             self.request_stop(str(error))
@@ -256,6 +271,11 @@ class Cluster:
             self.provisioner.handle_change(node)
         for directory in forked.directories:
             await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+
+    def _finish_start(self, node_id: str) -> None:
+        if timer := self._start_timers.pop(node_id, None):
+            timer.cancel()
+            self._start_semaphore.release()
 
     async def _check_outcome(self) -> None:
         """Agents exit when they read an outcome, whose coordinator may have died unheard."""
@@ -326,6 +346,8 @@ class Cluster:
 
     def _handle_entry(self, node: Node, entry: history.AnyEntry) -> None:
         match entry:
+            case history.NodeStarted():
+                self._finish_start(node.id)
             case history.NoticeReceived():
                 with self._track_usability(node):
                     node.handle_notice(entry.notice_seconds)

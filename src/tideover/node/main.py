@@ -20,7 +20,7 @@ from tideover.node.console import print_message
 from tideover.node.descriptions import describe_start
 from tideover.node.fork_server import start_fork_server
 from tideover.node.framing import encode_frame
-from tideover.node.program import Program, list_imported_packages
+from tideover.node.program import RUNTIME_PACKAGE, Program, find_versions, list_imported_packages
 from tideover.node.provisioning.provisioner import Provisioner
 from tideover.node.registration import describe_job, register_job
 from tideover.node.restart import add_origin, import_origin
@@ -44,6 +44,8 @@ EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without t
 def preload_modules(program: Program) -> None:
     """Import the slow libraries that the program uses, so that its ranks need not."""
     packages = list_imported_packages(program)
+    importlib.import_module("numpy.random")  # Every rank seeds it, and NumPy imports it lazily.
+    find_versions(RUNTIME_PACKAGE)  # Loads the metadata parser, which every agent needs.
     for package in FORK_SAFE_PACKAGES:
         if package in packages:
             with contextlib.suppress(ImportError):  # The ranks report it with a traceback.

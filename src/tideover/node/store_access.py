@@ -65,8 +65,10 @@ class StoreAccess:
 
     def _read(self, survey: instructions.Survey) -> events.Surveyed:
         store, node_ids = self._context.store, survey.node_ids
-        if node_ids is None:
-            node_ids = tuple(heartbeats.list_heartbeat_writers(store))
+        if node_ids is None or survey.member_count is not None:
+            writer_ids = tuple(heartbeats.list_heartbeat_writers(store))
+            if node_ids is None or len(writer_ids) > (survey.member_count or 0):
+                node_ids = writer_ids
         found = heartbeats.read_heartbeats(store, node_ids)
         stored = [
             key for item in survey.checkpoint_ids for key in self._checkpoints.list_bundles(item)

@@ -6,6 +6,7 @@ append collides. The timers here only keep a cut-off node from deposing a health
 
 import bisect
 import math
+import zlib
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import NO_BALLOT, Ballot
@@ -21,6 +22,9 @@ EXCLUSION_TIMEOUTS = 20
 # The nodes of the groups from each of these indices on turn to the store one heartbeat later. A
 # new leader has usually reached them by then, so only a few nodes read the log and campaign.
 SUCCESSION_THRESHOLDS = (4, 16, 64, 256)
+# Counting the cut-off nodes takes a request per node, so a few nodes count first. The others,
+# divided by the same thresholds, follow at intervals of this many failure timeouts.
+COUNTING_DELAY_TIMEOUTS = 3
 
 
 class Election:
@@ -61,7 +65,9 @@ class Election:
         self._has_had_leader = False
         self._is_leader_gone = False
         self._gone_at = -math.inf
-        self._reads_all_heartbeats = False
+        self._leader_member_count: int | None = None
+        counting_index = zlib.crc32(node.node_id.encode()) % parameters.group_count
+        self._counting_delay_count = bisect.bisect(SUCCESSION_THRESHOLDS, counting_index)
         self._term_count = 0
         self.campaign_base: Record | None = None
 
@@ -124,8 +130,9 @@ class Election:
         if self.is_watching_store(now) and is_due and not (self._is_surveying or self._campaign):
             self._is_surveying, self._surveyed_at = True, now
             leader_ids = (self.leader.node_id,) if self.leader else ()
-            node_ids = None if self._reads_all_heartbeats else leader_ids
-            self._output.append(instructions.Survey(SURVEY_ID, node_ids))
+            self._output.append(
+                instructions.Survey(SURVEY_ID, leader_ids, member_count=self._leader_member_count)
+            )
 
     def handle_survey(self, event: events.Surveyed, now: float) -> None:
         """Follow the recorded leader, or campaign if it is dead or leads the smaller group."""
@@ -193,7 +200,9 @@ class Election:
         member_count = next(
             (heartbeat.member_count for heartbeat in alive if heartbeat.node_id == leader_id), None
         )
-        self._reads_all_heartbeats = member_count is not None
+        counting_delay_seconds = self._counting_delay_count * COUNTING_DELAY_TIMEOUTS * timeout
+        is_counting = self._get_watched_seconds() >= counting_delay_seconds
+        self._leader_member_count = member_count if is_counting else None
         if self._get_watched_seconds() < timeout:
             return False
         if member_count is None:
@@ -207,4 +216,4 @@ class Election:
     def _reset_timers(self, now: float) -> None:
         self.heard_at = now
         self._watched_since = None
-        self._is_leader_gone = self._reads_all_heartbeats = False
+        self._is_leader_gone, self._leader_member_count = False, None

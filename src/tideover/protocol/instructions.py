@@ -51,11 +51,13 @@ class Survey(Instruction, frozen=True):
     Attributes:
         node_ids: Whose heartbeats to read; None for all.
         checkpoint_ids: Whose completely uploaded bundles to list.
+        member_count: Read all heartbeats, whatever `node_ids` is, if there are more than this.
     """
 
     survey_id: str
     node_ids: tuple[str, ...] | None
     checkpoint_ids: tuple[str, ...] = ()
+    member_count: int | None = None
 
 
 class WriteHeartbeat(Instruction, frozen=True):

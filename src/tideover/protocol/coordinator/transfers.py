@@ -263,5 +263,6 @@ class Transfers:
                 for member in (hosts if len(hosts) >= replica_count else self._safe)
             }
             if domains != self._placement[0]:
-                self._placement = (domains, assign_partners(domains, replica_count))
+                partners = assign_partners(domains, replica_count, self._placement[1])
+                self._placement = (domains, partners)
         return self._placement[1]
