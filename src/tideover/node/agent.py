@@ -46,6 +46,8 @@ STATUS_WRITE_SECONDS = 2.0
 STATUS_SECONDS_PER_NODE = 0.001
 MEMORY_SAMPLE_SECONDS = 2.0
 TIMER_RESOLUTION_SECONDS = 0.001
+# Larger jobs sample twice per heartbeat: any agent's wake-up can delay a step of the whole job.
+MAX_FINELY_SAMPLED_NODE_COUNT = 100
 
 
 class Agent:
@@ -275,6 +277,8 @@ class Agent:
 
     async def _sample_periodically(self) -> None:
         free_bytes, memory_sampled_at = 0, -MEMORY_SAMPLE_SECONDS
+        parameters = self._settings.parameters
+        member_sample_count = 2 if parameters.group_count > MAX_FINELY_SAMPLED_NODE_COUNT else 4
         while True:
             if time.monotonic() - memory_sampled_at >= MEMORY_SAMPLE_SECONDS:
                 free_bytes, memory_sampled_at = get_free_memory(self._settings), time.monotonic()
@@ -288,10 +292,8 @@ class Agent:
                 log_share=self._ranks.log_share,
             )
             self._submit(events.Sampled(self._ranks.sample(), measurements))
-            is_timing = self._node.coordinator is not None
-            await asyncio.sleep(
-                self._settings.parameters.heartbeat_seconds / (8 if is_timing else 4)
-            )
+            sample_count = 8 if self._node.coordinator else member_sample_count
+            await asyncio.sleep(parameters.heartbeat_seconds / sample_count)
 
     async def _publish_status_periodically(self) -> None:
         written_at = -STATUS_WRITE_SECONDS
