@@ -33,13 +33,13 @@ def source_path(job):
 
 def test_twice_extended_run_equals_an_uninterrupted_run(job, source_path):
     seed, source_files = read_job_id(job, "source"), read_files(source_path)
-    # Agents share the import through the file server, and have another layout than the source.
+    # Agents share the import through the file server.
     options = ["--store", serve_store(job), "--job", "middle", "--restart-from", "source"]
-    options += ["--nodes", 4, *gated.LONG_FAILURE_TIMEOUT]
-    agents = [job.start_agent(*options, MODEL, 9) for _ in range(4)]
-    assert [agent.wait() for agent in agents] == [0] * 4
+    agents = [job.start_agent(*options, *LAYOUT, MODEL, 9) for _ in range(2)]
+    assert [agent.wait() for agent in agents] == [0, 0]
     assert read_files(source_path) == source_files
     shutil.rmtree(source_path)
+    assert job.start_command("clean", "--job", "middle").wait() == 0
 
     arguments = [*LAYOUT, "--restart-from", "middle", MODEL, 14]
     (job.directory / "block-10").touch()

@@ -70,6 +70,14 @@ def clean_job(
     if logs_older_than is not None:
         end_time = time.time() - logs_older_than if logs_older_than else math.inf
         directories += list_expired_directories(client.store, job_id, end_time)
+    if "chunks" in directories and tail.newest_commit and not deletes_final_state:
+        checkpoint_id = tail.newest_commit.checkpoint_id
+        # Receipts are deleted after the claims, and both after the chunks of an earlier clean-up.
+        if "claims" not in directories:
+            directories.remove("chunks")
+        elif count := _delete_unneeded_chunks(client, checkpoint_id, is_dry_run=is_dry_run):
+            directories.remove("chunks")
+            print(f"{verb} {job_name}/chunks/, except {count} that --restart-from needs")
     for directory in directories:
         if not is_dry_run:
             client.store.delete_prefix(directory)
@@ -78,6 +86,19 @@ def clean_job(
         print(f"the job {job_name!r} is running or can be resumed, so its state is kept")
     elif not directories:
         print("nothing to delete")
+
+
+def _delete_unneeded_chunks(client: "JobClient", checkpoint_id: str, *, is_dry_run: bool) -> int:
+    """Return the number of chunks that stay. If none does, the caller deletes them all at once."""
+    from tideover.output.chunks import get_chunk_key, run_in_threads
+    from tideover.stored.needed_chunks import find_needed_chunks
+
+    keys = set(client.store.list_keys("chunks"))
+    digests = find_needed_chunks(client.store, client.job, checkpoint_id)
+    needed_keys = keys.intersection(map(get_chunk_key, digests))
+    if needed_keys and not is_dry_run:
+        run_in_threads(client.store.delete, keys - needed_keys)
+    return len(needed_keys)
 
 
 def _delete_job(location: str, job_name: str, client: "JobClient", *, is_dry_run: bool) -> None:

@@ -1,5 +1,6 @@
 """Store-level checkpoints: one object per piece, and per bundle an index that is written last."""
 
+import contextlib
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 import msgspec
@@ -105,6 +106,16 @@ class CheckpointStore:
                 f"{piece_key} in the store does not match its digest ({offset} bytes, expected "
                 f"{len(destination)})"
             )
+
+    def read_range(self, key: BundleKey, index: int, start: int, end: int) -> bytearray:
+        """Return bytes of a piece. No digest covers them."""
+        piece_key, result = self._get_piece_key(key, index), bytearray()
+        with contextlib.suppress(FileNotFoundError):
+            for data in self._store.get_stream(piece_key, start) if start < end else ():
+                result += data
+                if len(result) >= end - start:
+                    return result[: end - start]
+        raise CorruptDataError(f"{piece_key} in the store lacks the bytes {start} to {end}")
 
     def has_bundle(self, key: BundleKey) -> bool:
         """Return whether the bundle is completely uploaded."""

@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from functools import partial
 
 import numpy as np
 import xxhash
@@ -31,7 +32,7 @@ from tideover.store.digests import compute_piece_digest
 from tideover.stored.reader import CheckpointReader
 
 STREAM_COUNT = 4
-POLL_SECONDS = 0.25
+MAX_POLL_SECONDS = 1.0
 LEASE_DIRECTORY = "imports"
 # The new label can be longer than the one that it replaces in the buffer.
 MAX_LABEL_BYTES = 256
@@ -45,7 +46,8 @@ class CheckpointImport:
     """One process's part in an import.
 
     Args:
-        lease_seconds: A group is taken over when its lease has not changed for this long.
+        lease_seconds: A group is taken over when its lease has not changed for this long. 0 is
+            for the only process that imports.
         report_progress: Receives the number of groups that are complete.
     """
 
@@ -74,42 +76,46 @@ class CheckpointImport:
         log, groups = CommitLog(self._store), range(self._job.group_count)
         while log.read(1) is None:
             bundles = self._checkpoints.list_bundles(self._checkpoint_id)
-            pending = set(groups) - {group for _, group in bundles}
-            if not pending:
+            if pending := set(groups) - {group for _, group in bundles}:
+                self._report_progress(len(bundles))
+                lease_keys = set(self._store.list_keys(self._lease_prefix))
+                free = [group for group in pending if self._get_lease_key(group) not in lease_keys]
+                group = random.choice(free or list(pending))
+                is_copied = partial(self._checkpoints.has_bundle, (self._checkpoint_id, group))
+                if self._acquire_lease(group, is_copied, may_wait=not free):
+                    self._copy_group(group)
+            elif self._acquire_lease("commit", lambda: log.read(1) is not None):
                 log.append(Record(index=0, kind="job").with_commit(self._create_commit()))
-                break
-            self._report_progress(len(bundles))
-            lease_keys = set(self._store.list_keys(self._lease_prefix))
-            free = [group for group in pending if self._get_lease_key(group) not in lease_keys]
-            group = random.choice(free or list(pending))
-            if self._acquire_lease(group):
-                self._copy_group(group)
         self._store.delete_prefix(LEASE_DIRECTORY)
 
-    def _get_lease_key(self, group: int) -> str:
-        return f"{self._lease_prefix}/{group}"
+    def _get_lease_key(self, task: int | str) -> str:
+        return f"{self._lease_prefix}/{task}"
 
-    def _acquire_lease(self, group: int) -> bool:
-        """Return False if another process renews the group's lease, or has completed the group."""
-        key, value = self._get_lease_key(group), secrets.token_hex().encode()
-        held_value = self._store.create(key, value)
-        if held_value == value:
-            return True
-        deadline = time.monotonic() + self._lease_seconds
-        while self._store.get(key) == held_value:
-            if self._checkpoints.has_bundle((self._checkpoint_id, group)):
-                return False
-            if time.monotonic() >= deadline:
-                self._renew_lease(group)
+    def _acquire_lease(
+        self, task: int | str, is_done: Callable[[], bool], *, may_wait: bool = True
+    ) -> bool:
+        """Return whether to do the task. `may_wait` waits while another process renews it."""
+        key, value = self._get_lease_key(task), secrets.token_hex().encode()
+        held_value, renewed_at = self._store.create(key, value), time.monotonic()
+        while not is_done():
+            if held_value == value:
                 return True
-            time.sleep(POLL_SECONDS)
+            current_value = self._store.get(key)
+            if current_value is None or not may_wait:
+                break
+            if current_value != held_value:
+                held_value, renewed_at = current_value, time.monotonic()
+            elif time.monotonic() - renewed_at >= self._lease_seconds:
+                self._renew_lease(task)
+                return True
+            time.sleep(min(MAX_POLL_SECONDS, self._lease_seconds / 5))
         return False
 
-    def _renew_lease(self, group: int) -> None:
-        self._store.put(self._get_lease_key(group), secrets.token_hex().encode())
+    def _renew_lease(self, task: int | str) -> None:
+        self._store.put(self._get_lease_key(task), secrets.token_hex().encode())
 
     def _copy_group(self, group: int) -> None:
-        renewal_seconds = max(self._lease_seconds / 3, 1.0)
+        renewal_seconds = self._lease_seconds / 3 or None
         with ThreadPoolExecutor(STREAM_COUNT, "import") as executor:
             futures = [
                 executor.submit(self._copy_piece, group, index)
