@@ -199,6 +199,229 @@ def exercise_communicators(mpi, comm):
     yield [mpi.Compute_dims(count, axes) for count in range(1, 130) for axes in (2, 3, [0, 1, 0])]
 
 
+def exercise_send_modes(mpi, comm):
+    rank, size = comm.rank, comm.size
+    right, left = (rank + 1) % size, (rank - 1) % size
+    status = mpi.Status()
+    values = np.arange(30_000.0) + rank
+    for send in (comm.Ssend, comm.Bsend, comm.Issend, comm.Ibsend):
+        output = np.zeros_like(values)
+        request = comm.Irecv(output, left)
+        send_request = send(values, right, tag=1) or mpi.REQUEST_NULL
+        yield mpi.Request.Waitall([request, send_request]), output
+    requests = [comm.Ssend_init(values, right, 2), comm.Bsend_init(values[:5], right, 3)]
+    requests += [comm.Recv_init(output, left, 2), comm.Recv_init(np.zeros(5), left, 3)]
+    values += 1
+    mpi.Prequest.Startall(requests)
+    yield mpi.Request.Waitall(requests), output.copy()
+
+    # A synchronous send stays incomplete until its receive is posted.
+    request = comm.issend("synchronous", right, 4)
+    comm.probe(left, 4)
+    comm.Barrier()
+    yield request.Test()
+    comm.Barrier()
+    yield comm.recv(source=left, tag=4), request.wait()
+
+    comm.bsend("first", right, 5)
+    request = comm.Isend(values[:3], right, 5)
+    first, second = comm.mprobe(left, 5), None
+    while second is None:
+        second = comm.Improbe(tag=5, status=status)
+    second.Recv(output)
+    yield describe_status(status), output, first.recv(), bool(first), request.Wait()
+
+    request = comm.Irecv(output, left, 6)
+    request.Cancel()
+    request.Wait(status)
+    yield status.Is_cancelled(), comm.improbe(tag=6)
+
+
+def list_datatypes(mpi):
+    column = mpi.DOUBLE.Create_vector(4, 1, 6)
+    record = mpi.Datatype.Create_struct([1, 2, 1], [0, 8, 24], [mpi.INT, mpi.DOUBLE, mpi.SHORT])
+    return [
+        mpi.DOUBLE.Create_contiguous(3),
+        mpi.DOUBLE.Create_contiguous(0),
+        column,
+        column.Create_resized(0, 8),
+        column.Dup().Create_contiguous(2),
+        mpi.INT.Create_resized(-4, 12).Create_vector(2, 2, 3),
+        mpi.FLOAT.Create_hvector(3, 2, 20),
+        mpi.DOUBLE.Create_vector(3, 2, -4),
+        mpi.DOUBLE.Create_subarray([3, 4, 5], [2, 2, 3], [1, 0, 2]),
+        mpi.DOUBLE.Create_subarray([3, 4], [2, 3], [1, 0], order=mpi.ORDER_F),
+        mpi.DOUBLE.Create_subarray([4, 5], [1, 5], [2, 0]),
+        mpi.DOUBLE.Create_indexed([2, 0, 3], [7, 30, 1]),
+        mpi.SHORT.Create_hindexed([2, 4], [16, 2]),
+        column.Create_indexed_block(1, [1, 0]),
+        mpi.INT.Create_hindexed_block(2, [0, 24, 12]),
+        record,
+        record.Create_vector(2, 1, 2),
+        *(mpi.DOUBLE_INT, mpi.SHORT_INT, mpi.TWOINT, mpi.LONG_DOUBLE_INT),
+    ]
+
+
+def exercise_datatypes(mpi, comm):
+    from mpi4py.util import dtlib
+
+    rank, size = comm.rank, comm.size
+    right, left = (rank + 1) % size, (rank - 1) % size
+    status = mpi.Status()
+    data = np.random.default_rng(rank).integers(1, 256, 8192, np.uint8)
+    for datatype in list_datatypes(mpi):
+        datatype.Commit()
+        yield datatype.size, datatype.Get_extent(), datatype.Get_true_extent(), datatype.ub
+        packed, whole, partial, persistent = np.zeros((4, 8192), np.uint8)
+        message = [data[128:], (2, 1) if datatype.extent else 2, datatype]
+        comm.Sendrecv(message, right, 0, [packed, mpi.BYTE], left, 0)
+        comm.Sendrecv(message, right, 0, [whole[128:], 2, datatype], left, 0, status)
+        request = comm.Irecv([partial[128:], 3, datatype], left)
+        comm.Send([data[128:], 1, datatype], right)
+        request.Wait()
+        requests = [comm.Recv_init([persistent[128:], 2, datatype], left)]
+        requests.append(comm.Send_init(message, right))
+        data += 1
+        mpi.Prequest.Startall(requests)
+        mpi.Request.Waitall(requests)
+        comm.Bcast([data[128:], 2, datatype], size - 1)
+        yield packed, whole, partial, persistent, status.Get_count(datatype), data.copy()
+        datatype.free()
+        yield datatype == mpi.DATATYPE_NULL, bool(datatype)
+
+    matrix = np.arange(8.0 * size).reshape(4, 2 * size) + 100 * rank
+    column = mpi.DOUBLE.Create_vector(4, 1, 2 * size).Create_resized(0, 8).Commit()
+    outputs = np.zeros((5, *matrix.shape))
+    # MPI takes only the address of a buffer, so the datatype may reach beyond the slice.
+    comm.Sendrecv([matrix[0, 1:], 1, column], right, 0, [outputs[0, 0, :1], 1, column], left)
+    comm.Gather(matrix[:, :2].copy(), [outputs[1], 2, column])
+    comm.Scatterv([matrix, [1] * size, range(0, 2 * size, 2), column], outputs[2].ravel()[:4])
+    comm.Alltoall([matrix, 2, column], outputs[3])
+    blocks = [mpi.DOUBLE.Create_subarray(matrix.shape, [4, 2], [0, 2 * i]) for i in range(size)]
+    rows = ([8] * size, [64 * peer for peer in range(size)])
+    comm.Alltoallw([matrix, [t.Commit() for t in blocks]], [outputs[4], rows, [mpi.DOUBLE] * size])
+    comm.Alltoallw(mpi.IN_PLACE, [matrix, [1] * size, [0] * size, blocks])
+    yield outputs, matrix
+
+    for name, typechar in (("DOUBLE", "d"), ("FLOAT", "f"), ("INT", "i"), ("SHORT", "h")):
+        datatype = getattr(mpi, f"{name}_INT")
+        for count, operation in ((3, mpi.MAXLOC), (3, mpi.MINLOC), (20_000, mpi.MAXLOC)):
+            pairs, result = np.zeros((2, count), dtlib.to_numpy_dtype(datatype))
+            pairs["f0"], pairs["f1"] = (np.arange(count) + rank) % 3, -rank
+            comm.Allreduce([pairs, datatype], [result, datatype], operation)
+            comm.Scan(mpi.IN_PLACE, [pairs, datatype], operation)
+            yield (
+                result["f0"],
+                result["f1"],
+                pairs["f0"],
+                pairs["f1"],
+                pairs["f0"].dtype == typechar,
+            )
+
+    dtype = np.dtype([("count", "i1"), ("position", "f8", (2,))], align=True)
+
+    def add_records(left_buffer, right_buffer, datatype):
+        for field in dtype.names:
+            np.frombuffer(right_buffer, dtype)[field] += np.frombuffer(left_buffer, dtype)[field]
+
+    records, datatype = np.ones(3, dtype), dtlib.from_numpy_dtype(dtype).Commit()
+    comm.Allreduce(mpi.IN_PLACE, [records, datatype], mpi.Op.Create(add_records, True))
+    mpi.MAX.Reduce_local(np.arange(4.0), matrix.ravel()[:4])
+    yield records["count"], records["position"], matrix, mpi.Datatype.fromcode("f").typestr
+
+
+def exercise_nonblocking_collectives(mpi, comm):
+    rank, size = comm.rank, comm.size
+    values, counts = np.arange(2.0 * size) + rank, [2] * size
+    calls = [
+        ("Allreduce", [values], {"op": mpi.MAX}),
+        ("Reduce", [values], {"root": size - 1}),
+        ("Scan", [values], {}),
+        ("Gather", [values[:2]], {}),
+        ("Allgather", [values[:2]], {}),
+        ("Allgatherv", [values[:2]], {}),
+        ("Alltoall", [values], {}),
+        ("Alltoallv", [[values, counts]], {}),
+    ]
+    outputs = np.zeros((len(calls) + 4, 2 * size))
+    calls = [
+        (name, [*args, row], kwargs)
+        for (name, args, kwargs), row in zip(calls, outputs, strict=False)
+    ]
+    calls += [
+        ("Scatter", [values, outputs[-1, :2]], {}),
+        ("Reduce_scatter", [values, outputs[-2, :2]], {}),
+        ("Reduce_scatter_block", [[values, 2, "d"], outputs[-3, :2]], {}),
+        ("Bcast", [outputs[-4] if rank else values], {}),
+        ("Barrier", [], {}),
+    ]
+    requests = [getattr(comm, f"I{name.lower()}")(*args, **kwargs) for name, args, kwargs in calls]
+    yield comm.allreduce(rank)
+    while mpi.Request.Waitany(requests[::-1]) != mpi.UNDEFINED:
+        pass
+    yield outputs.copy()
+    requests = [getattr(comm, f"{name}_init")(*args, **kwargs) for name, args, kwargs in calls]
+    for _ in range(2):
+        values += 1
+        mpi.Prequest.Startall(requests)
+        mpi.Request.Waitall(requests)
+        yield outputs.copy()
+
+    # The reduction must advance inside the last rank's Recv, and must not block the others' start.
+    large = np.arange(50_000.0) * rank
+    if rank == 0 and size > 1:
+        comm.recv(source=size - 1, tag=1)
+    request = comm.Iallreduce(mpi.IN_PLACE, large)
+    if rank == size - 1 and size > 1:
+        comm.send(None, 0, tag=1)
+        comm.recv(source=0, tag=2)
+    request.Wait()
+    if rank == 0 and size > 1:
+        comm.send(None, size - 1, tag=2)
+    yield large
+
+    # A sparse exchange by nonblocking consensus.
+    sends = [comm.issend(rank, peer, 3) for peer in range(0, size, 2)]
+    barrier, received = None, []
+    while barrier is None or not barrier.Test():
+        if comm.iprobe(tag=3):
+            received.append(comm.recv(tag=3))
+        if barrier is None and mpi.Request.Testall(sends):
+            barrier = comm.Ibarrier()
+    duplicate, request = comm.Idup()
+    request.Wait()
+    request = duplicate.Iallreduce(mpi.IN_PLACE, values)
+    duplicate.Free()
+    yield sorted(received), request.Wait(), values
+
+
+def exercise_groups(mpi, comm):
+    rank, size = comm.rank, comm.size
+    group = comm.Get_group()
+    even, last = group.Range_incl([(0, size - 1, 2)]), group.Incl([size - 1])
+    reverse = group.Range_incl([(size - 1, 0, -1)])
+    for subgroup in (
+        even,
+        reverse,
+        group.Excl([0]),
+        group.Range_excl([(0, size - 1, 3)]),
+        mpi.Group.Union(last, even),
+        mpi.Group.Intersection(reverse, even),
+        mpi.Group.Difference(reverse, last),
+        mpi.GROUP_EMPTY,
+    ):
+        yield subgroup.size, subgroup.rank, subgroup.Compare(group), subgroup.Translate_ranks()
+        yield group.Translate_ranks([0, mpi.PROC_NULL, size - 1], subgroup)
+        created = [comm.Create(subgroup)]
+        if subgroup.rank != mpi.UNDEFINED:
+            created += [comm.Create_group(subgroup, tag=4), comm.Create_group(subgroup, tag=4)]
+        yield [item.allgather(rank) if item else item == mpi.COMM_NULL for item in created]
+        yield [(item.Compare(comm), item.group.Compare(subgroup)) for item in created if item]
+    yield comm.Create(even if rank % 2 == 0 else mpi.Group.Difference(group, even)).allgather(rank)
+    even.Free()
+    yield even == mpi.GROUP_NULL, bool(group), comm.is_topo, comm.topology == mpi.UNDEFINED
+
+
 def exercise_random_traffic(mpi, comm):
     """Post the sends and receives of a seeded list of messages in a different order per rank."""
     shared, own = random.Random(1), random.Random(comm.rank)
@@ -234,6 +457,7 @@ def run_program():
 
     world = MPI.COMM_WORLD
     comms = {"world": world, "split": world.Split(world.rank == 1, (-world.rank) % 3)}
+    MPI.Attach_buffer(bytearray(1 << 22))
     results = {}
     for name, comm in comms.items():
         for exercise in (
@@ -241,11 +465,16 @@ def run_program():
             exercise_reductions,
             exercise_data_movement,
             exercise_communicators,
+            exercise_send_modes,
+            exercise_datatypes,
+            exercise_nonblocking_collectives,
+            exercise_groups,
             exercise_random_traffic,
         ):
             for index, value in enumerate(exercise(MPI, comm)):
                 results[name, exercise.__name__, index] = normalize(value)
             comm.barrier()
+    MPI.Detach_buffer()
     return results
 
 

@@ -1,3 +1,5 @@
+import contextlib
+import inspect
 import os
 import pickle
 import subprocess
@@ -7,22 +9,26 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.comm import api_program
-from tests.comm.harness import run_ranks
+from tests.comm import api_program, generated_program
+from tests.comm.harness import RankError, run_ranks
 from tideover.comm import mpi
 from tideover.comm.install import create_serial_world
 from tideover.errors import ProgramError
 
 
-@pytest.mark.parametrize(("size", "group_sizes"), [(1, [1]), (5, [1, 2, 5])])
-def test_results_equal_those_of_mpi4py_on_mpich(size, group_sizes, tmp_path):
+def run_under_mpiexec(size, *arguments):
     command = [Path(sys.executable).with_name("mpiexec"), "-n", str(size), sys.executable]
     subprocess.run(
-        [*command, "-m", "mpi4py", api_program.__file__, tmp_path],
+        [*command, "-m", "mpi4py", *map(str, arguments)],
         # Yielding keeps MPICH usable when ranks outnumber cores.
         env=os.environ | {"MPIR_CVAR_POLLS_BEFORE_YIELD": "1", "UCX_TLS": "sm,self"},
         check=True,
     )
+
+
+@pytest.mark.parametrize(("size", "group_sizes"), [(1, [1]), (5, [1, 2, 5])])
+def test_results_equal_those_of_mpi4py_on_mpich(size, group_sizes, tmp_path):
+    run_under_mpiexec(size, api_program.__file__, tmp_path)
     expected = [pickle.loads((tmp_path / str(rank)).read_bytes()) for rank in range(size)]
     for group_size in group_sizes:
         results = run_ranks(lambda comm, host: api_program.run_program(), size, group_size)
@@ -30,6 +36,56 @@ def test_results_equal_those_of_mpi4py_on_mpich(size, group_sizes, tmp_path):
             assert results[rank].keys() == expected[rank].keys()
             for key, value in expected[rank].items():
                 assert results[rank][key] == value, (group_size, rank, key)
+
+
+@pytest.mark.parametrize(("size", "group_size"), [(2, 1), (5, 2)])
+def test_generated_programs_equal_those_of_mpi4py_on_mpich(size, group_size, tmp_path):
+    seed_count = int(os.environ.get("GENERATED_PROGRAM_COUNT", "6"))
+    run_under_mpiexec(size, generated_program.__file__, tmp_path, seed_count)
+    results = run_ranks(lambda *_: generated_program.run_programs(seed_count), size, group_size)
+    for rank in range(size):
+        expected = pickle.loads((tmp_path / str(rank)).read_bytes())
+        assert len(results[rank]) == len(expected) > 0
+        for result, expected_result in zip(results[rank], expected, strict=True):
+            assert result == expected_result, rank
+
+
+def describe_classes(module):
+    """Return the parameters of each public method, and None for each other attribute."""
+
+    def list_parameters(function):
+        parameters = inspect.signature(function).parameters.values()
+        return [(p.name, p.default is not p.empty) for p in parameters if p.name != "self"]
+
+    classes = "Comm Intracomm Cartcomm Request Prequest Status Message Op Group Datatype"
+    return {
+        f"{class_name}.{name}": list_parameters(value) if callable(value) else None
+        for class_name in classes.split()
+        for name, value in inspect.getmembers(getattr(module, class_name))
+        if not name.startswith("_")
+    }
+
+
+def test_every_method_of_mpi4py_has_its_signature_or_names_an_alternative():
+    script = "import pickle, sys, mpi4py.MPI, tests.comm.test_api as test\n"
+    script += "pickle.dump(test.describe_classes(mpi4py.MPI), sys.stdout.buffer)"
+    output = subprocess.check_output([sys.executable, "-c", script], cwd=Path(__file__).parents[2])
+    described = describe_classes(mpi)
+    instances = {"Op": mpi.SUM, "Status": mpi.Status(), "Datatype": mpi.INT}
+    differences = {}
+    for path, expected in pickle.loads(output).items():
+        class_name, name = path.split(".")
+        if path not in described:
+            is_equal = expected is None and hasattr(instances.get(class_name, mpi.COMM_NULL), name)
+        elif described[path] == [("args", False), ("kwargs", False)]:
+            with pytest.raises(ProgramError, match=rf"{name} is not supported .* Use \S"):
+                getattr(getattr(mpi, class_name), name)()
+            continue
+        else:
+            is_equal = described[path] == expected
+        if not is_equal:
+            differences[path] = described.get(path), expected
+    assert differences == {}
 
 
 def test_mpi4py_imports_give_this_implementation():
@@ -90,12 +146,28 @@ def restart_active_receive(comm):
         (lambda comm: comm.scatter([1, 2]), "expects 1 items, but got 2"),
         (lambda comm: comm.Create_cart([2]), r"dims=\[2\]"),
         (lambda comm: mpi.Compute_dims(7, [2, 0]), "nnodes=7"),
-        (lambda comm: comm.Abort(3), "errorcode=3"),
         (lambda comm: comm.recv(source=0, tag=7), r"Deadlock.*Recv\(source=0, tag=7\)"),
-        (lambda comm: comm.Iallreduce(None, None), "Iallreduce.*Use the blocking form"),
-        (lambda comm: mpi.DOUBLE.Create_vector(1, 1, 1), "Create_vector.*ascontiguousarray"),
+        (lambda comm: comm.Split_type(1), "Split_type.*Use Split"),
+        (lambda comm: comm.Send([np.zeros(7), 2, mpi.DOUBLE.Create_vector(2, 1, 3)], 0), "outside"),
+        (lambda comm: comm.Send([np.zeros(7), mpi.DOUBLE.Create_vector(2, 1, 3)], 0), "a count"),
+        (lambda comm: comm.Send([np.zeros(2), -1, mpi.DOUBLE], 0), "count=-1"),
+        (lambda comm: comm.Send([np.zeros(2), 1.0, mpi.DOUBLE], 0), "count=1.0"),
+        (lambda comm: comm.Send([np.zeros(2), 1, 0, float], 0), "needs an MPI.Datatype"),
+        (lambda comm: mpi.INT.Create_subarray([4], [3], [2]), r"starts=\[2\]"),
+        (lambda comm: mpi.INT.Create_vector(-1, 1, 1), "count=-1"),
+        (lambda comm: comm.Alltoallw(np.zeros(1), np.zeros(1)), "datatypes"),
+        (lambda comm: comm.Allreduce(mpi.IN_PLACE, np.zeros(2), mpi.MAXLOC), "DOUBLE_INT"),
+        (lambda comm: comm.Iallreduce(np.zeros(2), np.zeros(3)), "16 bytes.*24 bytes"),
+        (lambda comm: (comm.Ibarrier(), comm._endpoint.end_step()), "Ibarrier was still posted"),
+        (lambda comm: comm.ssend(1, 0), r"Deadlock.*Ssend\(dest=0\)"),
+        (lambda comm: comm.group.Incl([0, 0]), "twice"),
+        (lambda comm: comm.group.Excl([1]), "rank=1"),
+        (lambda comm: mpi.File.Open(comm, "a"), r"MPI\.File\.Open.*output_directory"),
+        (lambda comm: mpi.Win.Allocate(8), r"MPI\.Win\.Allocate.*Send and Recv"),
+        (lambda comm: comm.handle, "native library"),
+        (lambda comm: comm.py2f(), "native library"),
         (call_after_free, "has been freed"),
-        (restart_active_receive, "active receive"),
+        (restart_active_receive, "active request"),
     ],
 )
 def test_invalid_call_raises_an_error_that_names_the_cause(call, message):
@@ -103,6 +175,13 @@ def test_invalid_call_raises_an_error_that_names_the_cause(call, message):
         call(create_serial_world())
 
 
-def test_unsupported_class_names_the_alternative():
-    with pytest.raises(AttributeError, match=r"MPI\.File.*output_directory"):
-        mpi.File.Open()
+def test_unsupported_constants_and_modules_name_the_alternative():
+    with pytest.raises(AttributeError, match=r"MPI\.MODE_WRONLY.*output_directory"):
+        mpi.MODE_WRONLY  # noqa: B018
+    with pytest.raises(RankError, match=r"mpi4py\.futures.*scatter and gather"):
+        run_ranks(lambda comm, host: __import__("mpi4py.futures"), 1, 1)
+
+
+def test_abort_passes_a_handler_for_exceptions():
+    with pytest.raises(BaseException, match="errorcode=3"), contextlib.suppress(Exception):
+        create_serial_world().Abort(3)

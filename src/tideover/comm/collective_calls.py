@@ -11,14 +11,15 @@ from typing import Any
 
 import numpy as np
 
-from tideover.comm.collectives import Reduction
-from tideover.comm.datatypes import (
+from tideover.comm.buffers import (
     IN_PLACE,
-    Datatype,
     parse_blocks,
     parse_buffer,
+    parse_typed_blocks,
     parse_vector_blocks,
 )
+from tideover.comm.collectives import Reduction
+from tideover.comm.datatypes import Datatype
 from tideover.comm.messages import OperationCode, Payload, create_signature
 from tideover.comm.operations import (
     SUM,
@@ -57,7 +58,7 @@ class CollectiveCalls(PointToPoint):
         # The root's buffer is logged too, so that its replacement agrees with the other ranks.
         self._collectives.finish_buffers([] if view.readonly else [view])
 
-    def bcast(self, obj: Any = None, root: int = 0) -> Any:
+    def bcast(self, obj: Any, root: int = 0) -> Any:
         payload = encode_object(obj) if self._is_root(root) else None
         blocks = []
         if self._collectives.begin(create_signature("bcast", root)):
@@ -77,11 +78,12 @@ class CollectiveCalls(PointToPoint):
                 values = np.frombuffer(view, datatype.dtype)
                 _store(collectives.allreduce(values, reduction), output)
             else:
-                for start in range(0, len(view), _SEGMENT_BYTES):
-                    values = np.frombuffer(view[start : start + _SEGMENT_BYTES], datatype.dtype)
+                size = _SEGMENT_BYTES - _SEGMENT_BYTES % datatype.dtype.itemsize
+                for start in range(0, len(view), size):
+                    values = np.frombuffer(view[start : start + size], datatype.dtype)
                     reduction = op.create_array_reduction(datatype, len(values))
                     result = collectives.allreduce(values, reduction)
-                    _store(result, output[start : start + _SEGMENT_BYTES])
+                    _store(result, output[start : start + size])
         collectives.finish_buffers((output,))
 
     def Reduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM, root: int = 0) -> None:
@@ -98,28 +100,24 @@ class CollectiveCalls(PointToPoint):
         self._collectives.finish_buffers(outputs)
 
     def Reduce_scatter_block(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
-        output, datatype = parse_buffer(recvbuf, True)
-        count = len(output) // datatype.size // (self.size if sendbuf is IN_PLACE else 1)
-        self.Reduce_scatter(sendbuf, recvbuf, [count] * self.size, op)
+        if sendbuf is IN_PLACE or sendbuf is None:
+            blocks, datatype = parse_blocks(recvbuf, self.size, True)
+            output = blocks[0]
+        else:
+            blocks = parse_blocks(sendbuf, self.size)[0]
+            output, datatype = parse_buffer(recvbuf, True)
+        view = memoryview(b"".join(blocks))
+        self._reduce_and_scatter(view, output, datatype, [len(output)] * self.size, op)
 
     def Reduce_scatter(
         self, sendbuf: Any, recvbuf: Any, recvcounts: Sequence[int] | None = None, op: Op = SUM
     ) -> None:
-        output, datatype = parse_buffer(recvbuf, True)
         if recvcounts is None:
-            recvcounts = self.allgather(len(output) // datatype.size)
-        view = output if sendbuf is IN_PLACE else parse_buffer(sendbuf)[0]
-        count = len(view) // datatype.size
-        if len(recvcounts) != self.size or sum(recvcounts) != count:
-            raise ProgramError(
-                f"Reduce_scatter needs {self.size} recvcounts that add up to the {count} items "
-                f"of the send buffer, but got {list(recvcounts)}."
-            )
-        output = parse_buffer([output, recvcounts[self.rank], datatype])[0]
-        if reduction := self._begin_reduction("Reduce_scatter", -1, view, datatype, op):
-            result = self._collectives.allreduce(np.frombuffer(view, datatype.dtype), reduction)
-            _store(result[sum(recvcounts[: self.rank]) :][: recvcounts[self.rank]], output)
-        self._collectives.finish_buffers([output])
+            recvcounts = self._gather_counts(recvbuf)
+        output, datatype = parse_buffer(recvbuf, True)
+        view = output if sendbuf is IN_PLACE or sendbuf is None else parse_buffer(sendbuf)[0]
+        sizes = [int(count) * datatype.size for count in recvcounts]
+        self._reduce_and_scatter(view, output, datatype, sizes, op)
 
     def Scan(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
         self._scan_buffers("Scan", sendbuf, recvbuf, op)
@@ -170,6 +168,9 @@ class CollectiveCalls(PointToPoint):
     def Alltoallv(self, sendbuf: Any, recvbuf: Any) -> None:
         self._exchange_buffers("Alltoallv", parse_vector_blocks, sendbuf, recvbuf)
 
+    def Alltoallw(self, sendbuf: Any, recvbuf: Any) -> None:
+        self._exchange_buffers("Alltoallw", parse_typed_blocks, sendbuf, recvbuf)
+
     def gather(self, sendobj: Any, root: int = 0) -> Any:
         is_root = self._is_root(root)
         blocks = []
@@ -203,13 +204,34 @@ class CollectiveCalls(PointToPoint):
             self._collectives.allreduce(0, SYNCHRONIZATION)
         self._collectives.finish_buffers(())
 
+    def _gather_counts(self, recvbuf: Any) -> list[int]:
+        output, datatype = parse_buffer(recvbuf, True, False)
+        counts: list[int] = self.allgather(len(output) // max(datatype.size, 1))
+        return counts
+
+    def _reduce_and_scatter(
+        self, view: memoryview, output: memoryview, datatype: Datatype, sizes: list[int], op: Op
+    ) -> None:
+        """Rank r gets the next `sizes[r]` bytes of the result."""
+        if len(sizes) != self.size or sum(sizes) != len(view) or sizes[self.rank] > len(output):
+            raise ProgramError(
+                f"Reduce_scatter needs {self.size} recvcounts that add up to the send buffer of "
+                f"{len(view)} bytes and fit the receive buffer of {len(output)} bytes, but they "
+                f"give {sizes} bytes."
+            )
+        output = output[: sizes[self.rank]]
+        if reduction := self._begin_reduction("Reduce_scatter", -1, view, datatype, op):
+            result = self._collectives.allreduce(np.frombuffer(view, datatype.dtype), reduction)
+            output[:] = pickle.PickleBuffer(result).raw()[sum(sizes[: self.rank]) :][: len(output)]
+        self._collectives.finish_buffers([output])
+
     def _begin_reduction(
         self, call_name: str, root: int, view: memoryview, datatype: Datatype, op: Op
     ) -> Reduction | None:
         """Begin the call. Return None if it is replayed or has no items to combine."""
         if not isinstance(op, Op):
             raise ProgramError(f"{call_name} needs an MPI.Op, but got op={op!r}. Use Op.Create.")
-        reduction = op.create_array_reduction(datatype, len(view) // datatype.size)
+        reduction = op.create_array_reduction(datatype, len(view) // datatype.dtype.itemsize)
         signature = create_signature(call_name, root, len(view), datatype.element_type, op.code)
         if not self._collectives.begin(signature):
             return None
@@ -284,7 +306,8 @@ class CollectiveCalls(PointToPoint):
         self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any
     ) -> None:
         outputs, datatype = parse(recvbuf, self.size, True)
-        blocks = outputs if sendbuf is IN_PLACE else parse(sendbuf, self.size, False)[0]
+        is_in_place = sendbuf is IN_PLACE or sendbuf is None
+        blocks = outputs if is_in_place else parse(sendbuf, self.size, False)[0]
         if self._collectives.begin(_create_buffer_signature(call_name, None, blocks[0], datatype)):
             received = self._collectives.alltoall(blocks)
             self._store_blocks(call_name, range(self.size), received, outputs)
@@ -299,7 +322,7 @@ class CollectiveCalls(PointToPoint):
     ) -> None:
         for source, block, output in zip(sources, blocks, outputs, strict=True):
             # As in MPICH, a vector call may have more room for a block than it needs.
-            if len(block) > len(output) or (len(block) < len(output) and call_name[-1] != "v"):
+            if len(block) > len(output) or (len(block) < len(output) and call_name[-1] not in "vw"):
                 raise ProgramError(
                     f"Mismatched sizes in {call_name}: rank {source} sent {len(block)} bytes, "
                     f"but rank {self.rank} expects {len(output)} bytes."
@@ -329,7 +352,7 @@ def _create_buffer_signature(
     call_name: str, root: int | None, view: memoryview, datatype: Datatype
 ) -> bytes:
     peer = -1 if root is None else root
-    if call_name[-1] == "v":
+    if call_name[-1] in "vw":
         return create_signature(call_name, peer)
     return create_signature(call_name, peer, len(view), datatype.element_type if len(view) else -1)
 
@@ -343,8 +366,8 @@ def _parse_reduction_buffers(
     view, send_datatype = parse_buffer(sendbuf)
     if len(view) != len(output) or send_datatype.element_type != datatype.element_type:
         raise ProgramError(
-            f"{call_name} has a send buffer of {len(view)} bytes of {send_datatype.name}, "
-            f"but a receive buffer of {len(output)} bytes of {datatype.name}."
+            f"{call_name} has a send buffer of {len(view)} bytes of {send_datatype!r}, "
+            f"but a receive buffer of {len(output)} bytes of {datatype!r}."
         )
     return view, output, datatype
 

@@ -3,13 +3,15 @@
 import pickle
 from array import array
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from tideover.comm.endpoint import Endpoint
+from tideover.comm.layouts import StagingBuffer
 from tideover.comm.messages import NO_SIGNATURE, Envelope, Payload, Send
+from tideover.comm.tasks import Task, Transport
 from tideover.comm.topology import AllreducePlan, Merge, Topology
 
 # A larger block travels as a message of its own instead of being copied into a bundle.
@@ -29,6 +31,7 @@ class Collectives:
 
     def __init__(self, endpoint: Endpoint, members: Sequence[int], rank: int, context: int) -> None:
         self._endpoint = endpoint
+        self._transport: Transport = endpoint
         self._members = members
         self._rank = rank
         self._size = len(members)
@@ -58,6 +61,15 @@ class Collectives:
     def _translate_merges(self, merges: list[Merge]) -> list[Merge]:
         return [merge._replace(peer=self._members[merge.peer]) for merge in merges]
 
+    def create_nonblocking(self, task: Task) -> "Collectives":
+        """Return the algorithms for one call that runs in `task`."""
+        return _NonblockingCollectives(self, task)
+
+    def identify_next_call(self) -> tuple[int, int, int]:
+        """Return a value that all ranks share, and that no other call in the job has."""
+        matcher = self._endpoint.matcher
+        return self._context, matcher.step, matcher.collective_counts.get(self._context, 0)
+
     def begin(self, signature: bytes) -> bool:
         """Number the call within its step. Return whether it runs live instead of from a log."""
         matcher, context = self._endpoint.matcher, self._context
@@ -72,6 +84,13 @@ class Collectives:
         """Record `outputs` as the result of the call, or fill them from the log."""
         if self._endpoint.log is not None:
             self._endpoint.log.transfer_buffers(self._signature, self._context, outputs=outputs)
+        previous_owner = None
+        for output in outputs:
+            # Adjacent blocks may be parts of one staging buffer.
+            owner: object = output.obj
+            if type(owner) is StagingBuffer and owner is not previous_owner:
+                previous_owner = owner
+                owner.unpack()
 
     def finish_object(self, result: Any) -> Any:
         """Record and return `result`, or return the logged one. Pickling must not change it."""
@@ -87,15 +106,15 @@ class Collectives:
 
     def allreduce(self, value: Any, reduction: Reduction) -> Any:
         merges, parent, children = self._allreduce_plan
-        endpoint, envelope = self._endpoint, self._envelope
+        transport, envelope = self._transport, self._envelope
         values = self._merge([value], merges, reduction) if merges else [value]
         if parent is not None:
-            endpoint.send_collective((parent,), envelope, reduction.encode(values))
-            payload = endpoint.receive_collective(parent, envelope, None, True)
+            transport.send_collective((parent,), envelope, reduction.encode(values))
+            payload = transport.receive_collective(parent, envelope, None, True)
         elif children:
             payload = reduction.encode(values)
         if children:
-            endpoint.send_collective(children, envelope, payload)
+            transport.send_collective(children, envelope, payload)
         return values[0] if parent is None else reduction.decode(payload)[0]
 
     def reduce(self, value: Any, reduction: Reduction, root: int) -> Any:
@@ -206,18 +225,18 @@ class Collectives:
     def _merge(self, values: list[Any], merges: list[Merge], reduction: Reduction) -> list[Any]:
         """The peers of `merges` are world ranks."""
         combine, encode, decode = reduction
-        endpoint, envelope = self._endpoint, self._envelope
+        transport, envelope = self._transport, self._envelope
         for peer, is_exchange, is_peer_left, indices in merges:
             if is_exchange:
-                endpoint.send_collective((peer,), envelope, encode(values))
-            received = decode(endpoint.receive_collective(peer, envelope, None, is_exchange))
+                transport.send_collective((peer,), envelope, encode(values))
+            received = decode(transport.receive_collective(peer, envelope, None, is_exchange))
             values = received + values if is_peer_left else values + received
             for index in indices:
                 values[index] = combine(values[index], values.pop(index + 1))
         return values
 
     def _send(self, peer: int, payload: Payload) -> None:
-        self._endpoint.send_collective((self._members[peer],), self._envelope, payload)
+        self._transport.send_collective((self._members[peer],), self._envelope, payload)
 
     def _start_send(self, peer: int, payload: Payload) -> Send | None:
         return self._endpoint.start_send(
@@ -227,10 +246,10 @@ class Collectives:
     def _wait_for_sends(self, sends: list[Send | None]) -> None:
         for send in sends:
             if send is not None:
-                self._endpoint.wait(send)
+                self._transport.wait(send)
 
     def _receive(self, peer: int, buffer: memoryview | None = None) -> Payload:
-        return self._endpoint.receive_collective(self._members[peer], self._envelope, buffer)
+        return self._transport.receive_collective(self._members[peer], self._envelope, buffer)
 
     def _send_blocks(self, peer: int, blocks: Sequence[Payload]) -> None:
         for message in _pack_blocks(blocks):
@@ -247,6 +266,18 @@ class Collectives:
                 blocks.append(bundle[offset : offset + size])
                 offset += size
         return blocks
+
+
+class _NonblockingCollectives(Collectives):
+    def __init__(self, blocking: Collectives, task: Task) -> None:
+        super().__init__(
+            blocking._endpoint, blocking._members, blocking._rank, blocking._context - 1
+        )
+        self._topology, self._allreduce_plan = blocking._topology, blocking._allreduce_plan
+        self._transport = self._task = task
+
+    def finish_buffers(self, outputs: Sequence[memoryview]) -> None:
+        self._task.finish = partial(super().finish_buffers, outputs)
 
 
 def _pack_blocks(blocks: Sequence[Payload]) -> list[Payload]:

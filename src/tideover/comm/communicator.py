@@ -1,19 +1,33 @@
 """mpi4py's communicator classes: identity, creation and Cartesian topologies."""
 
 import math
-import struct
-from collections.abc import Sequence
+import operator
+import weakref
+from collections.abc import Callable, Sequence
+from itertools import compress
 from typing import Any, NoReturn, Self, TypeVar, cast
 
+import msgspec
 import numpy as np
 import xxhash
 
-from tideover.comm.collective_calls import CollectiveCalls
 from tideover.comm.collectives import Collectives
+from tideover.comm.creations import Creation, find_call_site
 from tideover.comm.endpoint import Endpoint
-from tideover.comm.members import convert_to_array, create_members
+from tideover.comm.groups import CONGRUENT, IDENT, Group
+from tideover.comm.handles import Handle
+from tideover.comm.members import (
+    Members,
+    convert_to_array,
+    create_members,
+    decode_members,
+    encode_members,
+)
 from tideover.comm.messages import PROC_NULL, UNDEFINED, create_signature
+from tideover.comm.nonblocking_calls import NonblockingCalls
+from tideover.comm.operations import SYNCHRONIZATION
 from tideover.comm.point_to_point import TAG_UPPER_BOUND
+from tideover.comm.requests import Request
 from tideover.comm.unsupported import COMM_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
 
@@ -21,12 +35,14 @@ WORLD_CONTEXT = 2
 SELF_CONTEXT = 4
 
 # The values of MPICH.
-IDENT, CONGRUENT, SIMILAR, UNEQUAL = range(4)
 CART = 2
 TAG_UB = 0x64400001
 
-_SPLIT_ENTRY = struct.Struct("=qq")
 _CommType = TypeVar("_CommType", bound="Comm")
+
+
+class AbortError(BaseException):
+    """Ends the job. As under MPI, a handler for `Exception` does not let the program go on."""
 
 
 class _NullBinding:
@@ -36,17 +52,42 @@ class _NullBinding:
         raise ProgramError("The communicator is COMM_NULL or has been freed.")
 
 
-class Comm(CollectiveCalls):
+class _UseDetector:
+    """Stands for the endpoint or the collectives until the next use, so calls need no check."""
+
+    def __init__(self, comm: "Comm", attribute_name: str) -> None:
+        self._target = getattr(comm, attribute_name)
+        # A reference cycle would keep a dropped communicator in the registry.
+        self._comm_reference = weakref.ref(comm)
+
+    def __getattr__(self, name: str) -> Any:
+        if (comm := self._comm_reference()) is not None:
+            comm._record_use()
+        return getattr(self._target, name)
+
+
+class Comm(NonblockingCalls, Handle):
+    _extents: tuple[int, ...] = ()
+    _periods: tuple[int, ...] = ()
+    _is_invalid = False
+
     def __init__(self, comm: "Comm | None" = None) -> None:
         """Create a null communicator, or another reference to `comm`."""
         self._unbind()
         self.name = ""
+        self._creation: Creation | None = None
+        self._is_freed = False
+        self._owner = self._endpoint
+        self._members = ()
         if comm is not None:
-            vars(self).update(vars(comm))
+            comm._record_use()
+            vars(self).update(vars(comm), _predefined_name=None)
+            if self._creation is not None:
+                self._owner.creations.track(self)
 
-    def bind(self, endpoint: Endpoint, members: Sequence[int], context: int) -> Self:
+    def bind(self, endpoint: Endpoint, members: Members, context: int) -> Self:
         """Make this the communicator of the world ranks `members`. `context` is even."""
-        self._endpoint = endpoint
+        self._endpoint = self._owner = endpoint
         self._members = members
         self._context = context
         self.rank = members.index(endpoint.rank)
@@ -56,22 +97,28 @@ class Comm(CollectiveCalls):
 
     def _unbind(self) -> None:
         self._endpoint = self._collectives = cast(Any, _NullBinding())
-        self._members = ()
         self._context = 0
         self.rank = UNDEFINED
         self.size = 0
 
     def __bool__(self) -> bool:
+        self._record_use()
         return self._context != 0
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Comm) and self._context == other._context
+        if not isinstance(other, Comm):
+            return False
+        self._record_use()
+        other._record_use()
+        return self._context == other._context
 
     def __hash__(self) -> int:
         return self._context
 
-    def __reduce__(self) -> NoReturn:
-        raise ProgramError("A communicator cannot be pickled or copied. Use Dup or Split.")
+    def __reduce__(self) -> tuple[Any, ...]:
+        if self._predefined_name is None:
+            raise ProgramError("A communicator cannot be pickled or copied. Use Dup or Split.")
+        return super().__reduce__()
 
     def Get_rank(self) -> int:
         return self.rank
@@ -97,76 +144,236 @@ class Comm(CollectiveCalls):
     def Is_intra(self) -> bool:
         return True
 
+    def Get_group(self) -> Group:
+        return Group.from_members(self._members, self._endpoint.rank)
+
+    def Set_errhandler(self, errhandler: object) -> None:
+        """Every error is an exception, which stops the job unless the program handles it."""
+
+    @classmethod
+    def Get_parent(cls) -> "Comm":
+        return COMM_NULL
+
     is_inter = property(Is_inter)
     is_intra = property(Is_intra)
+    is_topo = property(lambda self: self.Get_topology() != UNDEFINED)
+    topology = property(lambda self: self.Get_topology())
+    group = property(Get_group)
 
     def Compare(self, comm: "Comm") -> int:
         if self == comm:
             return IDENT
-        if list(self._members) == list(comm._members):
-            return CONGRUENT
-        return SIMILAR if set(self._members) == set(comm._members) else UNEQUAL
+        result = self.Get_group().Compare(comm.Get_group())
+        return CONGRUENT if result == IDENT else result
 
     def Abort(self, errorcode: int = 0) -> NoReturn:
-        raise ProgramError(f"Rank {self._endpoint.rank} called Abort(errorcode={errorcode}).")
+        raise AbortError(f"Rank {self._endpoint.rank} called Abort(errorcode={errorcode}).")
 
     def Dup(self, info: Any = None) -> Self:
-        self._synchronize(create_signature("Dup"))
-        return self._derive(type(self)(self), self._members)
+        comm = self._create_agreed(type(self), "Dup", self._members)
+        comm._extents, comm._periods = self._extents, self._periods
+        return comm
 
-    Clone = Dup
+    def Clone(self) -> Self:
+        return self.Dup()
+
+    def Dup_with_info(self, info: Any) -> Self:
+        return self.Dup()
+
+    def Idup(self, info: Any = None) -> tuple[Self, Request]:
+        request = Request(self)
+
+        def start_barrier() -> Members:
+            nonlocal request
+            request = self.Ibarrier()
+            return self._members
+
+        comm = self._create(type(self), ("Idup",), start_barrier)
+        comm._extents, comm._periods = self._extents, self._periods
+        return comm, request
 
     def Split(self, color: int = 0, key: int = 0) -> "Intracomm":
+        color, key = operator.index(color), operator.index(key)
         if color < 0 and color != UNDEFINED:
             raise ProgramError(f"Split needs color >= 0 or UNDEFINED, but got color={color}.")
-        members = None
-        if self._collectives.begin(create_signature("Split")):
-            blocks = self._collectives.allgather(_SPLIT_ENTRY.pack(color, key))
-            colors, keys = np.frombuffer(b"".join(blocks), np.int64).reshape(-1, 2).T
-            ranks = np.flatnonzero(colors == color)
-            ranks = ranks[np.argsort(keys[ranks], kind="stable")]
-            members = create_members(convert_to_array(self._members)[ranks])
-        members = self._collectives.finish_object(members)
-        return Intracomm() if color == UNDEFINED else self._derive(Intracomm(), members, color)
+
+        def exchange_colors() -> Members:
+            members: Members = ()
+            if self._collectives.begin(create_signature("Split")):
+                blocks = self._collectives.allgather(np.array([color, key], np.int64).tobytes())
+                colors, keys = np.frombuffer(b"".join(blocks), np.int64).reshape(-1, 2).T
+                ranks = np.flatnonzero((colors == color) & (colors != UNDEFINED))
+                ranks = ranks[np.argsort(keys[ranks], kind="stable")]
+                members = create_members(convert_to_array(self._members)[ranks])
+            return cast(Members, self._collectives.finish_object(members))
+
+        return self._create(Intracomm, ("Split", color, key), exchange_colors)
+
+    def Create(self, group: Group) -> "Intracomm":
+        return self._create_agreed(Intracomm, "Create", self._check_subgroup(group))
 
     def Free(self) -> None:
         if self._context in (WORLD_CONTEXT, SELF_CONTEXT):
             raise ProgramError("COMM_WORLD and COMM_SELF cannot be freed.")
-        self._unbind()
+        self._restore_validity(is_freed=True)
 
     def free(self) -> None:
         if self._context not in (WORLD_CONTEXT, SELF_CONTEXT):
-            self._unbind()
+            self.Free()
 
-    def _derive(self, comm: _CommType, members: Sequence[int], color: int = 0) -> _CommType:
-        """Bind `comm` to a context that a replayed or repeated call would also compute."""
-        step, call_index = self._endpoint.matcher.step, self._collectives.sequence_number
-        origin = struct.pack("<Qqqq", self._context, step, call_index, color)
-        return comm.bind(self._endpoint, members, xxhash.xxh3_64_intdigest(origin) >> 2 << 1)
+    def _check_subgroup(self, group: Group) -> Members:
+        if strangers := set(group.members).difference(self._members):
+            raise ProgramError(
+                f"The group has world rank {min(strangers)}, which is not in the communicator."
+            )
+        return group.members
+
+    def _create_agreed(self, kind: type[_CommType], call_name: str, members: Members) -> _CommType:
+        """Create the communicator of `members`, which every rank knows already."""
+
+        def synchronize() -> Members:
+            self._synchronize(create_signature(call_name))
+            return members
+
+        return self._create(kind, (call_name, encode_members(members)), synchronize)
+
+    def _create(
+        self,
+        kind: type[_CommType],
+        call: tuple[object, ...],
+        agree: Callable[[], Members],
+        collectives: Collectives | None = None,
+    ) -> _CommType:
+        """`call` has the name and the arguments. `agree` makes one call of `collectives`."""
+        step, endpoint = self._endpoint.matcher.step, self._owner
+        site, call_digest = find_call_site(), _compute_context(self._context, call)
+        creation = endpoint.creations.claim(site, call_digest, step)
+        if creation is None:
+            call_id = (collectives or self._collectives).identify_next_call()
+            members = agree()
+            encoded_members = encode_members(members if endpoint.rank in members else range(0))
+            # A replayed or repeated call computes the same context.
+            context = _compute_context(call_id, encoded_members)
+            parent = self._creation if self._creation and self._creation.step == step > 0 else None
+            creation = Creation(site, call_digest, step, context, encoded_members, parent, step)
+            endpoint.creations.count_call(site)
+        comm = kind.__new__(kind)
+        Comm.__init__(comm)
+        comm._owner, comm._creation = endpoint, creation
+        comm._restore_validity(is_freed=False)
+        endpoint.creations.track(comm)
+        return comm
+
+    def _detect_next_use(self) -> None:
+        if not isinstance(self._endpoint, _UseDetector):
+            self._endpoint = cast(Any, _UseDetector(self, "_endpoint"))
+            self._collectives = cast(Any, _UseDetector(self, "_collectives"))
+
+    def _record_use(self) -> None:
+        if isinstance(self._endpoint, _UseDetector) and self._creation is not None:
+            self._endpoint = self._endpoint._target
+            self._collectives = cast(Any, self._collectives)._target
+            self._creation.record_use(self._owner.matcher.step)
+
+    def _restore_validity(self, is_freed: bool) -> None:
+        """Bind this object to its creation's result, unless `is_freed`."""
+        self._is_freed = is_freed
+        creation = self._creation
+        if creation is None or is_freed or not (members := decode_members(creation.members)):
+            self._unbind()
+        elif self._context != creation.context:
+            self.bind(self._owner, members, creation.context)
+
+    def _invalidate(self, message: str) -> None:
+        """Make every use raise. Changing the class costs valid communicators nothing."""
+        vars(self).setdefault("_valid_class", type(self))
+        vars(self)["_invalid_message"] = message
+        self.__class__ = _InvalidComm
+
+    def _save_value(self) -> dict[str, Any]:
+        if self._creation is not None:
+            self._creation.is_in_state = True
+        return {
+            "context": self._context,
+            "members": encode_members(self._members if self._context else range(0)),
+            "name": self.name,
+            "dims": self._extents,
+            "periods": self._periods,
+        }
+
+    def _load_value(self, state: dict[str, Any]) -> None:
+        self.name, self._extents, self._periods = state["name"], state["dims"], state["periods"]
+        self._is_freed = not state["context"]
+        if self._is_freed:
+            self._unbind()
+            return
+        endpoint = COMM_WORLD._owner
+        self.bind(endpoint, decode_members(state["members"]), state["context"])
+        self._creation = endpoint.creations.find_restored(self._context)
+        endpoint.creations.track(self)
 
 
 add_unsupported_methods(Comm, COMM_ALTERNATIVES)
 
 
+class _InvalidComm(Comm):
+    """The class of a communicator that did not exist at the restored step. It can be freed."""
+
+    _is_invalid = True
+
+    def _raise_error(self) -> NoReturn:
+        raise ProgramError(vars(self)["_invalid_message"])
+
+    rank = size = _members = _endpoint = _collectives = cast(Any, property(_raise_error))
+
+    def __getattr__(self, name: str) -> NoReturn:
+        self._raise_error()
+
+    def _record_use(self) -> None:
+        pass
+
+    def _restore_validity(self, is_freed: bool) -> None:
+        self.__class__ = vars(self).pop("_valid_class")
+        self._restore_validity(is_freed)
+
+    def _load_value(self, state: dict[str, Any]) -> None:
+        self._restore_validity(is_freed=False)
+        self._load_value(state)
+
+
 class Intracomm(Comm):
+    def Create_group(self, group: Group, tag: int = 0) -> "Intracomm":
+        """Only the members of `group` take part."""
+        members, endpoint = self._check_subgroup(group), self._owner
+        if self._endpoint.rank not in members:
+            return Intracomm()
+        call = ("Create_group", encode_members(members), operator.index(tag))
+        context = _compute_context(self._context, call)
+        collectives = Collectives(endpoint, members, members.index(endpoint.rank), context)
+
+        def synchronize() -> Members:
+            if collectives.begin(create_signature("Create_group")):
+                collectives.allreduce(0, SYNCHRONIZATION)
+            collectives.finish_buffers(())
+            return members
+
+        return self._create(Intracomm, call, synchronize, collectives)
+
     def Create_cart(
-        self, dims: Sequence[int], periods: Sequence[bool] | None = None, reorder: bool = False
+        self, dims: Sequence[int], periods: Any = None, reorder: bool = False
     ) -> "Cartcomm":
         """Ranks keep their order, and those beyond the grid get a null communicator."""
-        extents = [int(extent) for extent in np.atleast_1d(dims)]
-        if periods is None or isinstance(periods, bool):
+        extents = tuple(int(extent) for extent in np.atleast_1d(dims))
+        if np.ndim(periods) == 0:
             periods = [bool(periods)] * len(extents)
         size = math.prod(extents)
         if min(extents, default=1) < 1 or size > self.size or len(periods) != len(extents):
             raise ProgramError(
-                f"Create_cart got dims={extents} and periods={list(periods)}, "
+                f"Create_cart got dims={list(extents)} and periods={list(periods)}, "
                 f"which is not a grid of at most {self.size} ranks."
             )
-        self._synchronize(create_signature("Create_cart"))
-        if self.rank >= size:
-            return Cartcomm()
-        comm = self._derive(Cartcomm(), self._members[:size])
-        comm._extents, comm._periods = extents, [int(bool(period)) for period in periods]
+        comm = self._create_agreed(Cartcomm, "Create_cart", create_members(self._members[:size]))
+        comm._extents, comm._periods = extents, tuple(int(bool(period)) for period in periods)
         return comm
 
 
@@ -176,9 +383,6 @@ class Topocomm(Intracomm):
 
 class Cartcomm(Topocomm):
     """A grid of ranks in row-major order."""
-
-    _extents: list[int]
-    _periods: list[int]
 
     def Get_topology(self) -> int:
         return CART
@@ -218,11 +422,14 @@ class Cartcomm(Topocomm):
     def Sub(self, remain_dims: Sequence[bool]) -> "Cartcomm":
         if len(remain_dims) != len(self._extents):
             raise ProgramError(f"remain_dims={remain_dims} does not fit the grid {self._extents}.")
-        axes = [axis for axis, remains in enumerate(remain_dims) if remains]
-        origin = [0 if axis in axes else value for axis, value in enumerate(self.coords)]
-        comm = Cartcomm(self.Split(self._find_rank(origin), self.rank))
-        comm._extents = [self._extents[axis] for axis in axes]
-        comm._periods = [self._periods[axis] for axis in axes]
+        index = [
+            slice(None) if remains else coordinate
+            for remains, coordinate in zip(remain_dims, self.coords, strict=True)
+        ]
+        grid = convert_to_array(self._members).reshape(self._extents)
+        comm = self._create_agreed(Cartcomm, "Sub", create_members(np.ravel(grid[tuple(index)])))
+        comm._extents = tuple(compress(self._extents, remain_dims))
+        comm._periods = tuple(compress(self._periods, remain_dims))
         return comm
 
     def _find_rank(self, coords: Sequence[int]) -> int:
@@ -234,27 +441,13 @@ class Cartcomm(Topocomm):
         return rank
 
 
-def Compute_dims(nnodes: int, dims: int | Sequence[int]) -> list[int]:
-    """Replace the zeros in `dims` with the most even non-increasing factors of `nnodes`."""
-    extents = [0] * dims if isinstance(dims, int) else list(dims)
-    remaining, remainder = divmod(nnodes, math.prod(extent for extent in extents if extent))
-    candidates = _list_factorizations(remaining, extents.count(0), remaining)
-    if nnodes < 1 or remainder or not candidates:
-        raise ProgramError(f"nnodes={nnodes} cannot be arranged as dims={extents}.")
-    # The smallest spread wins, then the largest small factors.
-    factors = min(
-        candidates,
-        key=lambda items: (items[0] - items[-1] if items else 0, [-item for item in items[::-1]]),
-    )
-    return [extent or factors.pop(0) for extent in extents]
+def _compute_context(*parts: object) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(parts)) >> 2 << 1
 
 
-def _list_factorizations(product: int, count: int, limit: int) -> list[list[int]]:
-    if count == 0:
-        return [[]] if product == 1 else []
-    return [
-        [factor, *rest]
-        for factor in range(1, min(product, limit) + 1)
-        if product % factor == 0 and factor**count >= product
-        for rest in _list_factorizations(product // factor, count - 1, factor)
-    ]
+COMM_NULL = Comm().predefine("COMM_NULL")
+# `install_mpi4py` binds these two.
+COMM_WORLD = Intracomm().predefine("COMM_WORLD")
+COMM_SELF = Intracomm().predefine("COMM_SELF")
+COMM_WORLD.name = "MPI_COMM_WORLD"
+COMM_SELF.name = "MPI_COMM_SELF"

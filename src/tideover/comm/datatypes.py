@@ -1,53 +1,283 @@
-"""Basic datatypes, and mpi4py's buffer specifications."""
+"""Basic, pair and derived datatypes."""
 
-from itertools import accumulate
-from numbers import Integral
-from pickle import PickleBuffer
-from typing import Any
+import operator
+from collections.abc import Sequence
+from typing import Any, Self
 
 import numpy as np
-from numpy import ndarray  # Faster than an attribute of a module that defines __getattr__.
 
+from tideover.alignment import round_up
+from tideover.comm.handles import Handle
+from tideover.comm.layouts import EMPTY_LAYOUT, ByteOffsets, Layout, concatenate_layouts, create_run
 from tideover.comm.messages import ELEMENT_TYPE_NAMES
 from tideover.comm.unsupported import DATATYPE_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
 
+# The values of MPICH.
+ORDER_C, ORDER_FORTRAN = 56, 57
 
-class Datatype:
-    """A basic datatype. `element_type` is equal for types with the same representation."""
+# Besides NumPy's kinds of dtype, these say which predefined operations apply.
+RAW_KIND, PAIR_KIND, MIXED_KIND = "V", "P", "M"
+_UINT8 = np.dtype(np.uint8)
 
-    def __init__(self, name: str, typechar: str, is_raw: bool = False) -> None:
-        self.name = f"MPI_{name}"
-        self.typechar = typechar
-        self.dtype = np.dtype(typechar)
-        self.size = self.extent = self.dtype.itemsize
-        type_name = {"g": "longdouble", "G": "clongdouble"}.get(typechar, self.dtype.name)
-        self.element_type = ELEMENT_TYPE_NAMES.index("byte" if is_raw else type_name)
+
+class Datatype(Handle):
+    """The positions and the element type of the bytes of one item of a buffer.
+
+    Attributes:
+        dtype: The elements of the packed bytes, which reductions combine.
+        element_type: Equal for types whose elements have the same representation.
+        is_dense: Consecutive items are consecutive bytes, so a buffer needs no packing.
+    """
+
+    def __init__(self, datatype: "Datatype | None" = None) -> None:
+        """Create a null datatype, or a copy of `datatype`."""
+        self.name = ""
+        self._is_null = True
+        self._set_elements(_UINT8, MIXED_KIND, 1)
+        self._set_layout(EMPTY_LAYOUT, 0, 0)
+        if datatype is not None:
+            vars(self).update(vars(datatype), _predefined_name=None)
+
+    def _set_elements(self, dtype: np.dtype[Any], kind: str, alignment: int) -> None:
+        self.dtype, self.kind, self._alignment = dtype, kind, alignment
+        type_name = {"g": "longdouble", "G": "clongdouble"}.get(dtype.char, dtype.name)
+        is_opaque = kind in (RAW_KIND, PAIR_KIND, MIXED_KIND)
+        self.element_type = ELEMENT_TYPE_NAMES.index("byte" if is_opaque else type_name)
+
+    def _set_layout(self, layout: Layout, lb: int, ub: int) -> Self:
+        self.layout, self.size = layout, layout.byte_count
+        self.lb, self.ub, self.extent = lb, ub, ub - lb
+        self.is_dense = layout.is_one_run and not layout.offsets[0] and self.size == self.extent
+        return self
 
     def __repr__(self) -> str:
-        return self.name
+        return self.name or f"a derived datatype with size={self.size} and extent={self.extent}"
+
+    def __bool__(self) -> bool:
+        return not self._is_null
+
+    def __eq__(self, other: object) -> bool:
+        return self is other or (isinstance(other, Datatype) and not self and not other)
+
+    __hash__ = object.__hash__
 
     def Get_name(self) -> str:
         return self.name
+
+    def Set_name(self, name: str) -> None:
+        self.name = name
 
     def Get_size(self) -> int:
         return self.size
 
     def Get_extent(self) -> tuple[int, int]:
-        return 0, self.size
+        return self.lb, self.extent
 
-    def Commit(self) -> "Datatype":
+    def Get_true_extent(self) -> tuple[int, int]:
+        start, stop = self.layout.compute_bounds()
+        return start, stop - start
+
+    def Pack_size(self, count: int, comm: object) -> int:
+        return count * self.size
+
+    true_lb = property(lambda self: self.layout.compute_bounds()[0])
+    true_ub = property(lambda self: self.layout.compute_bounds()[1])
+    true_extent = property(lambda self: self.Get_true_extent()[1])
+    is_predefined = is_named = property(lambda self: self._predefined_name is not None)
+
+    @property
+    def typechar(self) -> str:
+        is_basic = self.is_predefined and self.kind not in (PAIR_KIND, MIXED_KIND)
+        return self.dtype.char if is_basic else "V"
+
+    @property
+    def typestr(self) -> str:
+        return f"V{self.extent}" if self.typechar == "V" else self.dtype.str[1:]
+
+    def tocode(self) -> str:
+        if self.typechar == "V":
+            raise ProgramError(f"Only a basic datatype has a type code, not {self!r}.")
+        return self.typechar
+
+    @classmethod
+    def fromcode(cls, code: str) -> "Datatype":
+        dtype = np.dtype(code)
+        if dtype.char not in DATATYPES_BY_TYPECHAR or not dtype.isnative:
+            raise ProgramError(f"No basic datatype has code={code!r}.")
+        return DATATYPES_BY_TYPECHAR[dtype.char]
+
+    def Commit(self) -> Self:
         return self
+
+    def Free(self) -> None:
+        """The datatype stays usable, since a rollback may return to a step before this call."""
+        if self.is_predefined:
+            raise ProgramError(f"The predefined datatype {self!r} cannot be freed.")
+        self._is_null = True
+
+    def free(self) -> None:
+        if not self.is_predefined:
+            self.Free()
+
+    def Dup(self) -> "Datatype":
+        return self._derive(self.layout, self.lb, self.ub)
+
+    def Create_resized(self, lb: int, extent: int) -> "Datatype":
+        return self._derive(self.layout, operator.index(lb), operator.index(lb + extent))
+
+    Create_dup = Dup
+    Resized = Create_resized
+
+    def Create_contiguous(self, count: int) -> "Datatype":
+        return self._repeat(count, self.extent)
+
+    def Create_vector(self, count: int, blocklength: int, stride: int) -> "Datatype":
+        return self.Create_hvector(count, blocklength, stride * self.extent)
+
+    def Create_hvector(self, count: int, blocklength: int, stride: int) -> "Datatype":
+        return self.Create_contiguous(blocklength)._repeat(count, stride)
+
+    def Create_indexed(
+        self, blocklengths: Sequence[int], displacements: Sequence[int]
+    ) -> "Datatype":
+        return self.Create_hindexed(blocklengths, [item * self.extent for item in displacements])
+
+    def Create_indexed_block(self, blocklength: int, displacements: Sequence[int]) -> "Datatype":
+        return self.Create_indexed([blocklength] * len(displacements), displacements)
+
+    def Create_hindexed_block(self, blocklength: int, displacements: Sequence[int]) -> "Datatype":
+        return self.Create_hindexed([blocklength] * len(displacements), displacements)
+
+    def Create_hindexed(
+        self, blocklengths: Sequence[int], displacements: Sequence[int]
+    ) -> "Datatype":
+        lengths, starts = np.array(blocklengths, np.int64), np.array(displacements, np.int64)
+        if lengths.shape != starts.shape or (lengths < 0).any():
+            raise ProgramError(
+                f"Expected one block length >= 0 per displacement, but got blocklengths={lengths} "
+                f"and {len(starts)} displacements."
+            )
+        first_items = np.cumsum(lengths) - lengths
+        origins = np.repeat(starts - first_items * self.extent, lengths)
+        return self._translate(origins + np.arange(lengths.sum()) * self.extent)
+
+    def Create_subarray(
+        self,
+        sizes: Sequence[int],
+        subsizes: Sequence[int],
+        starts: Sequence[int],
+        order: int = ORDER_C,
+    ) -> "Datatype":
+        axes = list(zip(sizes, subsizes, starts, strict=False))
+        if (
+            not len(sizes) == len(subsizes) == len(starts) > 0
+            or order not in (ORDER_C, ORDER_FORTRAN)
+            or not all(0 <= start <= start + subsize <= size for size, subsize, start in axes)
+        ):
+            raise ProgramError(
+                f"Create_subarray got sizes={sizes}, subsizes={subsizes}, starts={starts} and "
+                f"order={order}, which is not a part of an array in ORDER_C or ORDER_FORTRAN."
+            )
+        layout, stride, offset = self.layout, self.extent, 0
+        for size, subsize, start in reversed(axes) if order == ORDER_C else axes:
+            layout = layout.repeat(operator.index(subsize), stride)
+            offset += operator.index(start) * stride
+            stride *= operator.index(size)
+        return self._derive(layout.translate(np.array([offset])), 0, stride)
+
+    @classmethod
+    def Create_struct(
+        cls,
+        blocklengths: Sequence[int],
+        displacements: Sequence[int],
+        datatypes: Sequence["Datatype"],
+    ) -> "Datatype":
+        if not len(blocklengths) == len(displacements) == len(datatypes):
+            raise ProgramError(
+                f"Create_struct got {len(blocklengths)} blocklengths, {len(displacements)} "
+                f"displacements and {len(datatypes)} datatypes, but needs equal numbers."
+            )
+        fields = [
+            datatype.Create_contiguous(count)._translate(np.array([displacement], np.int64))
+            for count, displacement, datatype in zip(
+                blocklengths, displacements, datatypes, strict=True
+            )
+            if count
+        ] or [BYTE.Create_contiguous(0)]
+        lb, ub = min(field.lb for field in fields), max(field.ub for field in fields)
+        alignment = max(field._alignment for field in fields)
+        layout = concatenate_layouts([field.layout for field in fields])
+        struct = fields[0]._derive(layout, lb, lb + round_up(ub - lb, alignment))
+        if len({(field.dtype, field.kind) for field in fields}) > 1:
+            struct._set_elements(_UINT8, MIXED_KIND, alignment)
+        return struct
+
+    def _repeat(self, count: int, stride: int) -> "Datatype":
+        count, stride = operator.index(count), operator.index(stride)
+        if count < 0:
+            raise ProgramError(f"A datatype needs counts >= 0, but got count={count}.")
+        if not count or not (self.size or self.extent):
+            return self._derive(EMPTY_LAYOUT, 0, 0)
+        span = (count - 1) * stride
+        layout = self.layout.repeat(count, stride)
+        return self._derive(layout, self.lb + min(span, 0), self.ub + max(span, 0))
+
+    def _translate(self, displacements: ByteOffsets) -> "Datatype":
+        if not len(displacements):
+            return self._derive(EMPTY_LAYOUT, 0, 0)
+        lb, ub = self.lb + int(displacements.min()), self.ub + int(displacements.max())
+        return self._derive(self.layout.translate(displacements), lb, ub)
+
+    def _derive(self, layout: Layout, lb: int, ub: int) -> "Datatype":
+        datatype = object.__new__(Datatype)
+        vars(datatype).update(vars(self), name="", _predefined_name=None, _is_null=False)
+        return datatype._set_layout(layout, lb, ub)
+
+    def _save_value(self) -> dict[str, Any]:
+        run_bytes, offsets, axes = self.layout
+        type_codes = ",".join(self.dtype[field].char for field in self.dtype.names or ())
+        return {
+            "name": self.name,
+            "is_null": self._is_null,
+            "elements": (type_codes or self.dtype.char, self.kind, self._alignment),
+            "layout": (run_bytes, offsets.astype("<i8").tobytes(), axes),
+            "bounds": (self.lb, self.ub),
+        }
+
+    def _load_value(self, state: dict[str, Any]) -> None:
+        self.name, self._is_null = state["name"], state["is_null"]
+        type_codes, kind, alignment = state["elements"]
+        self._set_elements(np.dtype(type_codes), kind, alignment)
+        run_bytes, offsets, axes = state["layout"]
+        self._set_layout(Layout(run_bytes, np.frombuffer(offsets, "<i8"), axes), *state["bounds"])
 
 
 add_unsupported_methods(Datatype, DATATYPE_ALTERNATIVES)
+
+
+def _create_basic_datatype(name: str, typechar: str, kind: str | None = None) -> Datatype:
+    datatype, dtype = Datatype(), np.dtype(typechar)
+    datatype.name, datatype._is_null = f"MPI_{name}", False
+    datatype._set_elements(dtype, kind or dtype.kind, dtype.alignment)
+    return datatype._set_layout(create_run(dtype.itemsize), 0, dtype.itemsize).predefine(name)
+
+
+def _create_pair_datatype(name: str, typechar: str) -> Datatype:
+    """Return the C struct of a value and an int, for MAXLOC and MINLOC."""
+    types = [DATATYPES_BY_TYPECHAR[typechar], DATATYPES_BY_TYPECHAR["i"]]
+    datatype = Datatype.Create_struct([1, 1], [0, round_up(types[0].size, types[1].size)], types)
+    datatype.name = f"MPI_{name}"
+    datatype._set_elements(np.dtype(f"{typechar},i"), PAIR_KIND, datatype._alignment)
+    return datatype.predefine(name)
+
 
 # The first name of each NumPy type character is the one inferred from a buffer.
 _NAMES_BY_TYPECHAR = {
     "?": "C_BOOL BOOL CXX_BOOL",
     "b": "SIGNED_CHAR CHAR INT8_T SINT8_T INTEGER1 CHARACTER",
     "h": "SHORT SIGNED_SHORT INT16_T SINT16_T INTEGER2",
-    "i": "INT SIGNED_INT INT32_T SINT32_T INTEGER INTEGER4",
+    "i": "INT SIGNED_INT INT32_T SINT32_T INTEGER INTEGER4 F_INT",
     "l": "LONG SIGNED_LONG INT64_T SINT64_T INTEGER8 AINT OFFSET COUNT",
     "q": "LONG_LONG SIGNED_LONG_LONG",
     "B": "UNSIGNED_CHAR UINT8_T",
@@ -56,152 +286,33 @@ _NAMES_BY_TYPECHAR = {
     "L": "UNSIGNED_LONG UINT64_T",
     "Q": "UNSIGNED_LONG_LONG",
     "e": "FLOAT16_T REAL2",
-    "f": "FLOAT REAL REAL4",
-    "d": "DOUBLE DOUBLE_PRECISION REAL8",
+    "f": "FLOAT FLOAT32_T REAL REAL4 F_FLOAT",
+    "d": "DOUBLE FLOAT64_T DOUBLE_PRECISION REAL8 F_DOUBLE",
     "g": "LONG_DOUBLE",
-    "F": "C_FLOAT_COMPLEX C_COMPLEX COMPLEX F_COMPLEX COMPLEX8 CXX_FLOAT_COMPLEX",
+    "F": "C_FLOAT_COMPLEX C_COMPLEX COMPLEX F_COMPLEX F_FLOAT_COMPLEX COMPLEX8 CXX_FLOAT_COMPLEX",
     "D": "C_DOUBLE_COMPLEX DOUBLE_COMPLEX F_DOUBLE_COMPLEX COMPLEX16 CXX_DOUBLE_COMPLEX",
     "G": "C_LONG_DOUBLE_COMPLEX CXX_LONG_DOUBLE_COMPLEX",
 }
-BYTE = Datatype("BYTE", "B", is_raw=True)
-DATATYPES_BY_NAME = {"BYTE": BYTE} | {
-    name: Datatype(name, typechar)
+_PAIR_NAMES_BY_TYPECHAR = {
+    "h": "SHORT_INT",
+    "i": "INT_INT",
+    "l": "LONG_INT",
+    "f": "FLOAT_INT",
+    "d": "DOUBLE_INT",
+    "g": "LONG_DOUBLE_INT",
+}
+BYTE = _create_basic_datatype("BYTE", "B", RAW_KIND)
+DATATYPE_NULL = Datatype().predefine("DATATYPE_NULL")
+DATATYPES_BY_NAME = {"BYTE": BYTE, "DATATYPE_NULL": DATATYPE_NULL} | {
+    name: _create_basic_datatype(name, typechar)
     for typechar, names in _NAMES_BY_TYPECHAR.items()
     for name in names.split()
 }
 DATATYPES_BY_TYPECHAR = {
     typechar: DATATYPES_BY_NAME[names.split()[0]] for typechar, names in _NAMES_BY_TYPECHAR.items()
 }
-DOUBLE = DATATYPES_BY_NAME["DOUBLE"]
-# The keys are NumPy's canonical dtypes, which a lookup finds by identity. Comparing is slow.
-_DATATYPES_BY_DTYPE = {
-    np.dtype(datatype.dtype.name): datatype for datatype in reversed(DATATYPES_BY_TYPECHAR.values())
+DATATYPES_BY_NAME |= {
+    name: _create_pair_datatype(name, typechar)
+    for typechar, name in _PAIR_NAMES_BY_TYPECHAR.items()
 }
-
-
-class InPlaceType:
-    def __repr__(self) -> str:
-        return "MPI.IN_PLACE"
-
-
-IN_PLACE = InPlaceType()
-
-
-def parse_buffer(specification: Any, is_output: bool = False) -> tuple[memoryview, Datatype]:
-    """Return the bytes and the datatype of `buffer` or `[buffer, count, displacement, datatype]`.
-
-    Every item after the buffer is optional, and count and displacement may form a pair.
-    """
-    if type(specification) is ndarray:
-        try:
-            view = PickleBuffer(specification).raw()  # type: ignore[arg-type, unused-ignore]
-            if not (is_output and view.readonly):
-                return view, _DATATYPES_BY_DTYPE[specification.dtype]
-        except (BufferError, KeyError, ValueError):
-            pass  # The general path names the problem.
-    view, datatype, count, displacement = _split_specification(specification, is_output)
-    if displacement is None and isinstance(count, (list, tuple)):
-        count, displacement = count
-    if count is None:
-        count = _divide_evenly(view, datatype, 1) - (displacement or 0)
-    return _slice_items(view, datatype, count, displacement or 0), datatype
-
-
-def parse_blocks(
-    specification: Any, block_count: int, is_output: bool = False
-) -> tuple[list[memoryview], Datatype]:
-    """Return one block of equal size per rank. A count in `specification` is per block."""
-    view, datatype, count, first = _split_specification(specification, is_output)
-    if first is None and isinstance(count, (list, tuple)):
-        count, first = count
-    view = view[(first or 0) * datatype.size :]
-    if count is None:
-        count = _divide_evenly(view, datatype, block_count)
-    blocks = [_slice_items(view, datatype, count, index * count) for index in range(block_count)]
-    return blocks, datatype
-
-
-def parse_vector_blocks(
-    specification: Any, block_count: int, is_output: bool = False
-) -> tuple[list[memoryview], Datatype]:
-    """Return one block per rank of `[buffer, counts, displacements, datatype]`."""
-    view, datatype, counts, displacements = _split_specification(specification, is_output)
-    # As in mpi4py, a tuple in this position is (counts, displacements), and a list is counts.
-    if displacements is None and isinstance(counts, tuple) and len(counts) == 2:
-        counts, displacements = counts
-    if counts is None:
-        quotient, remainder = divmod(_divide_evenly(view, datatype, 1), block_count)
-        counts = [quotient + (index < remainder) for index in range(block_count)]
-    elif isinstance(counts, Integral):
-        counts = [counts] * block_count
-    if displacements is None:
-        displacements = [0, *accumulate(map(int, counts))][:-1]
-    elif isinstance(displacements, Integral):
-        displacements = [index * displacements for index in range(block_count)]
-    if len(counts) != block_count or len(displacements) != block_count:
-        raise ProgramError(
-            f"Expected {block_count} counts and displacements, one per rank, "
-            f"but got {len(counts)} counts and {len(displacements)} displacements."
-        )
-    pairs = zip(counts, displacements, strict=True)
-    return [_slice_items(view, datatype, count, first) for count, first in pairs], datatype
-
-
-def _split_specification(
-    specification: Any, is_output: bool
-) -> tuple[memoryview, Datatype, Any, Any]:
-    is_list = isinstance(specification, (list, tuple))
-    items = list(specification) if is_list else [specification]
-    if not 1 <= len(items) <= 4:
-        raise ProgramError(f"A buffer specification has 1 to 4 items, but got {len(items)}.")
-    datatype = None
-    if len(items) == 4 or (len(items) > 1 and isinstance(items[-1], (Datatype, str))):
-        datatype = items.pop()
-    buffer, count, displacement = (*items, None, None)[:3]
-    if buffer is None:
-        buffer = bytearray()
-    try:
-        view = PickleBuffer(buffer).raw()
-    except BufferError:
-        raise ProgramError(
-            f"The buffer with shape {memoryview(buffer).shape} is not contiguous. "
-            "Send numpy.ascontiguousarray(buffer), or receive into a contiguous array."
-        ) from None
-    except (TypeError, ValueError) as error:
-        raise ProgramError(
-            f"A value of type {type(buffer).__name__} is not a buffer ({error}). "
-            "Pass a NumPy array, or use the lowercase method for Python objects."
-        ) from None
-    if is_output and view.readonly:
-        raise ProgramError(f"The receive buffer of type {type(buffer).__name__} is read-only.")
-    if isinstance(datatype, str):
-        datatype = _find_datatype(np.dtype(datatype))
-    elif datatype is None:
-        datatype = _find_datatype(np.asarray(memoryview(buffer)).dtype)
-    return view, datatype, count, displacement
-
-
-def _find_datatype(dtype: np.dtype[Any]) -> Datatype:
-    if dtype.hasobject:
-        raise ProgramError(f"An array of dtype {dtype} is not a buffer. Use the lowercase method.")
-    return _DATATYPES_BY_DTYPE.get(dtype, BYTE)
-
-
-def _divide_evenly(view: memoryview, datatype: Datatype, block_count: int) -> int:
-    count, remainder = divmod(len(view), datatype.size * block_count)
-    if remainder:
-        raise ProgramError(
-            f"A buffer of {len(view)} bytes does not divide into {block_count} equal "
-            f"block(s) of {datatype.name} items of {datatype.size} bytes."
-        )
-    return count
-
-
-def _slice_items(view: memoryview, datatype: Datatype, count: int, first: int) -> memoryview:
-    start, size = int(first) * datatype.size, int(count) * datatype.size
-    if size < 0 or (size and not 0 <= start <= len(view) - size):
-        raise ProgramError(
-            f"count={count} and displacement={first} of {datatype.name} "
-            f"are outside the buffer of {len(view)} bytes."
-        )
-    return view[start : start + size]
+DATATYPES_BY_NAME["TWOINT"] = DATATYPES_BY_NAME["INT_INT"]

@@ -10,11 +10,15 @@ from itertools import compress
 from operator import ne
 from typing import Protocol
 
+from tideover.comm.creations import CreationRegistry
 from tideover.comm.links import STAGING_BUFFER_BYTES, Link, RingLink, SocketLink
 from tideover.comm.matching import Matcher
 from tideover.comm.messages import (
+    ACKNOWLEDGEMENT_CONTEXT,
     BETWEEN_STEPS,
     HEADER,
+    NO_SIGNATURE,
+    SIGNATURE,
     Envelope,
     Payload,
     Receive,
@@ -26,6 +30,7 @@ from tideover.comm.messages import (
 from tideover.comm.polling import PollingPolicy
 from tideover.comm.replay import Recorder, Replayer
 from tideover.comm.shared_memory import GroupChannels, fence_memory
+from tideover.comm.tasks import Task
 from tideover.errors import ProgramError
 
 BLOCKED_REPORT_SECONDS = 1.0
@@ -67,6 +72,7 @@ class Endpoint:
         self.group_size = group_size
         self.log: Recorder | Replayer | None = None
         self.is_replaying = False
+        self.creations = CreationRegistry()
         self._host = host
         self._control_descriptor = host.control_descriptor
         self._epoll = select.epoll()
@@ -76,9 +82,11 @@ class Endpoint:
         self._reset()
 
     def _reset(self) -> None:
-        self.matcher = Matcher(self.rank)
+        self.matcher = Matcher(self.rank, self._acknowledge)
         # Nonblocking receives that the program has not yet completed with a wait or a test.
         self.open_receives: set[Receive] = set()
+        self.open_tasks: set[Task] = set()
+        self.suspended_tasks: list[Task] = []
         self._sent_counts: defaultdict[int, int] = defaultdict(int)
         self._channels: GroupChannels | None = None
         self._doorbell = -1
@@ -130,6 +138,8 @@ class Endpoint:
 
     def detach(self) -> None:
         """Forget every message, receive, connection and counter, and the current step."""
+        for task in self.suspended_tasks:
+            task.cancel()
         for link in list(self._socket_links.values()):
             self._close_connection(link)
         for ring_link in self._ring_links:
@@ -179,11 +189,13 @@ class Endpoint:
     def end_step(self) -> None:
         """Flush queued sends, and check that the step left no message or receive behind."""
         matcher = self.matcher
-        if self.open_receives:
+        if self.open_receives or self.open_tasks:
+            operations: list[Receive | Task] = [*self.open_receives, *self.open_tasks]
             raise ProgramError(
                 f"Rank {self.rank} ended {describe_step(matcher.step)} while "
-                f"{min(receive.describe() for receive in self.open_receives)} was still posted. "
-                "Complete every receive with Wait or Test in the step that posts it."
+                f"{min(operation.describe() for operation in operations)} was still posted. "
+                "Complete every receive, synchronous send and nonblocking collective with Wait or "
+                "Test in the step that posts it."
             )
         while self._backlog:
             link = self._backlog.pop()
@@ -236,7 +248,7 @@ class Endpoint:
             self._backlog.add(link)
         return send
 
-    def wait(self, operation: Send | Receive) -> None:
+    def wait(self, operation: Send | Receive | Task) -> None:
         while not operation.is_complete:
             if not self.poll():
                 self.wait_for_progress(operation.describe)
@@ -246,7 +258,7 @@ class Endpoint:
         polling = self._polling
         polling.is_waiting = False
         link = self._receive_links.get(receive.source)
-        if link is not None and not self._backlog:
+        if link is not None and not (self._backlog or self.suspended_tasks):
             for _ in range(_DIRECT_POLL_COUNT):
                 has_moved = link.read()
                 if receive.is_complete:
@@ -284,7 +296,7 @@ class Endpoint:
         matcher = self.matcher
         link = self._receive_links.get(source)
         self._polling.is_waiting = False
-        # Collectives block, so no posted receive can compete: the matcher is not needed.
+        # No posted receive has the envelope of a blocking call: the matcher is not needed.
         if link is not None and buffer is None and not self._backlog:
             unexpected = matcher.unexpected[source]
             poll_count = 0
@@ -313,6 +325,8 @@ class Endpoint:
 
     def poll(self) -> bool:
         """Move the bytes that can move without blocking, and return whether any did."""
+        if self.suspended_tasks and self._resume_task():
+            return True
         has_moved = self._flush_backlog() if self._backlog else False
         positions = self._write_positions.tolist()
         if positions != self._seen_write_positions and self._read_rings(positions):
@@ -363,6 +377,18 @@ class Endpoint:
                 self._epoll.modify(connection, select.EPOLLIN)
         has_moved |= self._read_rings(self._write_positions.tolist())
         return self._handle_events(events) or has_moved
+
+    def _resume_task(self) -> bool:
+        for task in self.suspended_tasks:
+            if task.blocker.is_complete:
+                self.suspended_tasks.remove(task)
+                task.resume()
+                return True
+        return False
+
+    def _acknowledge(self, source: int, signature: bytes) -> None:
+        send_number = SIGNATURE.unpack(signature)[-1]
+        self.start_send(source, ACKNOWLEDGEMENT_CONTEXT, send_number, NO_SIGNATURE, b"")
 
     def _read_rings(self, positions: list[int]) -> bool:
         has_moved = False

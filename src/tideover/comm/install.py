@@ -4,14 +4,22 @@ import os
 import sys
 from importlib.machinery import ModuleSpec
 from importlib.util import module_from_spec
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 from typing import Any
 
-from tideover.comm import mpi
-from tideover.comm.communicator import SELF_CONTEXT, WORLD_CONTEXT, Comm, Intracomm
+from tideover.comm import dtlib, mpi
+from tideover.comm.communicator import (
+    COMM_SELF,
+    COMM_WORLD,
+    SELF_CONTEXT,
+    WORLD_CONTEXT,
+    Comm,
+    Intracomm,
+)
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.messages import SETUP_STEP
 from tideover.comm.shared_memory import GroupChannels
+from tideover.comm.unsupported import SUBMODULE_ALTERNATIVES, describe_unsupported
 from tideover.errors import ProgramError
 
 # The version of mpi4py whose API is implemented.
@@ -43,16 +51,32 @@ class _SerialHost:
         raise ProgramError(f"Deadlock: the only rank is blocked in {description}.")
 
 
+class _UnsupportedModuleFinder:
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        for names, alternative in SUBMODULE_ALTERNATIVES.items():
+            if name.startswith("mpi4py.") and name.removeprefix("mpi4py.") in names.split():
+                raise ImportError(describe_unsupported(name, alternative))
+
+
+def _create_module(name: str, /, **attributes: object) -> ModuleType:
+    module = module_from_spec(ModuleSpec(name, None, is_package=True))
+    vars(module).update(attributes | vars(module))
+    return module
+
+
 def install_mpi4py(endpoint: Endpoint) -> Comm:
     """Bind COMM_WORLD to `endpoint`, and make `import mpi4py` give this implementation."""
-    mpi.COMM_WORLD.bind(endpoint, range(endpoint.size), WORLD_CONTEXT)
-    mpi.COMM_SELF.bind(endpoint, [endpoint.rank], SELF_CONTEXT)
-    package = module_from_spec(ModuleSpec("mpi4py", None, is_package=True))
+    COMM_WORLD.bind(endpoint, range(endpoint.size), WORLD_CONTEXT)
+    COMM_SELF.bind(endpoint, range(endpoint.rank, endpoint.rank + 1), SELF_CONTEXT)
     options = _Options(initialize=True, threads=False, thread_level="funneled", finalize=None)
-    vars(package).update(MPI=mpi, rc=options, __version__=_MPI4PY_VERSION)
-    modules: dict[str, Any] = {"mpi4py": package, "mpi4py.MPI": mpi, "mpi4py.rc": options}
-    sys.modules.update(modules)
-    return mpi.COMM_WORLD
+    # mpi4py's pkl5 lifts a limit on the size of objects, which this implementation does not have.
+    pkl5 = _create_module("mpi4py.util.pkl5", **vars(mpi))
+    util = _create_module("mpi4py.util", dtlib=dtlib, pkl5=pkl5)
+    package = _create_module("mpi4py", MPI=mpi, rc=options, util=util, __version__=_MPI4PY_VERSION)
+    modules: dict[str, Any] = {"mpi4py.MPI": mpi, "mpi4py.rc": options, "mpi4py.util.dtlib": dtlib}
+    sys.modules.update(modules, **{module.__name__: module for module in (package, util, pkl5)})
+    sys.meta_path.insert(0, _UnsupportedModuleFinder())
+    return COMM_WORLD
 
 
 def create_serial_world() -> Comm:

@@ -1,7 +1,7 @@
 """Matches messages with receives in MPI's order, and checks the rules for steps."""
 
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain
 
 from tideover.comm.messages import (
@@ -22,8 +22,10 @@ _STEP_RULE = "Every message must be received in the step that sends it."
 class Matcher:
     """The posted receives and the unexpected messages of one rank, listed by source."""
 
-    def __init__(self, rank: int) -> None:
+    def __init__(self, rank: int, acknowledge: Callable[[int, bytes], None]) -> None:
+        """`acknowledge` gets the source and signature of each matched synchronous send."""
         self.rank = rank
+        self._acknowledge = acknowledge
         self.step = BETWEEN_STEPS
         self.matched_counts: defaultdict[int, int] = defaultdict(int)
         self.arrived_counts: defaultdict[int, int] = defaultdict(int)
@@ -81,6 +83,14 @@ class Matcher:
         self.unexpected_count += 1
         return message
 
+    def cancel(self, receive: Receive) -> bool:
+        """Withdraw `receive` unless a message has matched it. Return whether it is withdrawn."""
+        posted = self._posted[receive.source]
+        is_posted = receive in posted
+        if is_posted:
+            posted.remove(receive)
+        return is_posted
+
     def find_message(self, source: int, context: int, tag: int) -> Receive | None:
         """Return the oldest unexpected message of this step that a receive would match."""
         for message in self._list_messages() if source == ANY_SOURCE else self.unexpected[source]:
@@ -123,7 +133,9 @@ class Matcher:
 
     def _accept(self, receive: Receive, source: int, tag: int, size: int, signature: bytes) -> None:
         if signature != receive.signature:
-            raise self._create_mismatch_error(receive.signature, source, tag, signature)
+            if receive.signature != NO_SIGNATURE:
+                raise self._create_mismatch_error(receive.signature, source, tag, signature)
+            self._acknowledge(source, signature)
         if receive.buffer is not None and size > len(receive.buffer):
             raise ProgramError(
                 f"Message truncated: rank {self.rank} received {size} bytes "
@@ -168,6 +180,6 @@ class Matcher:
 
 
 def _describe_message(message: Receive) -> str:
-    if message.signature == NO_SIGNATURE:
+    if not message.context % 2:
         return f"a message ({describe_envelope(message.source, message.tag)}, bytes={message.size})"
     return f"the message of a {describe_call(message.signature)} call by rank {message.source}"

@@ -7,6 +7,7 @@ import numpy as np
 
 # Equal sequences of ranks have equal values: a range wherever they form one.
 Members = range | tuple[int, ...]
+EncodedMembers = tuple[int, int, int] | bytes
 
 
 def create_members(ranks: Sequence[int] | np.ndarray[Any, Any]) -> Members:
@@ -26,3 +27,17 @@ def convert_to_array(members: Sequence[int]) -> np.ndarray[Any, np.dtype[np.int6
     if isinstance(members, range):
         return np.arange(members.start, members.stop, members.step)
     return np.array(members, np.int64)
+
+
+def encode_members(members: Members) -> EncodedMembers:
+    """Return the first rank, the step and the count of a range, or else the ranks' bytes."""
+    if isinstance(members, range):
+        return members[0] if members else 0, members.step if len(members) > 1 else 1, len(members)
+    return np.array(members, "<i4").tobytes()
+
+
+def decode_members(encoded: EncodedMembers) -> Members:
+    if isinstance(encoded, bytes):
+        return tuple(np.frombuffer(encoded, "<i4").tolist())
+    first, step, count = encoded
+    return range(first, first + step * count, step)

@@ -17,6 +17,8 @@ BETWEEN_STEPS = -2
 
 # Step, context, tag, payload size, signature. A communicator's even context carries its
 # point-to-point messages. The next odd one carries its collectives, tagged by sequence number.
+# Context 0 carries the acknowledgements of synchronous sends.
+ACKNOWLEDGEMENT_CONTEXT = 0
 HEADER = struct.Struct("<qQqQ16s")
 
 # Call, element type, operation, root or peer, size in bytes. A negative field does not apply.
@@ -29,6 +31,7 @@ CALL_NAMES = (
     *("reduce", "Allreduce", "allreduce", "Reduce_scatter", "Scan", "scan", "Exscan", "exscan"),
     *("Gather", "Gatherv", "gather", "Scatter", "Scatterv", "scatter", "Allgather", "Allgatherv"),
     *("allgather", "Alltoall", "Alltoallv", "alltoall", "Split", "Dup", "Create_cart"),
+    *("Alltoallw", "Create", "Create_group", "Sub", "Ssend", "Cancel"),
 )
 CALL_CODES = {name: code for code, name in enumerate(CALL_NAMES, 1)}
 FIRST_COLLECTIVE_CODE = CALL_CODES["Barrier"]
@@ -125,6 +128,8 @@ class Receive:
         self.is_complete = False
 
     def describe(self) -> str:
+        if self.context == ACKNOWLEDGEMENT_CONTEXT:
+            return f"Ssend(dest={self.source}) waiting for a matching receive"
         if self.signature == NO_SIGNATURE:
             return f"Recv({describe_envelope(self.source, self.tag)})"
         return f"{describe_call(self.signature)} waiting for rank {self.source}"
@@ -142,7 +147,7 @@ class Send:
         self.is_complete = False
 
     def describe(self) -> str:
-        _, _, tag, _, signature = HEADER.unpack(self.envelope)
-        if signature == NO_SIGNATURE:
+        _, context, tag, _, signature = HEADER.unpack(self.envelope)
+        if not context % 2:
             return f"Send(dest={self.destination}, tag={tag})"
         return f"{describe_call(signature)} sending to rank {self.destination}"

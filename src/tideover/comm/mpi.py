@@ -4,25 +4,27 @@
 # ruff: noqa: F401
 
 import socket as _socket
+import threading as _threading
 import time as _time
 from typing import Any as _Any
 
 from tideover.comm import datatypes as _datatypes
 from tideover.comm import unsupported as _unsupported
+from tideover.comm.buffers import IN_PLACE, InPlaceType
 from tideover.comm.communicator import (
     CART,
-    CONGRUENT,
-    IDENT,
-    SIMILAR,
+    COMM_NULL,
+    COMM_SELF,
+    COMM_WORLD,
     TAG_UB,
-    UNEQUAL,
     Cartcomm,
     Comm,
-    Compute_dims,
     Intracomm,
     Topocomm,
 )
-from tideover.comm.datatypes import IN_PLACE, Datatype
+from tideover.comm.datatypes import ORDER_C, ORDER_FORTRAN, Datatype
+from tideover.comm.grids import Compute_dims
+from tideover.comm.groups import CONGRUENT, GROUP_EMPTY, GROUP_NULL, IDENT, SIMILAR, UNEQUAL, Group
 from tideover.comm.messages import ANY_SOURCE, ANY_TAG, PROC_NULL, UNDEFINED
 from tideover.comm.operations import (
     BAND,
@@ -39,25 +41,26 @@ from tideover.comm.operations import (
     SUM,
     Op,
 )
-from tideover.comm.requests import Prequest, Request, Status
+from tideover.comm.requests import Message, Prequest, Request, Status
 from tideover.errors import ProgramError as _ProgramError
 
 SUCCESS = 0
 THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED, THREAD_MULTIPLE = range(4)
-INFO_NULL = None
+VERSION, SUBVERSION = 3, 1
+ORDER_F = ORDER_FORTRAN
+GRAPH, DIST_GRAPH = 1, 3
+BSEND_OVERHEAD = 0
+INFO_NULL = INFO_ENV = BUFFER_AUTOMATIC = None
+ERRORS_RETURN, ERRORS_ABORT, ERRORS_ARE_FATAL = range(3)
 REQUEST_NULL = Request()
-COMM_NULL = Comm()
-# `install_mpi4py` binds these two.
-COMM_WORLD = Intracomm()
-COMM_SELF = Intracomm()
-COMM_WORLD.name = "MPI_COMM_WORLD"
-COMM_SELF.name = "MPI_COMM_SELF"
+MESSAGE_NULL = Message()
 
 Exception = _ProgramError
 Wtime = _time.perf_counter
 Get_processor_name = _socket.gethostname
 
 globals().update(_datatypes.DATATYPES_BY_NAME)
+globals().update(_unsupported.create_unsupported_classes())
 _typedict = _datatypes.DATATYPES_BY_TYPECHAR
 
 
@@ -77,6 +80,18 @@ def Query_thread() -> int:
     return THREAD_FUNNELED
 
 
+def Is_thread_main() -> bool:
+    return _threading.current_thread() is _threading.main_thread()
+
+
+def Attach_buffer(buf: _Any) -> None:
+    """A buffered send makes a copy of its own."""
+
+
+def Detach_buffer() -> None:
+    """See `Attach_buffer`."""
+
+
 def Finalize() -> None:
     """The runtime ends communication after the program has ended."""
 
@@ -90,11 +105,15 @@ def Is_finalized() -> bool:
 
 
 def Get_version() -> tuple[int, int]:
-    return 3, 1
+    return VERSION, SUBVERSION
 
 
 def Get_library_version() -> str:
     return "tideover"
+
+
+def get_vendor() -> tuple[str, tuple[int, int, int]]:
+    return "tideover", (VERSION, SUBVERSION, 0)
 
 
 def _handleof(comm: Comm) -> int:
@@ -103,8 +122,5 @@ def _handleof(comm: Comm) -> int:
 
 
 def __getattr__(name: str) -> _Any:
-    alternative = next(
-        (text for names, text in _unsupported.MODULE_ALTERNATIVES.items() if name in names.split()),
-        "the calls listed in docs/communication.md",
-    )
+    alternative = _unsupported.find_module_alternative(name)
     raise AttributeError(_unsupported.describe_unsupported(f"MPI.{name}", alternative))

@@ -9,9 +9,12 @@ from typing import Any
 
 import numpy as np
 
+from tideover.comm.buffers import parse_buffer
 from tideover.comm.collectives import Reduction
-from tideover.comm.datatypes import BYTE, Datatype
+from tideover.comm.datatypes import PAIR_KIND, Datatype
+from tideover.comm.layouts import unpack_view
 from tideover.comm.messages import OperationCode, Payload
+from tideover.comm.unsupported import OP_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
 
 Combine = Callable[[Any, Any], Any]
@@ -141,6 +144,14 @@ class Op:
 
     free = Free
 
+    def Reduce_local(self, inbuf: Any, inoutbuf: Any) -> None:
+        view, (output, datatype) = parse_buffer(inbuf)[0], parse_buffer(inoutbuf, True)
+        if len(view) != len(output):
+            raise ProgramError(f"inbuf has {len(view)} bytes, but inoutbuf has {len(output)}.")
+        left, right = (np.frombuffer(operand, datatype.dtype) for operand in (view, output))
+        right[:] = self.create_array_reduction(datatype, len(left)).combine(left, right)
+        unpack_view(output)
+
     def create_array_reduction(self, datatype: Datatype, count: int) -> Reduction:
         """Return the reduction of one-dimensional arrays of `count` items."""
         dtype = datatype.dtype
@@ -150,19 +161,37 @@ class Op:
             return [array] if len(array) == count else list(array.reshape(-1, count))
 
         def call_user_function(left: Any, right: Any) -> Any:
+            if not datatype.is_dense:
+                return _call_with_gaps(self._user_function, left, right, datatype)
             result = right.copy()
             self._user_function(left.view(np.uint8).data, result.view(np.uint8).data, datatype)
             return result
 
         if not self.is_predefined:
             return Reduction(call_user_function, _encode_arrays, decode)
-        kind = "V" if datatype is BYTE else dtype.kind
-        if self._combine_arrays is None or kind not in self._dtype_kinds:
+        if self._combine_arrays is None or datatype.kind not in self._dtype_kinds:
             raise ProgramError(
-                f"{self!r} is not defined for buffers of {datatype.name}. "
-                "Use another datatype, or the lowercase method for Python objects."
+                f"{self!r} is not defined for buffers of {datatype!r}. Use another datatype "
+                "(for MAXLOC and MINLOC, a pair such as DOUBLE_INT), Op.Create, or "
+                "the lowercase method for Python objects."
             )
         return Reduction(self._combine_arrays, _encode_arrays, decode)
+
+
+add_unsupported_methods(Op, OP_ALTERNATIVES)
+
+
+def _call_with_gaps(function: Any, left: Any, right: Any, datatype: Datatype) -> Any:
+    """Call a user's function on buffers that have the datatype's layout. Operands are packed."""
+    count = left.nbytes // datatype.size
+    size = max(count * datatype.extent, (count - 1) * datatype.extent + datatype.true_ub)
+    buffers = [np.zeros(size, np.uint8).data for _ in range(2)]
+    for buffer, operand in zip(buffers, (left, right), strict=True):
+        view = parse_buffer([buffer, count, datatype], True, False)[0]
+        view[:] = pickle.PickleBuffer(operand).raw()
+        unpack_view(view)
+    function(*buffers, datatype)
+    return np.frombuffer(parse_buffer([buffers[1], count, datatype])[0], datatype.dtype)
 
 
 def create_bytes_reduction(op: Op, datatype: Datatype, size: int) -> Reduction:
@@ -171,7 +200,7 @@ def create_bytes_reduction(op: Op, datatype: Datatype, size: int) -> Reduction:
     Such values need no encoding, which for small buffers costs more than the operation.
     """
     dtype = datatype.dtype
-    combine_arrays = op.create_array_reduction(datatype, size // datatype.size).combine
+    combine_arrays = op.create_array_reduction(datatype, size // dtype.itemsize).combine
 
     def combine(left: bytes, right: bytes) -> Any:
         return combine_arrays(np.frombuffer(left, dtype), np.frombuffer(right, dtype)).tobytes()
@@ -182,7 +211,7 @@ def create_bytes_reduction(op: Op, datatype: Datatype, size: int) -> Reduction:
         return [payload[start : start + size] for start in range(0, len(payload), size)]
 
     if op is SUM and dtype.kind in "iu":
-        return Reduction(_create_integer_sum(datatype.size, size), b"".join, decode)
+        return Reduction(_create_integer_sum(dtype.itemsize, size), b"".join, decode)
     if op is SUM and dtype == np.float64 and size == 8:
         return Reduction(_add_doubles, b"".join, decode)
     return Reduction(combine, b"".join, decode)
@@ -214,7 +243,9 @@ def _keep_dtype(function: np.ufunc) -> Combine:
     return lambda left, right: function(left, right).astype(left.dtype)
 
 
-def _select_location(is_better: Combine) -> Combine:
+def _create_location_operation(code: OperationCode, is_better: Combine) -> Op:
+    """Of two (value, index) pairs, the better value wins, and then the lower index."""
+
     def select(left: Any, right: Any) -> Any:
         (left_value, left_index), (right_value, right_index) = left, right
         if is_better(right_value, left_value) or (
@@ -223,7 +254,11 @@ def _select_location(is_better: Combine) -> Combine:
             return right_value, right_index
         return left_value, left_index
 
-    return select
+    def select_items(left: Any, right: Any) -> Any:
+        is_tie_won = (right["f0"] == left["f0"]) & (right["f1"] < left["f1"])
+        return np.where(is_better(right["f0"], left["f0"]) | is_tie_won, right, left)
+
+    return Op(code, select, select_items, PAIR_KIND)
 
 
 SUM = Op(OperationCode.SUM, operator.add, np.add, "iufc")
@@ -236,5 +271,5 @@ LXOR = Op(OperationCode.LXOR, lambda x, y: bool(x) != bool(y), _keep_dtype(np.lo
 BAND = Op(OperationCode.BAND, operator.and_, np.bitwise_and, "biuV")
 BOR = Op(OperationCode.BOR, operator.or_, np.bitwise_or, "biuV")
 BXOR = Op(OperationCode.BXOR, operator.xor, np.bitwise_xor, "biuV")
-MAXLOC = Op(OperationCode.MAXLOC, _select_location(operator.gt))
-MINLOC = Op(OperationCode.MINLOC, _select_location(operator.lt))
+MAXLOC = _create_location_operation(OperationCode.MAXLOC, operator.gt)
+MINLOC = _create_location_operation(OperationCode.MINLOC, operator.lt)

@@ -2,13 +2,18 @@
 
 import os
 import pickle
-from collections.abc import Sequence
+from collections.abc import Callable
+from functools import partial
+from itertools import count
 from typing import Any
 
+from tideover.comm.buffers import parse_buffer
 from tideover.comm.collectives import Collectives
-from tideover.comm.datatypes import parse_buffer
 from tideover.comm.endpoint import Endpoint
+from tideover.comm.layouts import StagingBuffer
+from tideover.comm.members import Members
 from tideover.comm.messages import (
+    ACKNOWLEDGEMENT_CONTEXT,
     ANY_SOURCE,
     ANY_TAG,
     NO_SIGNATURE,
@@ -20,18 +25,22 @@ from tideover.comm.messages import (
     describe_envelope,
 )
 from tideover.comm.operations import encode_object
-from tideover.comm.requests import Prequest, Request, Status
+from tideover.comm.requests import Message, Prequest, Request, Status, load_object, unpack_items
+from tideover.comm.tasks import Task
 from tideover.errors import ProgramError
 
 TAG_UPPER_BOUND = 2**31 - 1
+
+_synchronous_send_numbers = count()
 
 
 class PointToPoint:
     """A communicator holds no message state, so it stays valid across rollbacks and replay."""
 
     _endpoint: Endpoint
+    _owner: Endpoint  # The same, but it outlasts `Free`, as open requests do.
     _collectives: Collectives
-    _members: Sequence[int]  # The world rank of each rank.
+    _members: Members  # The world rank of each rank.
     _context: int
     rank: int
     size: int
@@ -59,14 +68,48 @@ class PointToPoint:
     Rsend = Send
     Irsend = Isend
 
+    def Ssend(self, buf: Any, dest: int, tag: int = 0) -> None:
+        self.Issend(buf, dest, tag).wait()
+
+    def ssend(self, obj: Any, dest: int, tag: int = 0) -> None:
+        self.issend(obj, dest, tag).wait()
+
+    def Issend(self, buf: Any, dest: int, tag: int = 0) -> Request:
+        if dest == PROC_NULL:
+            return Request(self)
+        return self._start_synchronous_send(parse_buffer(buf)[0], dest, tag)
+
+    def issend(self, obj: Any, dest: int, tag: int = 0) -> Request:
+        if dest == PROC_NULL:
+            return Request(self)
+        return self._start_synchronous_send(encode_object(obj), dest, tag)
+
+    def Bsend(self, buf: Any, dest: int, tag: int = 0) -> None:
+        if dest != PROC_NULL:
+            self._start_buffered_send(parse_buffer(buf)[0], dest, tag)
+
+    def Ibsend(self, buf: Any, dest: int, tag: int = 0) -> Request:
+        self.Bsend(buf, dest, tag)
+        return Request(self)
+
+    def bsend(self, obj: Any, dest: int, tag: int = 0) -> None:
+        self.isend(obj, dest, tag)
+
+    def ibsend(self, obj: Any, dest: int, tag: int = 0) -> Request:
+        self.bsend(obj, dest, tag)
+        return Request(self)
+
     def Recv(
         self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
     ) -> None:
         if source == PROC_NULL:
             Request(self).wait(status)
         else:
-            receive = self._start_receive(parse_buffer(buf, True)[0], source, tag)
+            view, datatype = parse_buffer(buf, True, False)
+            receive = self._start_receive(view, source, tag)
             self._finish_receive(receive, tag, status)
+            if not datatype.is_dense:
+                unpack_items(receive)
 
     def recv(
         self,
@@ -85,9 +128,10 @@ class PointToPoint:
     def Irecv(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Request:
         if source == PROC_NULL:
             return Request(self)
-        view = parse_buffer(buf, True)[0]
+        view, datatype = parse_buffer(buf, True, False)
         endpoint = self._endpoint
-        if not (0 <= source < self.size and 0 <= tag <= TAG_UPPER_BOUND and endpoint.log is None):
+        is_simple = endpoint.log is None and datatype.is_dense
+        if not (is_simple and 0 <= source < self.size and 0 <= tag <= TAG_UPPER_BOUND):
             return self._create_receive_request(view, source, tag)
         receive = Receive(self._members[source], self._context, tag, view, NO_SIGNATURE)
         endpoint.matcher.post(receive)
@@ -145,17 +189,26 @@ class PointToPoint:
         self.Sendrecv(copy, dest, sendtag, buf, source, recvtag, status)
 
     def Send_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
-        if dest == PROC_NULL:
-            return Prequest(lambda: Request(self))
-        view = parse_buffer(buf)[0]
-        return Prequest(lambda: Request(self, self._start_send(view, dest, tag)))
+        return self._create_persistent_send(
+            buf, dest, lambda view: Request(self, self._start_send(view, dest, tag))
+        )
 
     Rsend_init = Send_init
+
+    def Ssend_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
+        return self._create_persistent_send(
+            buf, dest, lambda view: self._start_synchronous_send(view, dest, tag)
+        )
+
+    def Bsend_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
+        return self._create_persistent_send(
+            buf, dest, lambda view: self._start_buffered_send(view, dest, tag)
+        )
 
     def Recv_init(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Prequest:
         if source == PROC_NULL:
             return Prequest(lambda: Request(self))
-        view = parse_buffer(buf, True)[0]
+        view = parse_buffer(buf, True, False)[0]
         return Prequest(lambda: self._create_receive_request(view, source, tag))
 
     def Probe(
@@ -171,7 +224,64 @@ class PointToPoint:
     probe = Probe
     iprobe = Iprobe
 
-    def _start_send(self, payload: Payload, dest: int, tag: int) -> "PendingSend":
+    def Mprobe(
+        self, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> Message | None:
+        return self._take_message("Probe", source, tag, status or Status())
+
+    def Improbe(
+        self, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> Message | None:
+        return self._take_message("Iprobe", source, tag, status or Status())
+
+    mprobe = Mprobe
+    improbe = Improbe
+
+    def _take_message(
+        self, call_name: str, source: int, tag: int, status: Status
+    ) -> Message | None:
+        if not self._probe(call_name, source, tag, status):
+            return None
+        return Message(self.irecv(None, status.source, status.tag))
+
+    def _create_persistent_send(
+        self, buf: Any, dest: int, start: Callable[[memoryview], Request]
+    ) -> Prequest:
+        if dest == PROC_NULL:
+            return Prequest(lambda: Request(self))
+        view = parse_buffer(buf)[0]
+        staging: object = view.obj
+        if not isinstance(staging, StagingBuffer):
+            return Prequest(partial(start, view))
+
+        def pack_and_start() -> Request:
+            staging.pack()
+            return start(view)
+
+        return Prequest(pack_and_start)
+
+    def _start_buffered_send(self, view: memoryview, dest: int, tag: int) -> Request:
+        self._start_send(memoryview(view.tobytes()), dest, tag)
+        return Request(self)
+
+    def _start_synchronous_send(self, payload: Payload, dest: int, tag: int) -> Request:
+        endpoint, number = self._endpoint, next(_synchronous_send_numbers)
+        send = self._start_send(payload, dest, tag, create_signature("Ssend", size=number))
+        task = Task(endpoint, "Issend")
+
+        def wait_for_match() -> None:
+            if not endpoint.is_replaying:
+                envelope = (0, ACKNOWLEDGEMENT_CONTEXT, number, NO_SIGNATURE)
+                task.receive_collective(self._members[dest], envelope)
+            if send is not None:
+                task.wait(send)
+
+        task.start(wait_for_match)
+        return Request(self, task)
+
+    def _start_send(
+        self, payload: Payload, dest: int, tag: int, mode: bytes = NO_SIGNATURE
+    ) -> "PendingSend":
         """Send a buffer's memoryview, or the bytes of a pickled object."""
         if not (0 <= dest < self.size and 0 <= tag <= TAG_UPPER_BOUND):
             raise self._create_envelope_error("dest", dest, tag)
@@ -185,7 +295,7 @@ class PointToPoint:
             endpoint.log.transfer_buffers(signature, self._context, tag)
             if endpoint.is_replaying:
                 return None
-        return endpoint.start_send(self._members[dest], self._context, tag, NO_SIGNATURE, payload)
+        return endpoint.start_send(self._members[dest], self._context, tag, mode, payload)
 
     def _start_receive(self, view: memoryview | None, source: int, tag: int) -> Receive:
         world_source = self._translate_source(source, tag)
@@ -205,10 +315,13 @@ class PointToPoint:
     def _create_receive_request(self, view: memoryview | None, source: int, tag: int) -> Request:
         receive = self._start_receive(view, source, tag)
         self._endpoint.open_receives.add(receive)
-        return Request(self, receive, tag, view is None)
+        if view is None:
+            return Request(self, receive, tag, load_object)
+        owner: object = view.obj
+        return Request(self, receive, tag, unpack_items if type(owner) is StagingBuffer else None)
 
     def _finish_receive(self, receive: Receive, tag: int, status: Status | None) -> None:
-        endpoint = self._endpoint
+        endpoint = self._owner
         if not (receive.is_complete or endpoint.is_replaying):
             endpoint.wait_for_receive(receive)
         if endpoint.log is not None:

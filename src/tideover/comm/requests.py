@@ -5,7 +5,9 @@ import pickle
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
-from tideover.comm.datatypes import BYTE, Datatype
+from tideover.comm.buffers import parse_buffer
+from tideover.comm.datatypes import BYTE, MIXED_KIND, PAIR_KIND, Datatype
+from tideover.comm.layouts import unpack_view
 from tideover.comm.messages import (
     ANY_SOURCE,
     ANY_TAG,
@@ -15,7 +17,15 @@ from tideover.comm.messages import (
     Send,
     create_signature,
 )
-from tideover.comm.unsupported import REQUEST_ALTERNATIVES, add_unsupported_methods
+from tideover.comm.tasks import Task
+from tideover.comm.unsupported import (
+    HANDLE_ALTERNATIVES,
+    REQUEST_ALTERNATIVES,
+    STATUS_ALTERNATIVES,
+    UnsupportedCallError,
+    add_unsupported_methods,
+    describe_unsupported,
+)
 from tideover.errors import ProgramError
 
 if TYPE_CHECKING:
@@ -25,14 +35,17 @@ if TYPE_CHECKING:
 class Status:
     """The source, tag and size in bytes (`count`) of a message."""
 
-    def __init__(self) -> None:
+    def __init__(self, status: "Status | None" = None) -> None:
         self.error = 0
         self.update(ANY_SOURCE, ANY_TAG, 0)
+        if status is not None:
+            vars(self).update(vars(status))
 
     def update(self, source: int, tag: int, count: int) -> None:
         self.source = source
         self.tag = tag
         self.count = count
+        self.cancelled = False
 
     def Get_source(self) -> int:
         return self.source
@@ -44,38 +57,62 @@ class Status:
         return self.error
 
     def Get_count(self, datatype: Datatype = BYTE) -> int:
-        count, remainder = divmod(self.count, datatype.size)
+        count, remainder = divmod(self.count, max(datatype.size, 1))
         return UNDEFINED if remainder else count
 
-    Get_elements = Get_count
+    def Get_elements(self, datatype: Datatype) -> int:
+        if datatype.kind in (MIXED_KIND, PAIR_KIND):
+            call = "Status.Get_elements with several element types"
+            raise UnsupportedCallError(describe_unsupported(call, "Get_count"))
+        count, remainder = divmod(self.count, datatype.dtype.itemsize)
+        return UNDEFINED if remainder else count
 
     def Is_cancelled(self) -> bool:
-        return False
+        return self.cancelled
 
+
+add_unsupported_methods(Status, STATUS_ALTERNATIVES)
 
 Statuses = list[Status] | None
+
+
+def load_object(receive: Receive) -> Any:
+    return pickle.loads(receive.buffer)
+
+
+def unpack_items(receive: Receive) -> None:
+    unpack_view(receive.buffer, receive.size)
+
+
+class _Cancelled:
+    """The operation of a request whose receive was withdrawn."""
+
+    is_complete = True
+
+    def describe(self) -> str:
+        return "a cancelled receive"
 
 
 class Request:
     """A nonblocking operation. It is active while `_comm` is set.
 
     `_operation` is None if there is nothing to wait for: the send is complete or discarded, or the
-    peer is PROC_NULL.
+    peer is PROC_NULL. `_convert` turns a complete receive into the result.
     """
 
-    __slots__ = ("_comm", "_is_object", "_operation", "_tag")
+    __slots__ = ("_comm", "_convert", "_operation", "_tag")
 
     def __init__(
         self,
         comm: "PointToPoint | None" = None,
-        operation: Send | Receive | None = None,
+        operation: Send | Receive | Task | _Cancelled | None = None,
         tag: int = 0,
-        is_object: bool = False,
+        convert: Callable[[Receive], Any] | None = None,
     ) -> None:
         self._comm = comm
         self._operation = operation
         self._tag = tag
-        self._is_object = is_object
+        self._convert = convert
 
     def __bool__(self) -> bool:
         return self._comm is not None
@@ -87,13 +124,20 @@ class Request:
         comm, operation = self._comm, self._operation
         self._comm = self._operation = None
         if comm is not None and type(operation) is Receive:
-            comm._endpoint.open_receives.discard(operation)
+            comm._owner.open_receives.discard(operation)
             comm._finish_receive(operation, self._tag, status)
-            return pickle.loads(operation.buffer) if self._is_object else None
-        if comm is not None and operation is not None:
-            comm._endpoint.wait(operation)
+            return None if self._convert is None else self._convert(operation)
+        if comm is not None and type(operation) is Send:
+            comm._owner.wait(operation)
+        elif comm is not None and type(operation) is Task:
+            comm._owner.open_tasks.discard(operation)
+            comm._owner.wait(operation)
+            if (finish := operation.finish) is not None:
+                operation.finish = None  # It refers to the task.
+                finish()
         if status is not None:
             status.update(ANY_SOURCE if comm is None else PROC_NULL, ANY_TAG, 0)
+            status.cancelled = type(operation) is _Cancelled
         return None
 
     def Wait(self, status: Status | None = None) -> bool:
@@ -104,7 +148,8 @@ class Request:
             status is None
             and comm is not None
             and type(operation) is Receive
-            and (endpoint := comm._endpoint).log is None
+            and self._convert is None
+            and (endpoint := comm._owner).log is None
         ):
             self._comm = self._operation = None
             endpoint.open_receives.discard(operation)
@@ -122,17 +167,37 @@ class Request:
     def Test(self, status: Status | None = None) -> bool:
         return self.test(status)[0]
 
+    def Cancel(self) -> None:
+        """Withdraw a receive that no message has matched. Any other operation completes."""
+        if self._comm is None or type(self._operation) is not Receive:
+            return
+        endpoint = self._comm._owner
+        is_cancelled = not endpoint.is_replaying and endpoint.matcher.cancel(self._operation)
+        if endpoint.log is not None:
+            is_cancelled = endpoint.log.transfer_object(create_signature("Cancel"), 0, is_cancelled)
+        if is_cancelled:
+            endpoint.open_receives.discard(self._operation)
+            self._operation = _Cancelled()
+
+    cancel = Cancel
+
     def Free(self) -> None:
         """Give up a send, which still completes by the end of the step."""
-        if self._is_receiving():
-            raise ProgramError("An active receive cannot be freed. Complete it with Wait or Test.")
+        if self._is_open():
+            raise ProgramError(
+                "An active receive, synchronous send or collective cannot be freed. "
+                "Complete it with Wait or Test."
+            )
         self._comm = self._operation = None
 
     free = Free
 
-    def _is_receiving(self) -> bool:
-        # False for a receive that a rollback has cancelled.
-        return self._comm is not None and self._operation in self._comm._endpoint.open_receives
+    def _is_open(self) -> bool:
+        """Return whether the operation must be completed. A rollback ends that."""
+        if self._comm is None:
+            return False
+        endpoint = self._comm._owner
+        return self._operation in endpoint.open_receives or self._operation in endpoint.open_tasks
 
     @classmethod
     def waitall(cls, requests: Sequence["Request"], statuses: Statuses = None) -> list[Any]:
@@ -216,10 +281,11 @@ class Prequest(Request):
     def Start(self) -> None:
         if self._start is None:
             raise ProgramError("Start was called on a persistent request that has been freed.")
-        if self._is_receiving():
-            raise ProgramError("Start was called on an active receive. Call Wait or Test first.")
+        if self._is_open():
+            raise ProgramError("Start was called on an active request. Call Wait or Test first.")
         request = self._start()
         self._comm, self._operation, self._tag = request._comm, request._operation, request._tag
+        self._convert = request._convert
 
     @classmethod
     def Startall(cls, requests: Sequence["Prequest"]) -> None:
@@ -233,6 +299,68 @@ class Prequest(Request):
     free = Free
 
 
+class Message:
+    """A message that a matched probe has taken. It is an open receive of bytes."""
+
+    def __init__(self, request: Request | None = None) -> None:
+        self._request = request
+
+    def __bool__(self) -> bool:
+        return self._request is not None
+
+    def __eq__(self, other: object) -> bool:
+        return self is other or (isinstance(other, Message) and not self and not other)
+
+    @classmethod
+    def Probe(
+        cls, comm: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> Any:
+        return comm.Mprobe(source, tag, status)
+
+    @classmethod
+    def Iprobe(
+        cls, comm: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
+    ) -> Any:
+        return comm.Improbe(source, tag, status)
+
+    probe = Probe
+    iprobe = Iprobe
+
+    def free(self) -> None:
+        """As in mpi4py, a message that is not received stays valid."""
+
+    def irecv(self) -> Request:
+        request, self._request = self._request, None
+        if request is None:
+            raise ProgramError("The message is MESSAGE_NULL or has been received.")
+        return request
+
+    def recv(self, status: Status | None = None) -> Any:
+        return self.irecv().wait(status)
+
+    def Irecv(self, buf: Any) -> Request:
+        view = parse_buffer(buf, True, False)[0]
+
+        def copy_payload(receive: Receive) -> None:
+            if receive.size > len(view):
+                raise ProgramError(
+                    f"Message truncated: it has {receive.size} bytes, "
+                    f"but the receive buffer holds {len(view)} bytes."
+                )
+            view[: receive.size], receive.buffer = receive.buffer, view
+            unpack_items(receive)
+
+        request = self.irecv()
+        request._convert = copy_payload
+        return request
+
+    def Recv(self, buf: Any, status: Status | None = None) -> None:
+        self.Irecv(buf).wait(status)
+
+
+add_unsupported_methods(Message, HANDLE_ALTERNATIVES)
+
+
 def _find_complete(requests: Sequence[Request], call_name: str) -> list[int] | None:
     """Return the indices of the complete active requests, or None if a test is unsuccessful.
 
@@ -241,7 +369,7 @@ def _find_complete(requests: Sequence[Request], call_name: str) -> list[int] | N
     comm = next((request._comm for request in requests if request._comm is not None), None)
     if comm is None:
         return []
-    endpoint = comm._endpoint
+    endpoint = comm._owner
     active = {
         index: request._operation
         for index, request in enumerate(requests)

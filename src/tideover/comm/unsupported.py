@@ -1,5 +1,6 @@
 """The parts of mpi4py that are not implemented, each with its alternative."""
 
+import re
 from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
@@ -7,47 +8,95 @@ from tideover.errors import ProgramError
 
 _MESSAGES = "Send and Recv, or a collective"
 _FILES = "one file per rank in job.output_directory"
-_PACKING = "a contiguous copy (numpy.ascontiguousarray) with a basic datatype"
-_HANDLES = "this module's Python API; a native library cannot use these communicators"
+_NATIVE = "this module's Python API; a native library cannot use these objects"
+_DICTIONARY = "a Python dictionary"
+_FIXED_RANKS = "a fixed number of ranks and Split"
+_EXCEPTIONS = "Python's exceptions"
+_GRAPHS = "Create_cart or Dup, with Isend and Irecv"
+_NEIGHBOURS = "Shift, with Isend and Irecv"
+_NEIGHBOUR_CALLS = " ".join(
+    f"Neighbor_{name} Ineighbor_{name} Neighbor_{name}_init"
+    for name in ("allgather", "allgatherv", "alltoall", "alltoallv", "alltoallw")
+)
+_CONSTRUCTOR_ARGUMENTS = "the arguments that the program gave to the datatype's constructor"
 
-COMM_ALTERNATIVES = {
-    "Ssend Bsend ssend bsend": "Send or send, with a reply if the sender must wait",
-    "Issend Ibsend issend ibsend": "Isend or isend",
-    "Ssend_init Bsend_init Psend_init Precv_init": "Send_init and Recv_init",
+# In mpi4py these are properties, so reading one fails.
+_PROPERTY_NAMES = {
+    *("handle", "info", "combiner", "envelope", "contents"),
+    *("degrees", "indegree", "outdegree", "inedges", "outedges", "inoutedges"),
+}
+
+HANDLE_ALTERNATIVES = {"handle fromhandle py2f f2py toint fromint": _NATIVE}
+COMM_ALTERNATIVES = HANDLE_ALTERNATIVES | {
+    "Psend_init Precv_init": "Send_init and Recv_init",
     "Isendrecv Isendrecv_replace": "Irecv and Isend",
-    "Mprobe Improbe mprobe improbe": "Probe or Iprobe, then Recv with the status's source and tag",
-    "Ibarrier Ibcast Ireduce Iallreduce Igather Igatherv Iscatter Iscatterv Iallgather "
-    "Iallgatherv Ialltoall Ialltoallv Ialltoallw Iscan Iexscan Ireduce_scatter "
-    "Ireduce_scatter_block Idup Barrier_init Bcast_init Reduce_init Allreduce_init Gather_init "
-    "Scatter_init Allgather_init Alltoall_init": "the blocking form of the call",
-    "Alltoallw": "Alltoallv",
-    "Neighbor_allgather Neighbor_allgatherv Neighbor_alltoall Neighbor_alltoallv "
-    "Neighbor_alltoallw neighbor_allgather neighbor_alltoall": "Shift and Sendrecv",
-    "Get_group Create Create_group Create_intercomm": "Split",
+    "Attach_buffer Detach_buffer Flush_buffer Iflush_buffer": "Bsend, which needs no buffer",
+    f"{_NEIGHBOUR_CALLS} neighbor_allgather neighbor_alltoall": _NEIGHBOURS,
+    "degrees indegree outdegree inedges outedges inoutedges": "Shift",
+    "Create_intercomm": "Split or Create",
+    "Create_from_group": "Create_group",
+    "Idup_with_info": "Idup",
     "Split_type": "Split with a color computed from the rank, since ranks move between nodes",
-    "Create_graph Create_dist_graph Create_dist_graph_adjacent": "Create_cart or Dup",
-    "Spawn Spawn_multiple Accept Connect": "a fixed number of ranks and Split",
-    "Set_attr Delete_attr Create_keyval": "a Python dictionary",
-    "py2f f2py toint": _HANDLES,
+    "Create_graph Create_dist_graph Create_dist_graph_adjacent Cart_map Graph_map": _GRAPHS,
+    "Spawn Spawn_multiple Accept Connect Disconnect Join": _FIXED_RANKS,
+    "Set_attr Delete_attr Create_keyval Free_keyval Set_info Get_info info": _DICTIONARY,
+    "Create_errhandler Get_errhandler Call_errhandler": _EXCEPTIONS,
+    "Revoke Is_revoked Get_failed Ack_failed Agree Iagree Shrink Ishrink": (
+        "job.run, which recovers from lost ranks by itself"
+    ),
 }
-REQUEST_ALTERNATIVES = {
-    "Cancel cancel": "Iprobe before posting a receive that may stay unmatched",
-    "Get_status get_status": "Test",
+REQUEST_ALTERNATIVES = HANDLE_ALTERNATIVES | {
+    "Get_status Get_status_any Get_status_all Get_status_some "
+    "get_status get_status_any get_status_all get_status_some": "Test and its variants",
+    "Pready Pready_range Pready_list Parrived": "Send_init and Recv_init",
 }
-DATATYPE_ALTERNATIVES = {
-    "Create_contiguous Create_vector Create_hvector Create_indexed Create_hindexed "
-    "Create_indexed_block Create_subarray Create_darray Create_struct Create_resized "
-    "Pack Unpack": _PACKING,
+STATUS_ALTERNATIVES = {
+    "Set_source Set_tag Set_error Set_elements Set_cancelled": "assignment to its attributes",
+    "tomemory py2f f2py": _NATIVE,
 }
-MODULE_ALTERNATIVES = {
+OP_ALTERNATIVES = HANDLE_ALTERNATIVES
+GROUP_ALTERNATIVES = HANDLE_ALTERNATIVES | {"Create_from_session_pset": "Comm.Get_group"}
+DATATYPE_ALTERNATIVES = HANDLE_ALTERNATIVES | {
+    "Create_darray": "Create_subarray or Create_indexed",
+    "Pack Unpack Pack_external Unpack_external Pack_external_size": (
+        "a derived datatype, or numpy.concatenate"
+    ),
+    "Get_envelope Get_contents decode combiner envelope contents": _CONSTRUCTOR_ARGUMENTS,
+    "Match_size Create_f90_integer Create_f90_real Create_f90_complex": "Datatype.fromcode",
+    "Get_value_index": "a pair such as DOUBLE_INT",
+    "Get_attr Set_attr Delete_attr Create_keyval Free_keyval": _DICTIONARY,
+}
+# These classes exist, for annotations and `isinstance`, but cannot be used.
+CLASS_ALTERNATIVES = {
     "File": _FILES,
-    "Win Alloc_mem": _MESSAGES,
-    "Group Intercomm Graphcomm Distgraphcomm": "Comm.Split or Comm.Create_cart",
-    "Message": "Comm.Probe and Comm.Recv",
+    "Win": _MESSAGES,
+    "Intercomm": "Comm.Split or Comm.Create",
+    "Graphcomm Distgraphcomm": _GRAPHS,
     "Session": "COMM_WORLD",
-    "Attach_buffer Detach_buffer": "Isend",
-    "DOUBLE_INT FLOAT_INT LONG_INT TWOINT": "allreduce((value, index), op=MAXLOC)",
-    "_addressof _sizeof": _HANDLES,
+    "Info": "INFO_NULL, since hints have no effect",
+    "Errhandler": _EXCEPTIONS,
+    "Grequest": "concurrent.futures",
+    "buffer memory": "memoryview or a NumPy array",
+}
+# By a pattern of names. The first match applies.
+MODULE_ALTERNATIVES = {
+    "MODE_NO.* WIN_.* LOCK_.* REPLACE NO_OP": _MESSAGES,
+    "MODE_.* SEEK_.* DISP.* FILE_NULL Register_datarep": _FILES,
+    "Alloc_mem Free_mem": "numpy.empty",
+    "BOTTOM Get_address Aint_.*": "displacements from the start of one array",
+    "COMM_TYPE_.*": "Comm.Split with a color computed from the rank",
+    "COMBINER_.*": _CONSTRUCTOR_ARGUMENTS,
+    "DISTRIBUTE_.*": "Datatype.Create_subarray or Create_indexed",
+    "ERR_.* .*_error_.*": _EXCEPTIONS,
+    ".*_port .*_name ROOT APPNUM UNIVERSE_SIZE": _FIXED_RANKS,
+    ".*ickle": "pickle.dumps, and send the bytes",
+    "_addressof _sizeof __pyx_capi__": _NATIVE,
+    ".*": "the calls listed in docs/communication.md",
+}
+SUBMODULE_ALTERNATIVES = {
+    "futures util.pool": "scatter and gather inside a step",
+    "util.sync": _MESSAGES,
+    "run bench": "`tideover run`",
 }
 
 
@@ -64,7 +113,37 @@ def add_unsupported_methods(target: type, alternatives: Mapping[str, str]) -> No
     for names, alternative in alternatives.items():
         for name in names.split():
             message = describe_unsupported(f"{target.__name__}.{name}", alternative)
-            setattr(target, name, _create_raising_method(message))
+            method = _create_raising_method(message)
+            setattr(target, name, property(method) if name in _PROPERTY_NAMES else method)
+
+
+def find_module_alternative(name: str) -> str:
+    return next(
+        alternative
+        for patterns, alternative in MODULE_ALTERNATIVES.items()
+        if any(re.fullmatch(pattern, name) for pattern in patterns.split())
+    )
+
+
+class UnsupportedClass(type):
+    """The type of a class whose construction and attributes fail."""
+
+    alternative: str
+
+    def __call__(cls, *args: Any, **kwargs: Any) -> NoReturn:
+        raise UnsupportedCallError(describe_unsupported(f"MPI.{cls.__name__}", cls.alternative))
+
+    def __getattr__(cls, name: str) -> NoReturn:
+        message = describe_unsupported(f"MPI.{cls.__name__}.{name}", cls.alternative)
+        raise AttributeError(message) if name.startswith("_") else UnsupportedCallError(message)
+
+
+def create_unsupported_classes() -> dict[str, type]:
+    return {
+        name: UnsupportedClass(name, (), {"alternative": alternative})
+        for names, alternative in CLASS_ALTERNATIVES.items()
+        for name in names.split()
+    }
 
 
 def _create_raising_method(message: str) -> Callable[..., NoReturn]:

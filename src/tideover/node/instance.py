@@ -354,7 +354,7 @@ class Instance:
             self._has_failed = True
             self.flush_lines()
             if failure.kind == "mismatch":
-                message = f"could not replay the program's set-up: {failure.message}"
+                message = f"could not replay earlier communication calls: {failure.message}"
                 self._context.record(history.Problem(message=message))
             self._submit(events.InstanceFailed(self.instance_id, failure))
 

@@ -34,7 +34,10 @@ class FirstStep(msgspec.Struct, frozen=True):
 
 
 class PieceHeader(msgspec.Struct, frozen=True):
-    """`partial_line` is standard output that had no line end yet."""
+    """`partial_line` is standard output that had no line end yet.
+
+    `communicators` lists the communicators that exist at `step`; see `comm.creations`.
+    """
 
     label: PieceLabel
     step: int
@@ -43,6 +46,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     output_bytes: int
     state_bytes: int
     first_step: FirstStep | None
+    communicators: bytes = b""
 
 
 class Section(Protocol):
@@ -68,10 +72,18 @@ class PieceWriter:
         partial_line: bytes = b"",
         global_generators: bytes = b"",
         first_step: FirstStep | None = None,
+        communicators: bytes = b"",
     ) -> None:
         state_bytes = state.byte_count if state else 0
         header = PieceHeader(
-            label, step, partial_line, global_generators, output.byte_count, state_bytes, first_step
+            label,
+            step,
+            partial_line,
+            global_generators,
+            output.byte_count,
+            state_bytes,
+            first_step,
+            communicators,
         )
         self._trailer = encode_trailer(header)
         self._output, self._state = output, state

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import NoReturn
 
+from tideover.comm.creations import RelaunchRequiredError
 from tideover.comm.install import install_mpi4py
 from tideover.comm.messages import SETUP_STEP
 from tideover.comm.shared_memory import fence_memory
@@ -79,10 +80,15 @@ class ProtectedJob(Job):
         if isinstance(error, DivergenceError):
             advice = "If the difference is harmless, resume with --ignore-divergence"
             self._link.send(messages.Failed("divergence", f"{error}. {advice}"))
+        elif isinstance(error, RelaunchRequiredError):
+            self._link.send(
+                messages.Failed("mismatch", f"rank {self._specification.rank}: {error}")
+            )
         elif self._specification.replay_bytes is not None and step < 1:
             self._link.send(messages.Failed("mismatch", message))
         else:
-            self._link.send(messages.Failed("error", message))
+            note = self._link.endpoint.creations.describe_outside_comms()
+            self._link.send(messages.Failed("error", message + note))
         os._exit(1)
 
     def _prepare_pages(self, array: Array, step: int) -> None:

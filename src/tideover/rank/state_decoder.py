@@ -9,7 +9,7 @@ import numpy as np
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank import state_format as form
 from tideover.rank.state_arrays import ArrayRestorer
-from tideover.rank.state_encoder import Mode, StateEncoder, find_class
+from tideover.rank.state_encoder import Mode, StateEncoder, find_class, is_handle_class
 from tideover.rank.state_format import NO_LABEL, Array, Value
 from tideover.rank.state_origins import StateOrigins
 
@@ -110,6 +110,8 @@ class StateDecoder:
             return state
         if node.label == NO_LABEL:
             kind = find_class(importlib.import_module(node.module_name), node.class_name)
+            if kind is not None and is_handle_class(kind):
+                return kind.from_state_dict(state)
             if kind is not None:
                 created = object.__new__(kind)
                 vars(created).update(attributes)

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from tideover.comm.handles import Handle
 from tideover.errors import ProgramError
 from tideover.rank import state_format as form
 from tideover.rank.state_format import NO_LABEL, Array, Value
@@ -59,6 +60,11 @@ def has_state_dict(value: object) -> bool:
     return callable(getattr(value, "state_dict", None)) and callable(
         getattr(value, "load_state_dict", None)
     )
+
+
+def is_handle_class(kind: type) -> bool:
+    """Return whether `kind` is an MPI class, whose state dict is enough to create an object."""
+    return issubclass(kind, Handle) and kind.__module__.startswith("tideover.")
 
 
 def find_class(module: object, class_name: str) -> Any:
@@ -272,7 +278,7 @@ class StateEncoder:
             raise
         encoded_state = self._encode_part(state, "state", path_hash)
         attributes = None
-        if label == NO_LABEL:
+        if label == NO_LABEL and not is_handle_class(kind):
             advice = "put the object into the state in set-up or in step 0"
             is_plain_class = kind.__new__ is object.__new__ and not any(
                 getattr(parent, "__slots__", ()) for parent in kind.__mro__

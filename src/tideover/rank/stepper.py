@@ -131,6 +131,7 @@ class Stepper:
             self.marker.partial_line,
             save_global_generators(),
             self._first_step,
+            self._endpoint.creations.save(self.specification.job_id, self.specification.launch_id),
         )
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
@@ -142,7 +143,10 @@ class Stepper:
         self._compare_first_step(piece.header.first_step)
         self.marker.abort_step(self.step)
         restore_output(self.specification, self._link, OutputSection(piece.output))
+        creations = self._endpoint.creations
+        creations.begin_restore(piece.header.communicators, self.specification.job_id)
         restore_state(self._state, piece.state, self._origins)
+        creations.finish_restore(self.specification.launch_id, piece.header.step)
         restore_global_generators(piece.header.global_generators)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
@@ -162,6 +166,9 @@ class Stepper:
 
     def _end_step(self) -> None:
         self._endpoint.end_step()
+        diagnosis = self._endpoint.creations.end_step(self.step)
+        if diagnosis is not None and self.specification.is_divergence_fatal:
+            raise DivergenceError(f"on rank {self.specification.rank}, {diagnosis}")
         self.marker.end_step(self.step)
         self._words[STEP] = self.step = self.step + 1
 

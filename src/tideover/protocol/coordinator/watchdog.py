@@ -125,7 +125,7 @@ class Watchdog:
                 return
             elif failure.kind == "mismatch":
                 self._recovery.relaunch(
-                    f"a replacement could not replay the program's set-up: {failure.message}"
+                    f"a rank could not replay earlier communication calls: {failure.message}"
                 )
                 return
             else:

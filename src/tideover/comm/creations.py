@@ -1,0 +1,273 @@
+"""Keeps the communicators outside the state consistent with a restored checkpoint.
+
+A communicator in the state is restored as a value. One that a later step created and left in a
+variable outside the state exists only in the processes that ran that step. A program with such a
+cache repeats the call in a replacement, where no peer joins it. So each piece lists the calls whose
+communicators were alive, and the replacement answers the repeated call from that list. Where a call
+could as well be a new one, all ranks are relaunched, and then they all make it together.
+See journal/communicators-across-steps.md.
+"""
+
+import gc
+import sys
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from typing import Protocol
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from tideover.comm.members import EncodedMembers
+from tideover.errors import ProgramError
+
+_ADVICE = "Keep it in the state, or create it in set-up"
+# Uses in this many consecutive steps predict a use in the next one.
+_MIN_STREAK_STEPS = 3
+
+
+class RelaunchRequiredError(ProgramError):
+    """The processes of the job may disagree on which communicators exist."""
+
+
+class Creation(msgspec.Struct):
+    """One rank's call that created a communicator.
+
+    Attributes:
+        site: The program's line that made the call.
+        call_digest: Covers the parent communicator, the call's name and its arguments.
+        members: Empty if the call gave this rank a null communicator.
+        parent: The creation of the parent, if the same step made it. A repeated call repeats it.
+        streak_end: The communicator was used in every step from `step` to this one.
+        is_reused: The communicator was used in a later step.
+    """
+
+    site: str
+    call_digest: int
+    step: int
+    context: int
+    members: EncodedMembers
+    parent: "Creation | None"
+    streak_end: int
+    is_reused: bool = False
+    is_in_state: bool = False
+
+    def list_lineage(self) -> Iterator["Creation"]:
+        creation: Creation | None = self
+        while creation is not None:
+            yield creation
+            creation = creation.parent
+
+    def record_use(self, step: int) -> None:
+        if self.streak_end == step - 1:
+            self.streak_end = step
+        for creation in self.list_lineage():
+            creation.is_reused = True
+
+    def describe(self) -> str:
+        return f"the communicator that step {max(self.step, 0)} created at {self.site}"
+
+
+class TrackedComm(Protocol):
+    """What the registry needs of a communicator."""
+
+    _creation: Creation | None
+    _is_freed: bool
+    _is_invalid: bool
+
+    def _detect_next_use(self) -> None: ...
+
+    def _restore_validity(self, is_freed: bool) -> None: ...
+
+    def _invalidate(self, message: str) -> None: ...
+
+
+class _Table(msgspec.Struct):
+    """`site_counts` has the number of calls ever made at each site."""
+
+    job_id: str
+    launch_id: str
+    site_counts: dict[str, int]
+    live: list[Creation]
+    freed_contexts: list[int]
+
+
+class CreationRegistry:
+    """The created communicators of one process."""
+
+    def __init__(self) -> None:
+        self._comms: WeakValueDictionary[int, TrackedComm] = WeakValueDictionary()
+        # Those of later steps whose next use is still of interest.
+        self._watched_comms: WeakValueDictionary[int, TrackedComm] = WeakValueDictionary()
+        self._has_step_work = False
+        self._site_counts: Counter[str] = Counter()
+        self._table: _Table | None = None  # Set during a restore.
+        # The following describe the last restore. A recurring site has made a communicator that
+        # no longer exists, so it does not just fill a cache.
+        self._missing: dict[int, Creation] = {}
+        self._recurring_sites: set[str] = set()
+        self._claim_steps: dict[tuple[str, int], int] = {}
+        self._is_same_launch = False
+        self._outside_description = ""
+
+    def track(self, comm: TrackedComm) -> None:
+        self._comms[id(comm)] = comm
+        if comm._creation is not None and comm._creation.step > 0:
+            self._watched_comms[id(comm)] = comm
+            self._has_step_work = True
+
+    def count_call(self, site: str) -> None:
+        self._site_counts[site] += 1
+
+    def claim(self, site: str, call_digest: int, step: int) -> Creation | None:
+        """Return the earlier call that this one repeats, or None if all ranks are making it."""
+        key = site, call_digest
+        # After a relaunch a parent has a new context, so only the sites can be compared.
+        matches = [
+            item
+            for item in self._missing.values()
+            if item.site == site and (item.call_digest == call_digest or not self._is_same_launch)
+        ]
+        is_recurring = site in self._recurring_sites
+        if not self._is_same_launch or (is_recurring and not any(m.is_reused for m in matches)):
+            for creation in matches:
+                del self._missing[creation.context]
+            return None
+        if not matches and self._claim_steps.get(key) != step:
+            return None
+        if len(matches) != 1 or is_recurring or not matches[0].is_reused:
+            raise RelaunchRequiredError(
+                f"the call at {site} may repeat one whose communicator the other ranks keep "
+                f"outside the state. {_ADVICE}, so that the ranks need no relaunch"
+            )
+        self._claim_steps[key] = step
+        return self._missing.pop(matches[0].context)
+
+    def end_step(self, step: int) -> str | None:
+        """Prepare to see the next step's uses. Describe a communicator that `step` has lacked."""
+        if not self._has_step_work:
+            return None
+        self._watch_uses(step)
+        self._has_step_work = bool(self._watched_comms)
+        for creation in self._missing.values():
+            if creation.streak_end == step - 1 and step - creation.step >= _MIN_STREAK_STEPS:
+                return (
+                    f"{creation.describe()} is kept outside the state, and this process has none. "
+                    f"Every step used it until the restore, but step {step} did not create it "
+                    f"again. {_ADVICE}"
+                )
+        return None
+
+    def describe_outside_comms(self) -> str:
+        """Return a note for an error message, which is empty for most programs."""
+        return self._outside_description
+
+    def save(self, job_id: str, launch_id: str) -> bytes:
+        """Call this after the state was encoded, which marks the creations that it holds."""
+        live = self._list_creations(is_freed=False)
+        if self._is_same_launch:
+            live += self._missing.values()
+        self._describe_outside(live)
+        freed_contexts = [creation.context for creation in self._list_creations(is_freed=True)]
+        table = _Table(job_id, launch_id, self._site_counts, live, freed_contexts)
+        return msgspec.msgpack.encode(table)
+
+    def begin_restore(self, saved: bytes, job_id: str) -> None:
+        """Call this before the state is restored. Another job's set-up may differ from this one."""
+        table = msgspec.msgpack.decode(saved, type=_Table) if saved else None
+        self._table = table if table is not None and table.job_id == job_id else None
+
+    def find_restored(self, context: int) -> Creation | None:
+        live = self._table.live if self._table else []
+        return next((creation for creation in live if creation.context == context), None)
+
+    def finish_restore(self, launch_id: str, step: int) -> None:
+        """Give each communicator the validity that it had at the checkpoint of `step`."""
+        table, self._table = self._table, None
+        if table is None:
+            return
+        self._check_later_creations(step)
+        live = {creation.context: creation for creation in table.live}
+        held_contexts = set()
+        for comm in list(self._comms.values()):
+            if (creation := comm._creation) is None:
+                continue
+            if creation.context in live:
+                comm._creation = live[creation.context]
+                comm._restore_validity(is_freed=False)
+                held_contexts.add(creation.context)
+                self.track(comm)
+            elif creation.context in table.freed_contexts:
+                comm._restore_validity(is_freed=True)
+            elif not comm._is_freed:
+                comm._invalidate(
+                    f"The program uses {creation.describe()}, which did not exist at the restored "
+                    f"step {step}, so a step rebinds its variable outside the state. {_ADVICE}."
+                )
+        self._missing = {
+            creation.context: creation
+            for newest in table.live
+            if newest.step > 0 and not newest.is_in_state and newest.context not in held_contexts
+            for creation in newest.list_lineage()
+            if creation.context not in held_contexts
+        }
+        self._site_counts = Counter(table.site_counts)
+        self._recurring_sites = self._find_recurring_sites(table.live)
+        self._is_same_launch = table.launch_id == launch_id
+        self._claim_steps.clear()
+        self._describe_outside(table.live)
+        self._watch_uses(step - 1)
+        self._has_step_work = True
+
+    def _watch_uses(self, ended_step: int) -> None:
+        for key, comm in list(self._watched_comms.items()):
+            creation = comm._creation
+            if (
+                creation is None
+                or comm._is_freed
+                or comm._is_invalid
+                or creation.is_in_state
+                or (creation.is_reused and creation.streak_end < ended_step)
+            ):
+                del self._watched_comms[key]
+            else:
+                comm._detect_next_use()
+
+    def _check_later_creations(self, step: int) -> None:
+        """A cache that an abandoned step filled is empty in a replacement, which would hang."""
+        if all(creation.step < step for creation in self._list_creations(is_freed=False)):
+            return
+        gc.collect()
+        held = self._list_creations(is_freed=False)
+        recurring_sites = self._find_recurring_sites(held)
+        for creation in held:
+            is_cached = creation.is_reused or creation.site not in recurring_sites
+            if creation.step >= step and is_cached and not creation.is_in_state:
+                raise RelaunchRequiredError(
+                    f"{creation.describe()} is kept outside the state, so a rollback to step "
+                    f"{step} cannot remove it. {_ADVICE}, so that the ranks need no relaunch"
+                )
+
+    def _find_recurring_sites(self, live: Iterable[Creation]) -> set[str]:
+        sites = {item.context: item.site for newest in live for item in newest.list_lineage()}
+        return set(self._site_counts - Counter(sites.values()))
+
+    def _list_creations(self, is_freed: bool) -> list[Creation]:
+        comms = (comm for comm in self._comms.values() if not comm._is_invalid)
+        creations = (comm._creation for comm in comms if comm._is_freed == is_freed)
+        return list({item.context: item for item in creations if item is not None}.values())
+
+    def _describe_outside(self, live: Iterable[Creation]) -> None:
+        for creation in live:
+            if creation.is_reused and not creation.is_in_state:
+                self._outside_description = (
+                    f"\nNote: {creation.describe()} is kept outside the state. A replacement has "
+                    f"it only if the program creates it whenever it is missing. {_ADVICE}."
+                )
+
+
+def find_call_site() -> str:
+    """Name the innermost caller outside this package, in the same way on every node."""
+    frame = sys._getframe(1)
+    while frame.f_back is not None and frame.f_globals.get("__package__") == __package__:
+        frame = frame.f_back
+    return f"line {frame.f_lineno} of {frame.f_globals.get('__name__')}"

@@ -1,0 +1,43 @@
+"""The base class of the MPI objects that a state can hold."""
+
+from typing import Any, Self
+
+_predefined_handles: dict[str, Any] = {}
+
+
+class Handle:
+    """An object that is a plain value, so another process can create it without communication."""
+
+    _predefined_name: str | None = None
+
+    def predefine(self, name: str) -> Self:
+        """Make this the object that every restore of the constant `MPI.<name>` gives."""
+        self._predefined_name = name
+        _predefined_handles[name] = self
+        return self
+
+    def state_dict(self) -> dict[str, Any]:
+        if self._predefined_name is not None:
+            return {"predefined": self._predefined_name}
+        return self._save_value()
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        if "predefined" not in state:
+            self._load_value(state)
+
+    @classmethod
+    def from_state_dict(cls, state: dict[str, Any]) -> Any:
+        if "predefined" in state:
+            return _predefined_handles[state["predefined"]]
+        handle = cls()
+        handle._load_value(state)
+        return handle
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.from_state_dict, (self.state_dict(),)
+
+    def _save_value(self) -> dict[str, Any]:
+        raise NotImplementedError
+
+    def _load_value(self, state: dict[str, Any]) -> None:
+        raise NotImplementedError

@@ -1,0 +1,71 @@
+"""The nonblocking and persistent collectives. Each runs its blocking form in a `Task`."""
+
+import functools
+import inspect
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from tideover.comm.collective_calls import CollectiveCalls
+from tideover.comm.operations import SUM, Op
+from tideover.comm.requests import Prequest, Request
+from tideover.comm.tasks import Task
+
+_BLOCKING_NAMES = (
+    *("Barrier", "Bcast", "Reduce", "Allreduce", "Reduce_scatter", "Reduce_scatter_block", "Scan"),
+    *("Exscan", "Gather", "Gatherv", "Scatter", "Scatterv", "Allgather", "Allgatherv", "Alltoall"),
+    *("Alltoallv", "Alltoallw"),
+)
+
+
+class NonblockingCalls(CollectiveCalls):
+    """Has `Iname` and `Name_init` for each blocking collective `Name`."""
+
+    Ibarrier: Callable[[], Request]
+
+    def Ireduce_scatter(
+        self, sendbuf: Any, recvbuf: Any, recvcounts: Sequence[int] | None = None, op: Op = SUM
+    ) -> Request:
+        # As in mpi4py, missing counts are gathered by a blocking call.
+        if recvcounts is None:
+            recvcounts = self._gather_counts(recvbuf)
+        return self._start_task("Reduce_scatter", sendbuf, recvbuf, recvcounts, op)
+
+    def _start_task(self, blocking_name: str, /, *args: Any, **kwargs: Any) -> Request:
+        task = Task(self._endpoint, f"I{blocking_name.lower()}")
+        calls = CollectiveCalls()
+        calls.rank, calls.size = self.rank, self.size
+        calls._collectives = self._collectives.create_nonblocking(task)
+        task.start(functools.partial(getattr(calls, blocking_name), *args, **kwargs))
+        return Request(self, task)
+
+
+def _add_methods(blocking_name: str) -> None:
+    nonblocking_name = f"I{blocking_name.lower()}"
+    signature = inspect.signature(getattr(CollectiveCalls, blocking_name))
+    info = inspect.Parameter("info", inspect.Parameter.POSITIONAL_OR_KEYWORD, default=None)
+    persistent_signature = signature.replace(parameters=[*signature.parameters.values(), info])
+
+    def start_collective(self: NonblockingCalls, *args: Any, **kwargs: Any) -> Request:
+        return self._start_task(blocking_name, *args, **kwargs)
+
+    def create_persistent(self: Any, *args: Any, **kwargs: Any) -> Prequest:
+        arguments = persistent_signature.bind(self, *args, **kwargs).arguments
+        keywords = {name: arguments[name] for name in arguments.keys() - {"self", "info"}}
+        if blocking_name == "Reduce_scatter" and keywords.get("recvcounts") is None:
+            keywords["recvcounts"] = self._gather_counts(keywords["recvbuf"])
+        # Ranks may start persistent collectives in different orders, so each has its own context.
+        duplicate = self.Dup()
+        return Prequest(lambda: duplicate._start_task(blocking_name, **keywords))
+
+    for name, method, method_signature in (
+        (nonblocking_name, start_collective, signature),
+        (f"{blocking_name}_init", create_persistent, persistent_signature),
+    ):
+        if name not in vars(NonblockingCalls):
+            method.__name__ = name
+            vars(method)["__signature__"] = method_signature
+            setattr(NonblockingCalls, name, method)
+
+
+for _name in _BLOCKING_NAMES:
+    _add_methods(_name)

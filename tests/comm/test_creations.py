@@ -1,0 +1,138 @@
+"""Communicators across restores. Each `Process` is a world of one rank with the same program."""
+
+import pytest
+
+from tideover.comm import mpi
+from tideover.comm.creations import RelaunchRequiredError
+from tideover.comm.install import create_serial_world
+from tideover.errors import ProgramError
+
+
+class Process:
+    """`advance(world, variables, step)` keeps its communicators outside the state."""
+
+    def __init__(self, advance, launch_id="launch"):
+        self.world, self.variables = create_serial_world(), {}
+        self.endpoint = self.world._endpoint
+        self.advance, self.launch_id, self.step = advance, launch_id, 0
+        self.run_to(1)
+
+    def run_to(self, end_step):
+        """Return the collective calls that the steps made on the world, and their diagnoses."""
+        observations = []
+        for self.step in range(self.step, end_step):  # noqa: B020
+            self.endpoint.begin_step(self.step)
+            self.advance(self.world, self.variables, self.step)
+            call_count = self.world._collectives.identify_next_call()[-1]
+            self.endpoint.end_step()
+            observations.append(self.endpoint.creations.end_step(self.step) or call_count)
+        self.step = end_step
+        return observations
+
+    def save(self, step):
+        self.run_to(step)
+        return step, self.endpoint.creations.save("job", self.launch_id)
+
+    def restore(self, piece):
+        self.step, table = piece
+        self.endpoint.creations.begin_restore(table, "job")
+        self.endpoint.creations.finish_restore(self.launch_id, self.step)
+        return self
+
+
+def use_cache(world, variables, step, keys="a", interval=1):
+    if step >= 5 and step % interval == 0:
+        for key in keys:
+            if key not in variables:
+                variables[key] = world.Dup().Split()
+            variables[key].Barrier()
+
+
+def test_replacements_get_the_cached_communicator_without_a_collective():
+    def advance(world, variables, step):
+        use_cache(world, variables, step, interval=5)
+
+    survivor = Process(advance)
+    # The first replacement is itself replaced before the program needs the communicator.
+    second = Process(advance).restore(Process(advance).restore(survivor.save(11)).save(13))
+    assert second.run_to(21) == [0] * 8
+    assert second.variables["a"] == survivor.variables["a"]
+
+
+def test_after_a_relaunch_all_ranks_create_the_cached_communicator():
+    process = Process(use_cache, "next launch").restore(Process(use_cache).save(10))
+    assert process.run_to(13) == [1, 0, 0]
+
+
+@pytest.mark.parametrize(("keys", "step"), [("ab", 10), ("a", 6)])
+def test_call_that_may_be_new_requires_a_relaunch(keys, step):
+    def advance(world, variables, step):
+        use_cache(world, variables, step, keys)
+
+    replacement = Process(advance).restore(Process(advance).save(step))
+    with pytest.raises(RelaunchRequiredError, match=r"line \d+ of .*test_creations"):
+        replacement.run_to(step + 1)
+
+
+def test_rollback_to_a_step_before_the_cache_requires_a_relaunch():
+    survivor = Process(use_cache)
+    piece = survivor.save(5)
+    survivor.run_to(6)
+    with pytest.raises(RelaunchRequiredError, match="step 5 created"):
+        survivor.restore(piece)
+
+
+@pytest.mark.parametrize("frees", [False, True])
+def test_variable_that_each_step_rebinds_before_use_is_no_cache(frees):
+    def advance(world, variables, step):
+        if frees and variables.get("comm"):
+            variables["comm"].Free()
+        variables["comm"] = world.Dup()
+        variables["comm"].Barrier()
+
+    survivor = Process(advance)
+    piece = survivor.save(10)
+    survivor.run_to(14)
+    assert (
+        survivor.restore(piece).run_to(12) == Process(advance).restore(piece).run_to(12) == [1, 1]
+    )
+
+
+def test_communicator_from_another_step_than_the_restored_one_cannot_be_used():
+    def advance(world, variables, step):
+        if step % 10 == 0:
+            variables["comm"] = world.Split()
+        variables["rank"] = variables["comm"].rank
+
+    survivor = Process(advance)
+    early_piece, piece = survivor.save(5), survivor.save(15)
+    survivor.run_to(25)
+    replacement = Process(advance)
+    for process in (survivor, replacement):
+        with pytest.raises(ProgramError, match="did not exist at the restored step 15"):
+            process.restore(piece).run_to(16)
+    assert replacement.restore(early_piece).run_to(7) == [0, 0]
+
+
+def test_restore_undoes_and_repeats_free():
+    def advance(world, variables, step):
+        if step == 0:
+            variables["comm"] = world.Dup()
+        elif step == 5:
+            variables["comm"].Free()
+
+    survivor = Process(advance)
+    early_piece, piece = survivor.save(3), survivor.save(8)
+    assert survivor.restore(early_piece).variables["comm"].allgather(1) == [1]
+    assert Process(advance).restore(piece).variables["comm"] == mpi.COMM_NULL
+
+
+def test_communicator_that_a_replacement_never_creates_is_reported():
+    def advance(world, variables, step):
+        if step == 5:
+            variables["comm"] = world.Dup()
+        if "comm" in variables:
+            variables["comm"].Barrier()
+
+    (diagnosis,) = Process(advance, "next launch").restore(Process(advance).save(10)).run_to(11)
+    assert "step 5 created" in diagnosis and "Keep it in the state" in diagnosis
