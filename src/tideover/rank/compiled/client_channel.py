@@ -43,7 +43,9 @@ class ClientModel(ModelProcess):
         link.selector.register(self._connection, selectors.EVENT_READ, self._read_request)
         self._cleanup.callback(link.selector.unregister, self._connection)
         environment = {**environment, DESCRIPTOR_VARIABLE: str(model_end.fileno())}
-        self._start(command, directory, environment, [model_end.fileno()])
+        # With both ends, the client reports no closed connection just before its process is killed.
+        descriptors = [model_end.fileno(), self._connection.fileno()]
+        self._start(command, directory, environment, descriptors)
 
     def write_restart(self, directory: Path) -> None:
         self._is_writing = True

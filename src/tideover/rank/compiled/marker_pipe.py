@@ -31,6 +31,13 @@ from tideover.rank.messages import RankSpecification
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 
 _READ_BYTES = 1 << 20
+# What the model wrote before a marker must be in its files. With only the first variable, gfortran
+# still buffers unformatted stream files.
+_UNBUFFERED_VARIABLES = {
+    "GFORTRAN_UNBUFFERED_ALL": "y",
+    "GFORTRAN_UNFORMATTED_BUFFER_SIZE": "1",
+    "PYTHONUNBUFFERED": "1",
+}
 _STOPPED_STATUSES = (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
 
 
@@ -59,7 +66,7 @@ class MarkerModel(ModelProcess):
         link.handle_idle = self._continue_if_idle
         self._cleanup.callback(setattr, link, "handle_idle", lambda: None)
         signal.signal(signal.SIGCONT, self._note_continuation)
-        environment = {**environment, "GFORTRAN_UNBUFFERED_ALL": "y", "PYTHONUNBUFFERED": "1"}
+        environment = {**_UNBUFFERED_VARIABLES, **environment}
         self._start(["stdbuf", "-oL", *command], directory, environment, stdout=model_end)
 
     def write_restart(self, directory: Path) -> None:
