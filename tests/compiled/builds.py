@@ -40,7 +40,14 @@ class Model:
         """Return the options and the executable for `tideover run`."""
         executable = directory / self.source.stem
         subprocess.run(
-            [*self.compiler, "-O1", *["-DWITH_TIDEOVER"] * has_client, self.source, "-o", executable],
+            [
+                *self.compiler,
+                "-O1",
+                *["-DWITH_TIDEOVER"] * has_client,
+                self.source,
+                "-o",
+                executable,
+            ],
             cwd=directory,
             env={**os.environ, "PATH": f"{self.programs}:{os.environ['PATH']}"},
             check=True,

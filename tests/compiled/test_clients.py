@@ -10,7 +10,9 @@ from tideover import client
 
 @pytest.mark.parametrize("model", [builds.C_MODEL, builds.FORTRAN_MODEL], ids=["c", "fortran"])
 def test_client_adds_at_most_15_lines(model):
-    blocks = re.findall(r"^#ifdef WITH_TIDEOVER\n(.*?)^#endif", model.source.read_text(), re.M | re.S)
+    blocks = re.findall(
+        r"^#ifdef WITH_TIDEOVER\n(.*?)^#endif", model.source.read_text(), re.M | re.S
+    )
 
     assert 0 < "".join(blocks).count("\n") <= 15
 

@@ -19,11 +19,14 @@ from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.messages import RankSpecification
 
+# Hooks edit small files such as namelists, which must not change the user's original.
+MAX_COPIED_INPUT_BYTES = 1 << 20
+
 
 class RunDirectory:
     """A rank's own run directory, which is its output directory.
 
-    The links to the inputs and the files that the hook creates are *temporary*: they are neither
+    The inputs and the files that the hook creates are *temporary*: they are neither
     saved nor published, unless the model changes them.
     """
 
@@ -36,12 +39,16 @@ class RunDirectory:
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
-        """Link the inputs and run the hook. Return the model's working directory."""
+        """Add the inputs and run the hook. Return the model's working directory."""
         root = self._link.output.path
         self._remove_temporary_files()
         saved_paths = list_tree(root).keys()
         for path in map(Path, self._settings.input_files):
-            if path.name not in saved_paths:
+            if path.name in saved_paths:
+                continue
+            if path.stat().st_size <= MAX_COPIED_INPUT_BYTES:
+                shutil.copy(path, root)
+            else:
                 (root / path.name).symlink_to(path)
         if restart_step is not None and self._settings.restart_hook:
             self._run_hook(restart_step, environment)

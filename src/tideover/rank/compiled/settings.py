@@ -7,7 +7,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Without a `restart_marker` the model uses the client.
 
     Attributes:
-        input_files: Linked into the run directory under their base names.
+        input_files: Copied or linked into the run directory under their base names.
         restart_patterns: Glob patterns, relative to the run directory, with `{step}` and `{rank}`.
         restart_marker: A regular expression whose first group is the step.
         final_step: The step of the last marker.
