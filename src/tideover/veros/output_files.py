@@ -154,8 +154,16 @@ class _GatheredDataset:
         tiles = self._comm.gather((tile_index, tile))
         if self._dataset is None:
             return
-        field = np.zeros(self._dataset.shape[len(record_index) :], np.asarray(tile).dtype)
+        field = np.zeros(_compute_field_shape(*tiles[-1]), np.asarray(tile).dtype)
         # Ranks have equal tiles along an axis that the field lacks. The lowest rank's is kept.
         for tile_index, tile in reversed(tiles):
             field[tile_index] = tile
         self._dataset[record_index or ...] = field
+
+
+def _compute_field_shape(last_index: Any, last_tile: Any) -> list[int]:
+    """Use the last rank's tile, since h5netcdf's `shape` visits every variable of the file."""
+    shape = list(np.shape(last_tile))
+    for axis, bounds in enumerate(() if last_index is ... else last_index):
+        shape[axis] = bounds.stop or shape[axis]
+    return shape
