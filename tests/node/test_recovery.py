@@ -56,12 +56,13 @@ def test_spare_reserves_the_bundles_that_the_budget_allows(
     assert pool.memory_bytes == buffer_count * get_capacity(PIECE_BYTES)
 
 
-def test_preloading_numba_starts_no_thread():
+@pytest.mark.parametrize(("example", "module"), [("stencil", "numba"), ("acc", "scipy.ndimage")])
+def test_preloading_starts_no_thread(example, module):
     script = (
         "import os, sys\n"
         "from tideover.node.main import Program, preload_modules\n"
-        "preload_modules(Program('tideover.examples.stencil', True, ()))\n"
-        "print('numba' in sys.modules, len(os.listdir('/proc/self/task')))"
+        f"preload_modules(Program('tideover.examples.{example}', True, ()))\n"
+        f"print('{module}' in sys.modules, len(os.listdir('/proc/self/task')))"
     )
     environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
     output = subprocess.check_output([sys.executable, "-c", script], env=environment)

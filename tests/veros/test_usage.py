@@ -24,6 +24,7 @@ EXPECTED_ERRORS = {
     "narrow tiles": "nx=7 by ny=5 cells among 7 ranks",
     "absolute path": "outside.averages.nc' is outside job.output_directory",
     "parent path": "'../outside.h5' is outside job.output_directory",
+    "direct write": "created ['heat'] in own.nc directly",
     "attribute": "UserSetup.visited cannot be saved in a checkpoint",
     "constant": "a step assigned UserSetup.table",
     "diagnostic": "removed or replaced an entry of state.diagnostics",
@@ -46,7 +47,7 @@ def run_python(job, *arguments, launcher=(), exit_code=0):
     return result
 
 
-def test_the_documented_code_runs_and_its_job_can_be_extended(job):
+def test_the_documented_code_runs(job):
     blocks = re.findall(r"```\w+\n(.*?)```", DOCUMENT.read_text(), re.DOTALL)
     script, command, reader = blocks
     (job.directory / "ocean.py").write_text(script)

@@ -32,8 +32,13 @@ from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store
 
-# Slow to import, and known to start no thread and open no device when they are imported.
-FORK_SAFE_PACKAGES = ("numba", "scipy")
+# For each package, the modules that it needs, that are slow to import, and that are known to start
+# no thread and open no device when they are imported.
+FORK_SAFE_MODULES = {
+    "numba": ("numba",),
+    "scipy": ("scipy",),
+    "veros": ("scipy.ndimage", "scipy.sparse.linalg"),
+}
 DESCRIPTOR_TABLE_SIZE = 16384
 
 EXIT_FAILED = 1
@@ -46,11 +51,11 @@ def preload_modules(program: Program) -> None:
     packages = list_imported_packages(program)
     importlib.import_module("numpy.random")  # Every rank seeds it, and NumPy imports it lazily.
     find_versions(RUNTIME_PACKAGE)  # Loads the metadata parser, which every agent needs.
-    for package in FORK_SAFE_PACKAGES:
-        if package in packages:
+    for package, names in FORK_SAFE_MODULES.items():
+        for name in names if package in packages else ():
             with contextlib.suppress(ImportError):  # The ranks report it with a traceback.
-                module = importlib.import_module(package)
-                if package == "numba":
+                module = importlib.import_module(name)
+                if name == "numba":
                     _initialize_numba(module)
 
 

@@ -40,7 +40,6 @@ class OutputFiles:
         if not self._is_writer:
             self._directory /= f".veros-markers-{comm.rank}"
         self._get_file_name = VerosDiagnostic.get_output_file_name
-        self._advance_time = netcdf.advance_time
         self._write_variable = netcdf.write_variable
 
     def install(self) -> None:
@@ -51,9 +50,10 @@ class OutputFiles:
         )
         hdf5.threaded_io = self._open_restart_file
         netcdf.threaded_io = self._open_netcdf_file
-        netcdf.advance_time = self._append_time
         netcdf.write_variable = self._gather_variable
         netcdf.datetime = SimpleNamespace(datetime=SimpleNamespace(today=lambda: CREATION_DATE))
+        if not self._is_writer:
+            netcdf.initialize_variable = netcdf.advance_time = lambda *_, **__: None
 
     def remove_markers(self) -> None:
         if not self._is_writer and self._directory.exists():
@@ -91,13 +91,15 @@ class OutputFiles:
             return
         if mode == "w":
             self._prepare_path(filepath).touch()
-        # This takes the rank's definitions of dimensions and variables, and no data.
+        # Veros checks the type of the file, and defines its dimensions and "Time" on every rank.
         with h5netcdf.File(io.BytesIO(), "w") as file:
             yield file
-
-    def _append_time(self, time_value: float, ncfile: Any) -> None:
-        if self._is_writer:
-            self._advance_time(time_value, ncfile)
+            if names := sorted(file.variables.keys() - {"Time"}):
+                raise ProgramError(
+                    f"a diagnostic created {names} in {Path(filepath).name} directly, which would "
+                    "lose this rank's data; use veros.io_tools.netcdf.initialize_variable and "
+                    "write_variable"
+                )
 
     def _gather_variable(
         self, state: Any, key: str, var: Any, var_data: Any, ncfile: Any, time_step: int = -1

@@ -6,6 +6,8 @@ import json
 import os
 import sys
 from importlib import metadata
+from pathlib import Path
+from types import SimpleNamespace
 
 # A native MPI library must not be initialised before a fork.
 sys.modules["mpi4py"] = None
@@ -14,11 +16,13 @@ from veros import runtime_settings, veros_routine  # noqa: E402
 
 runtime_settings.loglevel = "error"
 
+from veros.io_tools import netcdf  # noqa: E402
 from veros.setups.acc_basic import ACCBasicSetup  # noqa: E402
 
 from tideover.errors import ProgramError  # noqa: E402
 from tideover.veros import run_setup  # noqa: E402
 from tideover.veros.model_state import ModelState  # noqa: E402
+from tideover.veros.output_files import OutputFiles  # noqa: E402
 from tideover.veros.runner import choose_decomposition  # noqa: E402
 
 
@@ -67,6 +71,13 @@ def change_model(change, **members):
     model_state.load_state_dict(saved)
 
 
+def create_variable_directly():
+    comm = SimpleNamespace(rank=1, bcast=lambda names: names)
+    OutputFiles(comm, Path("direct").absolute()).install()
+    with netcdf.threaded_io("own.nc", "w") as file:
+        file.create_variable("heat", (), float)
+
+
 CASES = {
     "class": lambda: run_setup(ACCBasicSetup),
     "second set-up": run_after_setup,
@@ -79,6 +90,7 @@ CASES = {
     "narrow tiles": lambda: choose_decomposition(7, 5, 7),
     "absolute path": lambda: run_setup(create_setup({"identifier": os.path.abspath("outside")})),
     "parent path": lambda: run_setup(create_setup({"restart_output_filename": "../outside.h5"})),
+    "direct write": create_variable_directly,
     "attribute": lambda: change_model(None, set_forcing=create_unsupported_attribute),
     "constant": lambda: change_model(
         lambda setup, saved: setattr(setup, "table", [1]), tideover_constants="table"
