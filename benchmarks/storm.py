@@ -205,6 +205,11 @@ def parse_options():
     add("--reclaims", type=int, default=4, help="during one flush or restore")
     add("--notice-seconds", type=float, default=2.0)
     add("--checkpoints-per-flush", type=float, default=1.5)
+    add(
+        "--no-file-server",
+        action="store_true",
+        help="pace the flush, but write to the directory, so that no server competes for the cores",
+    )
     add("run_options", nargs="*")
     return parser.parse_args()
 
@@ -218,10 +223,14 @@ def main():
     )
     store_seconds = node_count * STORE_SECONDS_PER_BUNDLE / scale
     interval_seconds = 2.5 * store_seconds
+    store_rate = lab.node_bytes * node_count / store_seconds
+    store_options = ["--store-bandwidth", f"{store_rate:.0f}B/s"]
+    if options.no_file_server:
+        store_options = ["--flush-bandwidth", f"{0.9 * store_rate:.0f}B/s"]
     run_options = [
         *("--time-scale", scale, "--spares", options.reclaims + 1),
         *("--link-bandwidth", f"{lab.link_bytes_per_second:.0f}B/s"),
-        *("--store-bandwidth", f"{lab.node_bytes * node_count / store_seconds:.0f}B/s"),
+        *store_options,
         *("--checkpoint-interval", f"{store_seconds / options.checkpoints_per_flush:.3f}s"),
         *("--store-interval", f"{interval_seconds:.3f}s", "--max-loss", "10m"),
         *options.run_options,
