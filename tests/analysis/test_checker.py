@@ -1,18 +1,23 @@
 """The checker on edited histories. `tests/simulation/test_mutations.py` breaks the protocol."""
 
+import functools
 import subprocess
 import sys
 
 import pytest
 from msgspec.structs import replace
 
+from benchmarks import event_log as fleet_logs
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import Fault, Scenario
-from tideover.analysis.checker import check_history
+from tideover.analysis import log_scan
+from tideover.analysis.checker import check_history, check_job
+from tideover.analysis.summary import summarize
+from tideover.errors import CorruptDataError
 from tideover.protocol import history
 from tideover.protocol.records import Outcome
 from tideover.store.commit_log import CommitLog
-from tideover.store.event_log import EventLogWriter
+from tideover.store.event_log import EventLogWriter, read_events
 from tideover.store.location import open_store
 
 
@@ -48,8 +53,10 @@ def write_job(tmp_path, records, entries):
     for record in records:
         CommitLog(store).append(record)
     writer = EventLogWriter(store, "launcher")
-    for entry in entries:
+    for index, entry in enumerate(entries):
         writer.add(entry)
+        if index % 50 == 0:
+            writer.flush()
     writer.flush()
 
 
@@ -145,3 +152,53 @@ def test_live_switch_needs_a_synchronization_at_the_hold_of_its_primary(changes)
     ]
     violations = check_history(world.store.records, entries)[1].violations
     assert any("switched to" in violation for violation in violations)
+
+
+def list_findings(verdicts):
+    return [(item.examined, sorted(item.violations), sorted(item.doubts)) for item in verdicts]
+
+
+@pytest.mark.parametrize(
+    ("entry_type", "changes", "promise"),
+    [
+        (history.BundleHeld, {"digest": "other"}, "P1"),
+        (history.BundleReleased, {"time": 4.0}, "P1"),
+        (history.Loaded, {"digest": "other"}, "P2"),
+        (history.Resumed, {"position": "1-0-999"}, "P2"),
+        (history.Captured, {"step": 999}, "P3"),
+        (history.OutputPublished, {"checkpoint_id": "1-0-999"}, "P3"),
+        (history.Resumed, {"step": 999}, "P5"),
+    ],
+)
+def test_partitions_give_the_findings_of_the_whole_log(
+    world, tmp_path, monkeypatch, entry_type, changes, promise
+):
+    monkeypatch.setattr(log_scan, "PARTITION_BYTES", 1000)
+    monkeypatch.setattr(log_scan, "MAX_PROCESS_COUNT", 1)
+    entries = [
+        replace(entry, **changes) if type(entry) is entry_type and entry.group == 2 else entry
+        for entry in world.entries
+    ]
+    write_job(tmp_path, world.store.records, entries)
+    open_job = functools.partial(open_store, str(tmp_path), "ocean")
+    verdicts = check_job(open_job)
+    assert promise in [verdict.promise for verdict in verdicts if verdict.violations]
+    expected = check_history(world.store.records, read_events(open_job()))
+    assert list_findings(verdicts) == list_findings(expected)
+
+
+def test_processes_give_the_results_of_the_whole_log(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_scan, "PARTITION_BYTES", 100_000)
+    monkeypatch.setattr(log_scan, "count_processes", lambda segments: 2)
+    fleet_logs.write_job(str(tmp_path), node_count=16, seconds=7200)
+    open_job = functools.partial(open_store, str(tmp_path), fleet_logs.JOB_NAME)
+    entries, verdicts = read_events(open_job()), check_job(open_job)
+    assert [verdict.status for verdict in verdicts] == ["kept"] * 6
+    assert verdicts == check_history(CommitLog(open_job()).read_all(), entries)
+    condensed = log_scan.read_condensed_entries(open_job)
+    assert len(condensed) < len(entries) / 5
+    assert summarize(condensed, "running") == summarize(entries, "running")
+
+    next(tmp_path.rglob("*.jsonl")).write_text("{")
+    with pytest.raises(CorruptDataError, match="not a valid event log segment"):
+        log_scan.read_condensed_entries(open_job)

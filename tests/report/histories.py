@@ -1,11 +1,7 @@
-"""Synthetic histories. `python -m tests.report.histories STORE GROUPS` stores that of a fleet."""
+"""Synthetic histories."""
 
-import contextlib
-import gc
 import itertools
 import random
-import sys
-from concurrent.futures import ThreadPoolExecutor
 
 from tideover.analysis.event_index import group_by
 from tideover.protocol import history
@@ -102,38 +98,3 @@ def write_job(directory, job_name, entries, outcome):
         for entry in batch:
             writer.add(entry)
         writer.flush()
-
-
-class MemoryStore(dict):
-    """The part of `Store` that an `EventLogWriter` uses."""
-
-    create = dict.setdefault
-    delete = dict.pop
-
-    def batch_writes(self):
-        return contextlib.nullcontext(self)
-
-
-def create_agent_logs(entries):
-    """Return the objects that remain if each node flushes every second and merges its segments."""
-    objects = MemoryStore()
-    for node_id, node_entries in group_by(entries, lambda entry: entry.node_id).items():
-        writer = EventLogWriter(objects, node_id)
-        for _, batch in itertools.groupby(node_entries, lambda entry: int(entry.time)):
-            for entry in batch:
-                writer.add(entry)
-            writer.flush()
-        writer.merge_segments()
-    return objects
-
-
-if __name__ == "__main__":
-    gc.disable()
-    fleet_entries = generate_fleet_history(int(sys.argv[2]), CHECKPOINT_SECONDS)
-    write_job(sys.argv[1], "fleet", [], Outcome("finished"))
-    logs = create_agent_logs(fleet_entries)
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(open_store(sys.argv[1], "fleet").put, logs, logs.values()))
-    print(
-        f"{len(fleet_entries)} entries, {len(logs)} objects, {sum(map(len, logs.values()))} bytes"
-    )

@@ -19,7 +19,19 @@ def group_by(items: Iterable[Item], get_key: Callable[[Item], Key]) -> dict[Key,
     return dict(groups)
 
 
-class EventIndex:
+class EntrySelector:
+    """Entries that are sorted by time."""
+
+    def __init__(self, entries: Sequence[Entry]) -> None:
+        self.entries = entries
+        self._entries_by_type = group_by(entries, type)
+
+    def select(self, entry_type: type[EntryType]) -> list[EntryType]:
+        """Return the entries of exactly `entry_type`, by time."""
+        return cast(list[EntryType], self._entries_by_type.get(entry_type, []))
+
+
+class EventIndex(EntrySelector):
     """The entries of a job, which must be sorted by time.
 
     Attributes:
@@ -30,8 +42,7 @@ class EventIndex:
     """
 
     def __init__(self, entries: Sequence[Entry]) -> None:
-        self.entries = entries
-        self._entries_by_type = group_by(entries, type)
+        super().__init__(entries)
         ends = [(entry.time, entry.member_id) for entry in self.select(NodeKilled)]
         ends += [(entry.time, entry.node_id) for entry in self.select(NodeExited)]
         self.end_times = {node_id: time for time, node_id in sorted(ends, reverse=True)}
@@ -41,7 +52,3 @@ class EventIndex:
             entry.node_id: (entry.time, max(entry.time, last_times[entry.node_id]))
             for entry in self.select(NodeStarted)
         }
-
-    def select(self, entry_type: type[EntryType]) -> list[EntryType]:
-        """Return the entries of exactly `entry_type`, by time."""
-        return cast(list[EntryType], self._entries_by_type.get(entry_type, []))

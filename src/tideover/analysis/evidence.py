@@ -1,23 +1,24 @@
 """A job's commit log and event log, with what each can and cannot prove."""
 
+import copy
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Literal, TypeVar
+from typing import Literal
 
-from tideover.analysis.event_index import EventIndex, group_by
+from tideover.analysis.event_index import EntrySelector, EventIndex, group_by
+from tideover.analysis.partitions import RecordOutline
 from tideover.protocol.history import (
     AppendStarted,
-    BundleEntry,
+    Captured,
+    CoordinatorStarted,
     Entry,
     NodeJoined,
+    NodeLost,
     NodeStarted,
     RecordAppended,
 )
-from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import Record
-
-BundleEntryType = TypeVar("BundleEntryType", bound=BundleEntry)
 
 
 @dataclass
@@ -50,28 +51,32 @@ class Verdict:
 
 
 class Evidence(EventIndex):
-    """Of the coordinator's entries, the checks use only times, and statements against itself.
+    """The whole job: its condensed entries, and its records without their data per group.
+
+    Of the coordinator's entries, the checks use only times, and statements against itself.
 
     Attributes:
         tolerance: The largest difference between two nodes' clocks, in seconds.
         proposal_times: Per record, when the decision to append it was made, or an upper bound.
         durable_times: Per record, the earliest time at which a node knew it to be durable.
+        commits: Every commit of the log, by checkpoint id.
+        hold_steps: The step of each cut at which the ranks stayed, by checkpoint id.
+        retiring_records: By the index of a commit or output record.
+        revocation_member_ids: By the index of a revoke record, the members of its writer.
     """
 
-    def __init__(
-        self, records: Sequence[Record], entries: Sequence[Entry], tolerance: float
-    ) -> None:
+    def __init__(self, outline: RecordOutline, entries: Sequence[Entry], tolerance: float) -> None:
         super().__init__(entries)
-        self.records = records
+        self.records = records = outline.records
         self.tolerance = tolerance
         self.groups = range(records[0].job.group_count if records[0].job else 0)
         self.max_loss_seconds = {
             entry.node_id: entry.max_loss_seconds for entry in self.select(NodeStarted)
         }
         node_ids = {entry.member_id for entry in self.select(NodeJoined)}
-        for record in records:
-            node_ids.update([record.leader.node_id] if record.leader else ())
-            node_ids.update(*(record.newest_commit.holders if record.newest_commit else ()))
+        node_ids.update(
+            outline.holder_ids, (item.leader.node_id for item in records if item.leader)
+        )
         self._has_every_log = node_ids <= self.lifetimes.keys()
         self._appended = group_by(self.select(RecordAppended), lambda entry: entry.index)
         self.durable_times = [math.inf] * len(records)
@@ -86,12 +91,30 @@ class Evidence(EventIndex):
                 if (record.kind, record.checkpoint_id) == (entry.kind, entry.checkpoint_id):
                     self.proposal_times[entry.index] = entry.time
                     self._proposed_indices.add(entry.index)
+        self.commits = {
+            commit.checkpoint_id: commit
+            for record in records
+            for commit in (*record.commits, record.output)
+            if commit is not None
+        }
+        self.imported_ids = {record.checkpoint_id for record in records[:2] if record.is_import}
+        self.hold_steps = {
+            entry.checkpoint_id: entry.step for entry in self.select(Captured) if entry.is_hold
+        }
+        self.retiring_records = {
+            record.index: self._find_retiring_record(record)
+            for record in records
+            if record.kind in ("commit", "output")
+        }
+        self.revocation_member_ids = {
+            item.index: self._list_members(item) for item in records if item.kind == "revoke"
+        }
 
-    def index_bundle_entries(
-        self, entry_type: type[BundleEntryType]
-    ) -> dict[BundleKey, list[BundleEntryType]]:
-        """Return the entries of `entry_type` per bundle."""
-        return group_by(self.select(entry_type), lambda entry: (entry.checkpoint_id, entry.group))
+    def copy_without_entries(self) -> "Evidence":
+        """Return a copy that is small enough for each process that checks groups."""
+        evidence = copy.copy(self)
+        EntrySelector.__init__(evidence, [])
+        return evidence
 
     def is_proposal_logged(self, record: Record) -> bool:
         """Return whether `proposal_times` is exact for `record`, and not just an upper bound."""
@@ -113,3 +136,31 @@ class Evidence(EventIndex):
             for node_id, (start, _) in self.lifetimes.items()
             if start <= time
         )
+
+    def _find_retiring_record(self, record: Record) -> Record | None:
+        """Return the first record after which nodes need not keep what `record` commits."""
+        subjects = (*record.commits, record.output)
+        commit = next((c for c in subjects if c and c.checkpoint_id == record.checkpoint_id), None)
+        for index in range(record.index, len(self.records)):
+            later = self.records[index]
+            if (
+                commit not in (later.newest_commit, later.output)
+                or later.kind == "finish"
+                or (later.kind == "stop" and record.kind == "output")
+            ):
+                return later
+        return None
+
+    def _list_members(self, record: Record) -> set[str]:
+        """Return the nodes that the writer of `record` itself says it could reach at the time."""
+        member_ids: set[str] = set()
+        time = self.proposal_times[record.index]
+        for entry in self.entries:
+            if entry.time <= time and record.leader and entry.node_id == record.leader.node_id:
+                if isinstance(entry, CoordinatorStarted):
+                    member_ids.clear()
+                elif isinstance(entry, NodeJoined):
+                    member_ids.add(entry.member_id)
+                elif isinstance(entry, NodeLost):
+                    member_ids.discard(entry.member_id)
+        return member_ids

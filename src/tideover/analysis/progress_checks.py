@@ -1,10 +1,14 @@
 """Checks of what reclaims and losses cost: P4, P5 and P6."""
 
+import bisect
+import itertools
 import math
 from dataclasses import dataclass
 
-from tideover.analysis.event_index import group_by
+from tideover.analysis.condensing import get_time
+from tideover.analysis.event_index import EntryType, group_by
 from tideover.analysis.evidence import Evidence, Verdict
+from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.losses import Interruption, compute_losses
 from tideover.node.program import EXECUTABLE_KEY
 from tideover.protocol.history import (
@@ -43,16 +47,38 @@ class Reclaim:
     is_single: bool = False
 
 
-def find_reclaims(evidence: Evidence) -> list[Reclaim]:
+def check_groups(evidence: GroupEvidence, findings: GroupFindings) -> None:
+    """Check that each group goes on at the step of its hold, and note where it ran."""
+    holds = {
+        (entry.checkpoint_id, entry.instance_id)
+        for entry in evidence.select(Captured)
+        if entry.is_hold
+    }
+    for entry in evidence.select(Resumed):
+        if (step := evidence.job.hold_steps.get(entry.position)) is not None:
+            findings.counts["moves"] += (entry.position, entry.instance_id) not in holds
+            if entry.step != step:
+                findings.verdicts["P5"].violations.append(
+                    f"group {entry.group} stopped at step {step} and went on at step {entry.step}"
+                )
+    for entries in group_by(evidence.select(Resumed), lambda entry: entry.group).values():
+        for _, run in itertools.groupby(entries, lambda entry: (entry.node_id, entry.instance_id)):
+            first, *others = run
+            findings.resumptions += [first, *others[-1:]]
+
+
+def find_reclaims(evidence: Evidence, findings: GroupFindings) -> list[Reclaim]:
     """Return the notices after which ranks moved to another node."""
     interruptions = compute_losses(evidence).interruptions if evidence.entries else []
-    resumptions = group_by(evidence.select(Resumed), lambda entry: entry.group)
+    resumptions = group_by(findings.resumptions, lambda entry: entry.group)
+    by_node = group_by(findings.resumptions, lambda entry: entry.node_id)
     expiry_times = {entry.node_id: entry.time for entry in evidence.select(NoticeExpired)}
     notices = group_by(evidence.select(NoticeReceived), lambda entry: entry.node_id)
     faults, reclaims = _list_other_faults(evidence, set(notices) - set(expiry_times)), []
     for node_id, (notice, *repeats) in notices.items():
         end_times = []
-        for entries in resumptions.values():
+        for group in {entry.group for entry in by_node.get(node_id, ())}:
+            entries = resumptions[group]
             earlier = [entry for entry in entries if entry.time <= notice.time]
             later = (entry for entry in entries[len(earlier) :] if entry.node_id != node_id)
             if earlier and earlier[-1].node_id == node_id and (moved := next(later, None)):
@@ -101,9 +127,11 @@ def check_loss_bound(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
     return verdict
 
 
-def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
+def check_takeovers(
+    evidence: Evidence, reclaims: list[Reclaim], findings: GroupFindings
+) -> Verdict:
     """P5: surviving ranks keep running, and a takeover at a cut repeats no step."""
-    verdict, rollback_count = Verdict("P5"), 0
+    verdict, rollback_count = findings.verdicts["P5"], 0
     job = evidence.records[0].job
     if job is not None and EXECUTABLE_KEY in job.identity:
         return Verdict("P5", "nothing; --exec relaunches every rank", is_applicable=False)
@@ -112,28 +140,25 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
         for record in evidence.records
         if record.kind == "commit" and record.newest_commit
     ]
+    first_commit_time = min((time for time, _ in commit_times), default=math.inf)
+    final_time = min((time for time, is_final in commit_times if is_final), default=math.inf)
+    starts = evidence.select(InstanceStarted)
     single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
     for reclaim in single_reclaims:
         start, end = reclaim.start_time, reclaim.end_time
         # Before the first commit and after the last one, a relaunch is the only way back.
-        can_restore = any(time < start for time, _ in commit_times) and not any(
-            time < end and is_final for time, is_final in commit_times
-        )
+        can_restore = first_commit_time < start and end <= final_time
         # So it is without a bootstrap log.
-        launch_ids = [
-            entry.launch_id for entry in evidence.select(InstanceStarted) if entry.time < start
-        ]
+        position = bisect.bisect_left(starts, start, key=get_time)
+        launch_id = starts[position - 1].launch_id if position else None
         can_restore &= not any(
-            entry.is_corrupt and entry.checkpoint_id in launch_ids[-1:] and entry.time < end
+            entry.is_corrupt and entry.checkpoint_id == launch_id and entry.time < end
             for entry in evidence.select(BundleReleased)
         )
-        is_relaunched = any(
-            start < entry.time < end and not entry.is_replay
-            for entry in evidence.select(InstanceStarted)
-        )
+        is_relaunched = not all(entry.is_replay for entry in _select_between(starts, start, end))
         has_survivor = any(
-            start < entry.time < end and entry.node_id != reclaim.node_id
-            for entry in evidence.select(InstanceEnded)
+            entry.node_id != reclaim.node_id
+            for entry in _select_between(evidence.select(InstanceEnded), start, end)
         )
         if is_relaunched and can_restore and has_survivor:
             verdict.add_finding(
@@ -141,20 +166,7 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
                 is_certain=evidence.are_all_logged_until(end),
             )
         rollback_count += any(item.recomputed_step_count for item in reclaim.interruptions)
-    holds = {
-        (entry.checkpoint_id, entry.instance_id): entry.step
-        for entry in evidence.select(Captured)
-        if entry.is_hold
-    }
-    hold_steps = {checkpoint_id: step for (checkpoint_id, _), step in holds.items()}
-    move_count = 0
-    for entry in evidence.select(Resumed):
-        if (step := hold_steps.get(entry.position)) is not None:
-            move_count += (entry.position, entry.instance_id) not in holds
-            if entry.step != step:
-                verdict.violations.append(
-                    f"group {entry.group} stopped at step {step} and went on at step {entry.step}"
-                )
+    move_count = findings.counts["moves"]
     repeat_count = sum((load.interrupted_step or 0) > load.step for load in evidence.select(Loaded))
     verdict.examined = (
         f"{move_count} groups moved at a cut; {len(single_reclaims)} single warned reclaims, of "
@@ -163,18 +175,18 @@ def check_takeovers(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
     return verdict
 
 
-def check_survival(evidence: Evidence) -> Verdict:
+def check_survival(evidence: Evidence, findings: GroupFindings) -> Verdict:
     """P6: after the loss of a node that ran ranks, they ran again or the job finished."""
     verdict, outcome = Verdict("P6"), evidence.records[-1].outcome
     ended_ids = {entry.instance_id for entry in evidence.select(InstanceEnded)}
     exited_ids = {entry.node_id for entry in evidence.select(NodeExited)}
     lost_ids = {entry.member_id for entry in evidence.select(NodeLost)} - exited_ids
     lost_ids |= {entry.member_id for entry in evidence.select(NodeKilled)}
-    last_resume_times = {entry.group: entry.time for entry in evidence.select(Resumed)}
+    last_resume_times = {entry.group: entry.time for entry in findings.resumptions}
     has_rank_failure = any(
         entry.reason not in _ORDERLY_ENDS for entry in evidence.select(InstanceEnded)
     )
-    instances = {entry.instance_id: entry for entry in evidence.select(Resumed)}
+    instances = {entry.instance_id: entry for entry in findings.resumptions}
     lost = [
         entry
         for entry in instances.values()
@@ -197,6 +209,12 @@ def check_survival(evidence: Evidence) -> Verdict:
         f"{outcome.state if outcome else 'has not ended'}"
     )
     return verdict
+
+
+def _select_between(entries: list[EntryType], start: float, end: float) -> list[EntryType]:
+    """Return those of the sorted `entries` that are after `start` and before `end`."""
+    low = bisect.bisect(entries, start, key=get_time)
+    return entries[low : bisect.bisect_left(entries, end, key=get_time)]
 
 
 def _is_stalled(evidence: Evidence, node_id: str) -> bool:

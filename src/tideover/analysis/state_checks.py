@@ -1,10 +1,11 @@
 """Checks of what the ranks captured, loaded and published: P2 and P3."""
 
-from collections import defaultdict
+import itertools
 
 from tideover.analysis.copy_checks import Copies, check_revocations
 from tideover.analysis.event_index import group_by
 from tideover.analysis.evidence import Evidence, Verdict
+from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
 from tideover.protocol.history import (
     Captured,
     InstanceEnded,
@@ -17,13 +18,20 @@ from tideover.protocol.history import (
     TakeoverFinished,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
-from tideover.protocol.records import Commit
 
 
-def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
+def check_groups(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:
+    """Run the parts of P2 and P3 that concern one group at a time."""
+    _check_instance_states(evidence, findings)
+    _check_loads(evidence, copies, findings.verdicts["P2"])
+    _check_live_switches(evidence, findings.verdicts["P2"])
+    _check_captures(evidence, copies, findings)
+    _check_publications(evidence, findings)
+
+
+def check_restores(evidence: Evidence, findings: GroupFindings) -> Verdict:
     """P2: each generation starts at the newest commit, with every group at the same step."""
-    verdict = Verdict("P2")
-    inner_positions = _check_instance_states(evidence, verdict)
+    verdict = findings.verdicts["P2"]
     launch_ids = {entry.launch_id for entry in evidence.select(InstanceStarted)}
     generations = group_by(evidence.select(Resumed), lambda entry: entry.generation)
     for generation, resumptions in generations.items():
@@ -32,7 +40,7 @@ def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
         for position, entries in group_by(resumptions, lambda entry: entry.position).items():
             if len(steps := sorted({entry.step for entry in entries})) > 1:
                 verdict.violations.append(f"{name} resumed {position} at the steps {steps}")
-            if position not in inner_positions[generation]:
+            if (generation, position) not in findings.inner_positions:
                 start_positions.append(position)
         if len(start_positions) > 1:
             verdict.add_finding(
@@ -43,9 +51,7 @@ def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
             start_id = None if start_positions[0] in launch_ids else start_positions[0]
             is_certain = evidence.are_all_logged_until(resumptions[0].time)
             _check_start_position(evidence, generation, start_id, verdict, is_certain=is_certain)
-    _check_loads(evidence, copies, verdict)
-    _check_live_switches(evidence, verdict)
-    revocation_count = check_revocations(evidence, copies, verdict)
+    revocation_count = check_revocations(evidence, findings, verdict)
     verdict.examined = (
         f"{len(generations)} generations, {len(evidence.select(Loaded))} loads and "
         f"{revocation_count} revocations"
@@ -53,73 +59,83 @@ def check_restores(evidence: Evidence, copies: Copies) -> Verdict:
     return verdict
 
 
-def check_results(evidence: Evidence, copies: Copies) -> Verdict:
+def check_results(evidence: Evidence, findings: GroupFindings) -> Verdict:
     """P3, as far as one run can show it: consistent cuts, identical copies, committed output."""
-    verdict, commits = Verdict("P3"), _index_commits(evidence)
+    verdict, commits, counts = findings.verdicts["P3"], evidence.commits, findings.counts
     cuts = group_by(evidence.select(Captured), lambda entry: entry.checkpoint_id)
-    imported_ids = {record.checkpoint_id for record in evidence.records[:2] if record.is_import}
     for checkpoint_id, commit in commits.items():
-        if checkpoint_id in imported_ids:
+        if checkpoint_id in evidence.imported_ids:
             continue
-        captures = cuts.get(checkpoint_id, [])
-        if steps := sorted({capture.step for capture in captures} - {commit.step}):
+        if steps := sorted({item.step for item in cuts.get(checkpoint_id, [])} - {commit.step}):
             verdict.violations.append(
                 f"{checkpoint_id} is committed as step {commit.step}, but was captured at {steps}"
             )
-        if missing_groups := sorted(set(evidence.groups) - {item.group for item in captures}):
+        if missing_groups := findings.uncaptured_groups.get(checkpoint_id):
             verdict.doubts.append(f"groups {missing_groups} logged no capture of {checkpoint_id}")
-    for (checkpoint_id, group), holders in copies.held.items():
-        if len({entry.digest for entry in holders}) > 1:
-            verdict.violations.append(f"the copies of {checkpoint_id}, group {group} differ")
-    publications = evidence.select(OutputPublished)
-    for entry in publications:
-        if entry.checkpoint_id not in commits:
-            verdict.violations.append(
-                f"{entry.node_id} published output of {entry.checkpoint_id}, which has no record"
-            )
     is_finished = evidence.records[-1].kind == "finish"
     if is_finished:
-        _check_finish(evidence, verdict)
+        _check_finish(evidence, findings.published_groups, verdict)
     verdict.examined = (
-        f"{len(commits)} cuts, the copies of {len(copies.held)} bundles, {len(publications)} "
+        f"{len(commits)} cuts, the copies of {counts['bundles']} bundles, {counts['publications']} "
         f"publications{' and the finish' if is_finished else ''}; not the comparison with "
         "an uninterrupted run"
     )
     return verdict
 
 
-def _index_commits(evidence: Evidence) -> dict[str, Commit]:
-    return {
-        commit.checkpoint_id: commit
-        for record in evidence.records
-        for commit in (*record.commits, record.output)
-        if commit is not None
-    }
+def _check_captures(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:
+    captured = {(entry.checkpoint_id, entry.group) for entry in evidence.select(Captured)}
+    for key in itertools.product(evidence.job.commits, evidence.groups):
+        if key not in captured:
+            findings.uncaptured_groups[key[0]].append(key[1])
+    for (checkpoint_id, group), holders in copies.held.items():
+        for entry in holders:
+            if entry.digest != holders[0].digest:
+                findings.verdicts["P3"].violations.append(
+                    f"the copies of {checkpoint_id}, group {group} differ"
+                )
+                break
+    findings.counts["bundles"] += len(copies.held)
 
 
-def _check_instance_states(evidence: Evidence, verdict: Verdict) -> dict[Epoch, set[str]]:
-    """Check that ranks resume with the state they claim. Return each generation's own holds."""
-    inner_positions: dict[Epoch, set[str]] = defaultdict(set)
+def _check_publications(evidence: GroupEvidence, findings: GroupFindings) -> None:
+    job, tail = evidence.job, evidence.job.records[-1]
+    output_id = tail.output.checkpoint_id if tail.output else None
+    finish_time = job.proposal_times[tail.index] + job.tolerance
+    for entry in evidence.select(OutputPublished):
+        if entry.checkpoint_id not in job.commits:
+            findings.verdicts["P3"].violations.append(
+                f"{entry.node_id} published output of {entry.checkpoint_id}, which has no record"
+            )
+        elif entry.checkpoint_id == output_id and entry.time <= finish_time:
+            findings.published_groups.add(entry.group)
+    findings.counts["publications"] += len(evidence.select(OutputPublished))
+
+
+def _check_instance_states(evidence: GroupEvidence, findings: GroupFindings) -> None:
+    """Check that ranks resume with the state they claim. Note each generation's own holds."""
+    verdict = findings.verdicts["P2"]
     generations: dict[str, Epoch] = {}
     positions: dict[str, str] = {}
     launch_ids = {entry.instance_id: entry.launch_id for entry in evidence.select(InstanceStarted)}
-    for entry in evidence.entries:
-        if isinstance(entry, SetupFinished):
+    state_types = {SetupFinished, Loaded, Synchronized, Captured, Resumed}
+    # `isinstance` is slow for a class with a metaclass, as a struct is.
+    for entry in [entry for entry in evidence.entries if type(entry) in state_types]:
+        if type(entry) is SetupFinished:
             positions[entry.instance_id] = launch_ids.get(entry.instance_id, "")
-        elif isinstance(entry, Loaded | Synchronized):
+        elif type(entry) is Loaded or type(entry) is Synchronized:
             positions[entry.instance_id] = entry.checkpoint_id
-        elif isinstance(entry, Captured) and entry.is_hold:
+        elif type(entry) is Captured and entry.is_hold:
             positions[entry.instance_id] = entry.checkpoint_id
             if entry.instance_id in generations:
-                inner_positions[generations[entry.instance_id]].add(entry.checkpoint_id)
-        elif isinstance(entry, Resumed):
+                findings.inner_positions.add((generations[entry.instance_id], entry.checkpoint_id))
+        elif type(entry) is Resumed:
             generations[entry.instance_id] = entry.generation
             if (position := positions.pop(entry.instance_id, None)) != entry.position:
                 verdict.violations.append(
                     f"group {entry.group} on {entry.node_id} resumed as {entry.position} with the "
                     f"state of {position}"
                 )
-    return inner_positions
 
 
 def _check_start_position(
@@ -155,8 +171,8 @@ def _check_start_position(
         )
 
 
-def _check_loads(evidence: Evidence, copies: Copies, verdict: Verdict) -> None:
-    commits = _index_commits(evidence)
+def _check_loads(evidence: GroupEvidence, copies: Copies, verdict: Verdict) -> None:
+    commits = {version.checkpoint_id: version for version in evidence.versions}
     steps = {entry.checkpoint_id: entry.step for entry in evidence.select(Captured)}
     for load in evidence.select(Loaded):
         subject = f"group {load.group} on {load.node_id} loaded {load.checkpoint_id}"
@@ -164,7 +180,7 @@ def _check_loads(evidence: Evidence, copies: Copies, verdict: Verdict) -> None:
         digest = next((entry.digest for entry in holders if entry.source == "capture"), None)
         step = steps.get(load.checkpoint_id)
         if commit := commits.get(load.checkpoint_id):
-            step, digest = commit.step, commit.digests[load.group]
+            step, digest = commit.step, commit.digests[load.group - evidence.groups.start]
         if step is None or digest is None:
             verdict.doubts.append(f"{subject}, which has neither a record nor a logged capture")
         elif (load.step, load.digest) != (step, digest):
@@ -174,7 +190,7 @@ def _check_loads(evidence: Evidence, copies: Copies, verdict: Verdict) -> None:
             )
 
 
-def _check_live_switches(evidence: Evidence, verdict: Verdict) -> None:
+def _check_live_switches(evidence: GroupEvidence, verdict: Verdict) -> None:
     """A shadow takes over with the digest that its primary had at the same hold and step."""
     holds = {
         (entry.checkpoint_id, entry.group): entry
@@ -191,7 +207,7 @@ def _check_live_switches(evidence: Evidence, verdict: Verdict) -> None:
         if switch.method != "live":
             continue
         subject = f"group {switch.group} switched to {switch.target_id} at step {switch.step}"
-        time = switch.time + evidence.tolerance
+        time = switch.time + evidence.job.tolerance
         hold_ids = {
             entry.checkpoint_id
             for entry in synchronizations
@@ -202,29 +218,24 @@ def _check_live_switches(evidence: Evidence, verdict: Verdict) -> None:
         if not hold_ids:
             verdict.add_finding(
                 f"{subject} without a synchronisation at that step",
-                is_certain=evidence.is_logged_until(switch.target_id, time),
+                is_certain=evidence.job.is_logged_until(switch.target_id, time),
             )
         elif not any(item and item.node_id == switch.source_id for item in captures):
             verdict.add_finding(
                 f"{subject}, but {switch.source_id} did not capture the synchronised hold",
-                is_certain=evidence.is_logged_until(switch.source_id, time),
+                is_certain=evidence.job.is_logged_until(switch.source_id, time),
             )
 
 
-def _check_finish(evidence: Evidence, verdict: Verdict) -> None:
+def _check_finish(evidence: Evidence, published_groups: set[int], verdict: Verdict) -> None:
     record = evidence.records[-1]
     if record.output is None or not (record.newest_commit and record.newest_commit.is_final):
         # Once the output is committed, the last step's state is no longer needed.
-        has_final_commit = any(commit.is_final for commit in _index_commits(evidence).values())
+        has_final_commit = any(commit.is_final for commit in evidence.commits.values())
         if record.output is None or not has_final_commit:
             verdict.violations.append("the finish record precedes the final commit or its output")
             return
     time = evidence.proposal_times[record.index] + evidence.tolerance
-    published_groups = {
-        entry.group
-        for entry in evidence.select(OutputPublished)
-        if entry.checkpoint_id == record.output.checkpoint_id and entry.time <= time
-    }
     exited_groups = {
         entry.group
         for entry in evidence.select(InstanceEnded)

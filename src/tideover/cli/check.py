@@ -1,5 +1,6 @@
 """`tideover check`."""
 
+import functools
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Annotated
 
@@ -50,7 +51,7 @@ def check(
 
     job_name = find_only_job(store) if job is None else job
     verdicts = check_job(
-        open_store(store, job_name, load_token(token_file)),
+        functools.partial(open_store, store, job_name, load_token(token_file)),
         DEFAULT_CLOCK_TOLERANCE_SECONDS if clock_tolerance is None else clock_tolerance,
     )
     for verdict in verdicts:

@@ -1,6 +1,7 @@
 """`tideover report`."""
 
 import contextlib
+import functools
 import gc
 from pathlib import Path
 from typing import Annotated
@@ -27,11 +28,10 @@ def report(
     token_file: TokenFileOption = None,
 ) -> None:
     """Write a job's progress, nodes, time lost and problems as one HTML page."""
-    from tideover.analysis.condensing import condense_entries
+    from tideover.analysis.log_scan import read_condensed_entries
     from tideover.analysis.report.page import SIGNATURE, render_page
     from tideover.job_token import load_token
     from tideover.node.client import query_status, read_stored_status
-    from tideover.store.event_log import iterate_events
     from tideover.store.location import open_store
 
     token = load_token(token_file)
@@ -46,7 +46,7 @@ def report(
             live_status = query_status(job_store, token)
     # Entries form no cycles, and collections among millions of them take a fifth of the time.
     gc.disable()
-    entries = condense_entries(iterate_events(job_store))
+    entries = read_condensed_entries(functools.partial(open_store, store, job_name, token))
     page = render_page(job_name, live_status or stored_status, entries, live_status is not None)
     write_page_file(path, page)
     print(path)

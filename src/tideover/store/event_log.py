@@ -6,10 +6,11 @@ merged segment before it deletes the parts. A reader takes each byte once.
 
 import contextlib
 import functools
+import itertools
 import re
 import secrets
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -32,7 +33,7 @@ _READ_WINDOW_SEGMENT_COUNT = 256
 _decoder: msgspec.json.Decoder[AnyEntry] = msgspec.json.Decoder(AnyEntry)
 
 
-class _Segment(NamedTuple):
+class Segment(NamedTuple):
     """The bytes [start, end) of `stream`. A key without a range is a whole stream: `end` is 0."""
 
     stream: str
@@ -40,7 +41,13 @@ class _Segment(NamedTuple):
     end: int
 
     @property
+    def byte_count(self) -> int:
+        """The size, or 0 if the key has no range."""
+        return self.end - self.start
+
+    @property
     def key(self) -> str:
+        """The object's key in the store."""
         return self.stream + (f".{self.start:012d}-{self.end:012d}" if self.end else "") + ".jsonl"
 
 
@@ -55,7 +62,7 @@ class EventLogWriter:
         self._store = store
         self._stream = "/".join(filter(None, [_PREFIX, writer_id, job_id, secrets.token_hex(4)]))
         self._entries: list[Entry] = []
-        self._mergeable_segments: list[tuple[_Segment, bytes]] = []
+        self._mergeable_segments: list[tuple[Segment, bytes]] = []
         self._buffer_lock = threading.Lock()
         self._flush_lock = threading.Lock()
         self._offset = 0
@@ -106,8 +113,8 @@ class EventLogWriter:
                 self._mergeable_segments.append((segment, self._pending_batch))
             self._offset, self._pending_batch = segment.end, b""
 
-    def _create_segment(self, start: int, data: bytes) -> _Segment:
-        segment = _Segment(self._stream, start, start + len(data))
+    def _create_segment(self, start: int, data: bytes) -> Segment:
+        segment = Segment(self._stream, start, start + len(data))
         self._store.create(segment.key, data)
         return segment
 
@@ -119,39 +126,49 @@ def read_events(store: Store) -> list[AnyEntry]:
 
 def iterate_events(store: Store) -> Iterator[AnyEntry]:
     """Yield the entries of one writer after another, each in the order in which it added them."""
+    return itertools.chain.from_iterable(read_segments(store, list_segments(store)))
+
+
+def list_segments(store: Store) -> list[Segment]:
+    """Return disjoint segments that cover the streams of the job's writers, in order."""
     job = CommitLog(store).read_job()
-    segments = [
+    return [
         segment
         for segment in _list_segments(store, _PREFIX)
         if not job or segment.stream.split("/")[2:-1] in ([], [job.job_id])
     ]
+
+
+def read_segments(store: Store, segments: Sequence[Segment]) -> Iterator[list[AnyEntry]]:
+    """Yield the entries of each segment."""
     with ThreadPoolExecutor(_READ_THREAD_COUNT) as executor:
         for index in range(0, len(segments), _READ_WINDOW_SEGMENT_COUNT):
             window = segments[index : index + _READ_WINDOW_SEGMENT_COUNT]
-            contents = executor.map(functools.partial(_read_segment, store), window)
+            # Decoding holds the interpreter's lock, so it would stall the reading threads.
+            contents = list(executor.map(functools.partial(_read_segment, store), window))
             for segment, data in zip(window, contents, strict=True):
                 try:
-                    yield from _decoder.decode_lines(data)
+                    yield _decoder.decode_lines(data)
                 except msgspec.DecodeError as error:
                     message = f"{segment.key} is not a valid event log segment: {error}"
                     raise CorruptDataError(message) from error
 
 
-def _list_segments(store: Store, prefix: str) -> Iterator[_Segment]:
+def _list_segments(store: Store, prefix: str) -> Iterator[Segment]:
     """Yield disjoint segments that cover each stream, including one for each gap in the listing."""
     matches = filter(None, map(_KEY.fullmatch, store.list_keys(prefix)))
-    segments = [_Segment(match[1], int(match[2] or 0), int(match[3] or 0)) for match in matches]
+    segments = [Segment(match[1], int(match[2] or 0), int(match[3] or 0)) for match in matches]
     offsets: dict[str, int] = {}
     for segment in sorted(segments, key=lambda item: (item.stream, item.start, -item.end)):
         offset = offsets.get(segment.stream, 0)
         if segment.start > offset:
-            yield _Segment(segment.stream, offset, segment.start)
+            yield Segment(segment.stream, offset, segment.start)
         if segment.start >= offset:  # Otherwise it is a part of the previous segment.
             yield segment
             offsets[segment.stream] = segment.end
 
 
-def _read_segment(store: Store, segment: _Segment) -> bytes:
+def _read_segment(store: Store, segment: Segment) -> bytes:
     """Return the bytes of `segment`, from the segments that overlap it if it does not exist."""
     if (data := store.get(segment.key)) is not None:
         return data
