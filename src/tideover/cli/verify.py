@@ -5,7 +5,7 @@ import secrets
 import tempfile
 import textwrap
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -13,6 +13,10 @@ from tideover.cli.console import INTERRUPTED_EXIT_CODE, print_message
 from tideover.cli.options import JobOptions, add_job_options, create_count_option
 from tideover.cli.run import create_cluster_settings
 from tideover.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from tideover.cluster.verification.record import IgnoredNames
+    from tideover.cluster.verification.runner import JobRunner
 
 EXIT_CODES = {"safe": 0, "not safe": 1, "not verified": 3}
 # The schedule causes every checkpoint and loss, so no timer may.
@@ -52,18 +56,14 @@ def verify_program(
             "run without faults"
         )
     from tideover.cluster.verification.record import IgnoredNames
-    from tideover.cluster.verification.runner import JobRunner
     from tideover.cluster.verification.verdict import Verifier
 
     with tempfile.TemporaryDirectory(prefix="tideover-verify-") as name:
-        directory, ignored_names = Path(name), IgnoredNames(ignore or ())
-        settings = create_cluster_settings(
-            _select_options(options, directory), token=secrets.token_hex()
-        )
+        ignored_names = IgnoredNames(ignore or ())
+        runner = create_runner(options, Path(name), ignored_names)
         print_message(
             f"verifying with --nodes {options.nodes} --ranks-per-node {options.ranks_per_node}"
         )
-        runner = JobRunner(settings, directory, ignored_names)
         try:
             verdict = Verifier(runner, ignored_names, print_message).verify(steps)
         except KeyboardInterrupt:
@@ -75,6 +75,18 @@ def verify_program(
     raise typer.Exit(EXIT_CODES[verdict.result])
 
 
+def create_runner(
+    options: JobOptions, directory: Path, ignored_names: "IgnoredNames"
+) -> "JobRunner":
+    """Return a runner that keeps its store and all other files in `directory`."""
+    from tideover.cluster.verification.runner import JobRunner
+
+    settings = create_cluster_settings(
+        _select_options(options, directory), token=secrets.token_hex()
+    )
+    return JobRunner(settings, directory, ignored_names)
+
+
 def _select_options(options: JobOptions, directory: Path) -> JobOptions:
     """Keep what describes the program and this machine."""
     return dataclasses.replace(
@@ -83,6 +95,7 @@ def _select_options(options: JobOptions, directory: Path) -> JobOptions:
         spares=1,
         replicas=2,
         is_fresh=False,
+        restart_from=None,
         checkpoint_interval=_UNREACHED_SECONDS,
         store_interval=_UNREACHED_SECONDS,
         max_loss=2 * _UNREACHED_SECONDS,

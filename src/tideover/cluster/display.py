@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import time
+from collections.abc import Callable
 
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
@@ -25,9 +26,15 @@ class Display(Observer):
 
     Args:
         output_descriptor: Where the ranks' lines go.
+        describe_status: Returns the text of the progress line.
     """
 
-    def __init__(self, output_descriptor: int = 1) -> None:
+    def __init__(
+        self,
+        output_descriptor: int = 1,
+        describe_status: Callable[[JobStatus], str] = describe_progress,
+    ) -> None:
+        self._describe_status = describe_status
         self._line_filter = LineFilter()
         self._progress_line_time = time.monotonic()
         self._partial_error_lines: dict[int, bytes] = {}
@@ -79,13 +86,13 @@ class Display(Observer):
         if self._is_live:
             self._progress.update(
                 self._task_id,
-                description=describe_progress(status),
+                description=self._describe_status(status),
                 completed=status.step,
                 total=status.step_count,
             )
         elif time.monotonic() - self._progress_line_time >= PROGRESS_LINE_SECONDS:
             self._progress_line_time = time.monotonic()
-            self.show_message(describe_progress(status))
+            self.show_message(self._describe_status(status))
 
     async def handle_lines(self, *batch: LinesPrinted) -> None:
         lines = [line for item in batch for line in self._line_filter.filter(item)]

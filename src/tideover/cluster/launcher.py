@@ -6,7 +6,7 @@ import functools
 import resource
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import uvloop
@@ -27,10 +27,12 @@ from tideover.cluster.store_process import ServerSettings, StoreProcess
 from tideover.errors import StoreError, TideoverError
 from tideover.node.client import JobClient
 from tideover.node.cpu_features import probe_cpu_features
+from tideover.node.descriptions import describe_progress
 from tideover.node.log_recorder import LogRecorder
 from tideover.node.rank_environment import get_rank_environment
 from tideover.protocol.history import JobEnded
 from tideover.protocol.records import Outcome
+from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.event_log import iterate_events
@@ -54,11 +56,14 @@ class RunResult:
 
 
 def run_job(
-    settings: ClusterSettings, observers: Sequence[Observer] = (), output_descriptor: int = 1
+    settings: ClusterSettings,
+    observers: Sequence[Observer] = (),
+    output_descriptor: int = 1,
+    describe_status: Callable[[JobStatus], str] = describe_progress,
 ) -> RunResult:
     """Start or resume the job, and return when it has ended and no node is left."""
     with lock_job(settings.node.store_location, settings.node.job_name):
-        cpu_features = probe_cpu_features(settings.node.cpu_level)
+        cpu_features = settings.node.cpu_features or probe_cpu_features(settings.node.cpu_level)
         settings = replace(settings, node=replace(settings.node, cpu_features=cpu_features))
         store, tail = prepare_job(settings)
         start_time = time.time()
@@ -68,7 +73,7 @@ def run_job(
         first_index = find_next_node_index(store, tail)
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-        with contextlib.closing(Display(output_descriptor)) as display:
+        with contextlib.closing(Display(output_descriptor, describe_status)) as display:
             outcome = uvloop.run(_run_cluster(settings, store, first_index, display, observers))
         return RunResult(outcome, store, start_time)
 

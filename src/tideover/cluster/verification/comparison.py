@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from tideover.cluster.verification.record import IgnoredNames, JobRecord, Position, Sample
 from tideover.output.comparison import compare_contents
-from tideover.rank.verification.messages import Observation
+from tideover.rank.verification.messages import DIGEST_SEPARATOR, Observation
 
 MAX_LISTED_COUNT = 5
 # States that differ after set-up must be equal before this step, or an earlier one.
@@ -106,9 +106,7 @@ class Comparison:
             # Another value after set-up is uninitialised memory, a time or the like.
             is_comparable = actual_initial == initial and name not in self._ignored_names
             if is_comparable and value != expected_value:
-                texts[name] = (
-                    f"`{name}` is {value or 'unset'}, expected {expected_value or 'unset'}"
-                )
+                texts[name] = _describe_change(name, expected_value or "unset", value or "unset")
         # The items of a list that has grown add nothing to its length.
         for name in list(texts):
             if any(name[:end] in texts for end, character in enumerate(name) if character == "["):
@@ -120,6 +118,13 @@ def join_items(items: list[str], separator: str) -> str:
     """Join the first few items, and count the rest."""
     rest = [f"and {len(items) - MAX_LISTED_COUNT} more"] if items[MAX_LISTED_COUNT:] else []
     return separator.join([*items[:MAX_LISTED_COUNT], *rest])
+
+
+def _describe_change(name: str, expected: str, actual: str) -> str:
+    expected, actual = (text.partition(DIGEST_SEPARATOR)[0] for text in (expected, actual))
+    if expected == actual:
+        return f"`{name}`, {actual}, has different contents"
+    return f"`{name}` is {actual}, expected {expected}"
 
 
 def _index_observations(record: JobRecord) -> dict[tuple[int, int], Observation]:

@@ -13,8 +13,10 @@ from tideover.cluster.settings import ClusterSettings
 from tideover.cluster.verification import schedules
 from tideover.cluster.verification.monitor import Monitor
 from tideover.cluster.verification.record import IgnoredNames, JobRecord
+from tideover.node.cpu_features import probe_cpu_features
 from tideover.output.comparison import compute_file_digest
 from tideover.protocol import history
+from tideover.protocol.status import JobStatus
 from tideover.rank.verification import DIRECTORY_VARIABLE
 
 
@@ -24,7 +26,8 @@ class JobRunner:
     def __init__(
         self, settings: ClusterSettings, directory: Path, ignored_names: IgnoredNames
     ) -> None:
-        self._settings = settings
+        cpu_features = probe_cpu_features(settings.node.cpu_level)
+        self._settings = replace(settings, node=replace(settings.node, cpu_features=cpu_features))
         self._directories = (directory / f"launch-{index}" for index in itertools.count())
         self._ignored_names = ignored_names
 
@@ -68,10 +71,20 @@ class JobRunner:
     ) -> Monitor:
         directory, node = next(self._directories), replace(self._settings.node, job_name=job_name)
         monitor = Monitor(directory, record, self._ignored_names, step_count, schedule)
+
+        def describe_status(status: JobStatus) -> str:
+            total = f"/{monitor.end_step}" if monitor.end_step else ""
+            return f"{status.state}: step {status.step}{total}"
+
         os.environ[DIRECTORY_VARIABLE] = str(directory)
         try:
             with open(os.devnull, "wb") as null_file:
-                result = run_job(replace(self._settings, node=node), [monitor], null_file.fileno())
+                result = run_job(
+                    replace(self._settings, node=node),
+                    [monitor],
+                    null_file.fileno(),
+                    describe_status,
+                )
         finally:
             del os.environ[DIRECTORY_VARIABLE]
         record.outcome = result.outcome

@@ -79,12 +79,12 @@ class FaultSchedule:
         """Drive the first launch, and end it by killing every node."""
         count = self._step_count
         await monitor.wait_until(lambda: monitor.cluster.status.committed_step, "the first commit")
-        takeover_steps = range(max(3, count // 5), max(4, count // 3 + 1))
+        takeover_steps = range(max(3, count // 8), max(4, count // 4 + 1))
         committed_step = await self._inject_notice(monitor, choose_checkpoint_step(takeover_steps))
         # An odd number of repeated steps shows a variable that alternates.
         step = await self._inject_loss(monitor, committed_step + (count // 10 | 1))
-        first_step = min(max(step + 1, count // 2), count - 3)
-        resume_steps = range(first_step, max(first_step + 1, min(count - 2, 4 * count // 5)))
+        # From the middle on, every periodic scratch variable is written once more.
+        resume_steps = range(max(step + 1, count // 3), max(step + 3, count // 2 + 1))
         await self._inject_total_loss(monitor, choose_checkpoint_step(resume_steps))
 
     async def resume(self, monitor: Monitor) -> None:
@@ -155,7 +155,11 @@ async def _find_owner(monitor: Monitor, rank: int) -> Node:
         node_ids = [member.id for member in cluster.status.nodes if rank in member.ranks]
         return [node for i in node_ids if (node := cluster.nodes.get(i)) and not node.is_killed]
 
-    await monitor.wait_until(list_owners, f"the node of rank {rank}")
+    # Without a spare the job would take a checkpoint that the schedule does not expect.
+    await monitor.wait_until(
+        lambda: list_owners() and any(not member.ranks for member in cluster.status.nodes),
+        f"the node of rank {rank} and a spare",
+    )
     return list_owners()[0]
 
 

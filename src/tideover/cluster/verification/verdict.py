@@ -101,6 +101,11 @@ class Verifier:
             return _explain_line(lines[0], reference.step_count)
         if faulted.schedule_problem:
             return Verdict("not verified", faulted.schedule_problem, [])
+        if sources := comparison.list_unseeded_sources(faulted):
+            notes.append(
+                f"No seed was given to {join_items(sources, ' and ')}. That had no effect in these "
+                "steps, but two jobs will differ if it has one later."
+            )
         return _describe_success(reference, faulted, notes)
 
 
@@ -169,9 +174,10 @@ def _explain_difference(
         # Scratch arrays differ after a restore too, but not to the end unless results do.
         lasting = {key: text for key, text in causes.items() if key in final_variables}
         if texts := _list_variables(lasting | causes, volatile_variables):
-            details += ["Variables outside the state that differed before:", *texts]
+            heading = "Variables outside the state that differed before (some may be scratch):"
+            details += [heading, *texts]
         details.append(_STATE_ADVICE)
-    fault = faulted.faults[difference.fault_count - 1]
+    fault = faulted.faults[difference.fault_count - 1] if difference.sample else "the faults"
     return Verdict("not safe", f"the results differ after {fault}.", details)
 
 

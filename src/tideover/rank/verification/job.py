@@ -49,6 +49,8 @@ class VerifiedJob(ProtectedJob):
         listener = install_write_filter()
         send_message(self._launcher, hello, [listener])
         os.close(listener)
+        # The launcher answers the filter until the connection ends, which must be at the exit.
+        os.dup(self._launcher.fileno())
         self._gate = receive_message(self._launcher, _decoder)[0]
         super().start_setup(log_descriptor)
 

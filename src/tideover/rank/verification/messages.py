@@ -8,6 +8,8 @@ from pathlib import Path
 import msgspec
 
 TEMPORARY_DIRECTORY_NAME = "tmp"
+# Separates the readable part of a variable's description from its digest.
+DIGEST_SEPARATOR = "\0"
 
 
 class Hello(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """Finds the generators that a program uses without a seed, to explain why two jobs differ."""
 
 import random
+import sys
 import traceback
 from typing import Any
 
@@ -33,7 +34,7 @@ class UnseededSources:
 
     def _draw_entropy(self, bit_count: int) -> int:
         entropy: int = self._get_entropy(bit_count)
-        for frame, line_number in traceback.walk_stack(None):
+        for frame, line_number in traceback.walk_stack(sys._getframe(1)):
             if is_program_module(frame.f_globals.get("__name__")):
                 location = f"{frame.f_code.co_filename}, line {line_number}"
                 self._sources[f"the generator created in {location}"] = hash(entropy)

@@ -1,5 +1,6 @@
 """Describes the values of the program's own variables, whether or not they are in the state."""
 
+import argparse
 import functools
 import itertools
 import os
@@ -19,6 +20,7 @@ from tideover.rank.state_swaps import (
     is_program_module,
     iterate_variables,
 )
+from tideover.rank.verification.messages import DIGEST_SEPARATOR
 
 MAX_VALUE_LENGTH = 40
 _SCALAR_TYPES = (bool, int, float, complex, str, bytes, bytearray, np.generic, itertools.count)
@@ -57,6 +59,11 @@ def _iterate_own_variables(name: str, value: Any) -> Iterator[tuple[str, object]
     elif kind is types.FunctionType:
         module_name = value.__module__
         children = itertools.chain(children, _iterate_attributes(name, value))
+    elif kind is types.GeneratorType and (frame := value.gi_frame):
+        module_name = frame.f_globals.get("__name__")
+        children = ((f"{name}.{key}", item) for key, item in dict(frame.f_locals).items())
+    elif kind is argparse.Namespace:
+        module_name, children = "__main__", _iterate_attributes(name, value)
     elif issubclass(kind, type):
         module_name = value.__module__
         children = _iterate_attributes(name, value)
@@ -90,7 +97,7 @@ def _describe_value(value: Any) -> str | None:
     kind = type(value)
     if issubclass(kind, np.ndarray) and not value.dtype.hasobject:
         data = np.ascontiguousarray(value).reshape(-1).view(np.uint8).data if value.nbytes else b""
-        return f"an array of shape {value.shape} with digest {xxhash.xxh32_hexdigest(data)}"
+        return _describe_bytes(f"an array of shape {value.shape}", data)
     if issubclass(kind, _CONTAINER_TYPES):
         return f"a {kind.__name__} of length {len(value)}"
     if kind is np.random.Generator:
@@ -101,10 +108,13 @@ def _describe_value(value: Any) -> str | None:
         return _describe_digest("a generator", value.getstate())
     if value is None or issubclass(kind, _SCALAR_TYPES):
         text = hex(value) if kind is int and value.bit_length() > 64 else repr(value)
-        return text if len(text) <= MAX_VALUE_LENGTH else _describe_digest("a value", text)
+        return text if len(text) <= MAX_VALUE_LENGTH else _describe_digest("a long value", text)
     return None
 
 
 def _describe_digest(noun: str, value: object) -> str:
-    data = str(value).encode(errors="backslashreplace")
-    return f"{noun} with digest {xxhash.xxh32_hexdigest(data)}"
+    return _describe_bytes(noun, str(value).encode(errors="backslashreplace"))
+
+
+def _describe_bytes(noun: str, data: bytes | memoryview) -> str:
+    return f"{noun}{DIGEST_SEPARATOR}{xxhash.xxh3_64_hexdigest(data)}"
