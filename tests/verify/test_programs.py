@@ -49,6 +49,7 @@ CORRECT = """
             print(f"step {step} sum {model.history[-1]} took {time.time() - step_start_time:.1f} s")
 
     os.makedirs("inputs", exist_ok=True)
+    assert not ctypes.CDLL(None).fopen(b"call_trace.txt", b"w")  # Ignored, and still refused.
     job.run(advance, Model(), 432_000)
     print("elapsed", time.time() - start_time, "in", output)
 """
@@ -183,6 +184,7 @@ def test_correct_program_is_safe(job):
         "  - the loss of every node at step 9, with a resume from step 8",
     ]
     assert "Not compared, since any two runs differ: `total_seconds`." in result
+    assert "Not compared, because of --ignore: call_*." in result
     assert "The program was cut short" in result
 
 

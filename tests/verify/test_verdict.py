@@ -100,6 +100,7 @@ def test_only_initial_contents_may_be_overwritten(steps, expected):
         (["state", "logs"], True),
         (["state['u']"], False),
         (["sta", "log"], False),
+        (["state", "logs/0"], False),
     ],
 )
 def test_ignored_names(patterns, is_safe):

@@ -53,14 +53,6 @@ class Comparison:
                     return Difference(text, len(record.faults))
         return None
 
-    def compare_final_variables(self, record: JobRecord) -> dict[tuple[int, str], str]:
-        """Describe each variable that differs when `job.run` returns, by rank and name."""
-        return {
-            (rank, name): text
-            for rank, observation in sorted(record.final_observations.items())
-            for name, text in self._compare_variables(rank, observation).items()
-        }
-
     def compare_earlier_variables(self, record: JobRecord, sample: Sample) -> dict[str, str]:
         """Describe the variables that already differed when the step before `sample` began."""
         samples = [item for item in record.samples if item.rank == sample.rank]
@@ -68,6 +60,15 @@ class Comparison:
         if sample.is_restored or not index:
             return {}
         return self._compare_variables(sample.rank, samples[index - 1].observation)
+
+    def compare_last_variables(self, record: JobRecord) -> dict[tuple[int, str], str]:
+        """Describe each variable that differs at its rank's last boundary, by rank and name."""
+        observations = {sample.rank: sample.observation for sample in record.samples}
+        return {
+            (rank, name): text
+            for rank, observation in sorted(observations.items())
+            for name, text in self._compare_variables(rank, observation).items()
+        }
 
     def list_unseeded_sources(self, record: JobRecord) -> list[str]:
         """Return the generators that gave other numbers in `record` before any fault."""

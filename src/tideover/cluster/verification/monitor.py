@@ -72,6 +72,7 @@ class Monitor(Observer):
         self._policy = WritePolicy(temporary_directory, ignored_names)
         self._temporary_files: dict[Path, Position] = {}
         self._gate_step = 1
+        self._recovery_reason = ""
         self._processes: list[_RankProcess] = []
         self._first_boundaries = {(item.rank, item.observation.step) for item in record.samples}
         self._has_changed = asyncio.Event()
@@ -91,6 +92,10 @@ class Monitor(Observer):
 
     def handle_entry(self, entry: history.AnyEntry) -> None:
         self.entries.append(entry)
+        if isinstance(entry, history.RecoveryStarted):
+            self._recovery_reason = entry.reason
+        elif isinstance(entry, history.RecoveryFinished) and entry.kind == "relaunch":
+            self._abandon(f"all ranks had to be relaunched: {self._recovery_reason}")
         self._has_changed.set()
 
     def handle_status(self, status: JobStatus) -> None:
@@ -150,8 +155,11 @@ class Monitor(Observer):
         try:
             await self._schedule(self)
         except ScheduleError as error:
-            self.record.schedule_problem = str(error)
-            self.cluster.kill_all()
+            self._abandon(str(error))
+
+    def _abandon(self, problem: str) -> None:
+        self.record.schedule_problem = self.record.schedule_problem or problem
+        self.cluster.kill_all()
 
     async def _accept_ranks(self, server: socket.socket) -> None:
         loop = asyncio.get_running_loop()
@@ -230,7 +238,7 @@ class Monitor(Observer):
             category, path = self._policy.classify(
                 request.action, name, process.output_directory, process.staging_directory
             )
-            is_allowed &= category not in ("outside", "bytecode")
+            is_allowed &= category not in ("outside", "ignored")
             if category == "output":
                 relative_path = str(path.relative_to(process.output_directory))
                 self.record.writer_positions[relative_path] = position

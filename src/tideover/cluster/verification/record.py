@@ -68,12 +68,13 @@ class JobRecord:
 
 
 class IgnoredNames:
-    """The values of `--ignore`. `*` matches any text, and a name covers what it contains."""
+    """The values of `--ignore`. `*` matches any text, and a name covers its items or files."""
 
     def __init__(self, patterns: Iterable[str]) -> None:
+        self.patterns = list(patterns)
         self._expressions = [
-            re.compile(re.escape(text.replace('"', "'")).replace(r"\*", ".*") + r"(?:$|[\[./'])")
-            for text in patterns
+            re.compile(re.escape(text.replace('"', "'")).replace(r"\*", ".*") + r"(?:$|[\[/'])")
+            for text in self.patterns
         ]
 
     def __contains__(self, name: str) -> bool:

@@ -164,18 +164,10 @@ async def _find_owner(monitor: Monitor, rank: int) -> Node:
 
 
 async def _wait_for_entry(monitor: Monitor, entry_type: type[Entry], start_index: int) -> Entry:
-    """Return the first such entry from `start_index` on. A relaunch before it is an error."""
+    """Return the first such entry from `start_index` on."""
 
-    def find_entry() -> Entry | None:
-        reason = ""
-        for entry in monitor.entries[start_index:]:
-            if isinstance(entry, history.RecoveryStarted):
-                reason = entry.reason
-            elif isinstance(entry, history.RecoveryFinished) and entry.kind == "relaunch":
-                raise ScheduleError(f"all ranks had to be relaunched: {reason}")
-            if isinstance(entry, entry_type):
-                return entry
-        return None
+    def list_entries() -> list[Entry]:
+        return [item for item in monitor.entries[start_index:] if isinstance(item, entry_type)]
 
-    await monitor.wait_until(find_entry, f"a {entry_type.__name__} entry")
-    return next(item for item in monitor.entries[start_index:] if isinstance(item, entry_type))
+    await monitor.wait_until(list_entries, f"a {entry_type.__name__} entry")
+    return list_entries()[0]

@@ -58,7 +58,8 @@ class Verifier:
         if difference and not difference.fault_count:
             return _explain_nondeterminism(difference, comparison.list_unseeded_sources(faulted))
         is_finished = faulted.outcome.state == "finished"
-        variables = comparison.compare_final_variables(faulted) if is_finished else {}
+        is_failed = faulted.outcome.state == "failed"
+        variables = comparison.compare_last_variables(faulted) if is_finished or is_failed else {}
         has_lines = is_finished and STANDARD_OUTPUT_NAME not in self._ignored_names
         lines = compare_lines(reference, faulted) if has_lines else []
         volatile_variables: dict[tuple[int, str], str] = {}
@@ -72,7 +73,7 @@ class Verifier:
                 return _explain_nondeterminism(own_difference, sources)
             if verdict := _check_uninterrupted(repetition):
                 return verdict
-            volatile_variables = comparison.compare_final_variables(repetition)
+            volatile_variables = comparison.compare_last_variables(repetition)
             if names := list({f"`{name}`": None for _, name in volatile_variables}):
                 notes.append(f"Not compared, since any two runs differ: {join_items(names, ', ')}.")
             if lines:
@@ -87,9 +88,10 @@ class Verifier:
                 earlier = comparison.compare_earlier_variables(faulted, sample)
                 causes = {(sample.rank, name): text for name, text in earlier.items()}
             return _explain_difference(difference, faulted, causes, variables, volatile_variables)
-        if faulted.outcome.state == "failed":
+        if is_failed:
             cause = f"after {faulted.faults[-1]}" if faulted.faults else "in its second run"
-            return Verdict("not safe", f"the program failed {cause}.", [faulted.outcome.message])
+            details = [faulted.outcome.message, *_list_causes(variables, volatile_variables)]
+            return Verdict("not safe", f"the program failed {cause}.", details)
         if texts := _list_variables(variables, volatile_variables):
             return Verdict(
                 "not safe",
@@ -106,6 +108,8 @@ class Verifier:
                 f"No seed was given to {join_items(sources, ' and ')}. That had no effect in these "
                 "steps, but two jobs will differ if it has one later."
             )
+        if patterns := self._ignored_names.patterns:
+            notes.append(f"Not compared, because of --ignore: {', '.join(patterns)}.")
         return _describe_success(reference, faulted, notes)
 
 
@@ -173,12 +177,17 @@ def _explain_difference(
     else:
         # Scratch arrays differ after a restore too, but not to the end unless results do.
         lasting = {key: text for key, text in causes.items() if key in final_variables}
-        if texts := _list_variables(lasting | causes, volatile_variables):
-            heading = "Variables outside the state that differed before (some may be scratch):"
-            details += [heading, *texts]
-        details.append(_STATE_ADVICE)
+        details += [*_list_causes(lasting | causes, volatile_variables), _STATE_ADVICE]
     fault = faulted.faults[difference.fault_count - 1] if difference.sample else "the faults"
     return Verdict("not safe", f"the results differ after {fault}.", details)
+
+
+def _list_causes(
+    variables: dict[tuple[int, str], str], volatile_variables: dict[tuple[int, str], str]
+) -> list[str]:
+    texts = _list_variables(variables, volatile_variables)
+    heading = "Variables outside the state that differed before (some may be scratch):"
+    return [heading, *texts] if texts else []
 
 
 def _list_variables(

@@ -6,7 +6,8 @@ from typing import Literal
 
 from tideover.cluster.verification.record import IgnoredNames
 
-Category = Literal["output", "temporary", "allowed", "bytecode", "outside"]
+# The last two are refused, and only the last is reported.
+Category = Literal["output", "temporary", "allowed", "ignored", "outside"]
 
 
 class WritePolicy:
@@ -46,15 +47,13 @@ class WritePolicy:
             "remove": not os.path.lexists(path),
             "write": os.path.exists(path) and not os.path.isfile(path) and not os.path.isdir(path),
         }
-        if (
-            is_without_effect.get(action)
-            or any(map(path.is_relative_to, (staging_directory, *self._cache_directories)))
-            or describe_path(path) in self._ignored_names
-        ):
+        allowed_directories = (staging_directory, *self._cache_directories)
+        if is_without_effect.get(action) or any(map(path.is_relative_to, allowed_directories)):
             return "allowed", path
         if path.is_relative_to(self._temporary_directory):
             return "temporary", path
-        return "bytecode" if "__pycache__" in path.parts else "outside", path
+        is_ignored = "__pycache__" in path.parts or describe_path(path) in self._ignored_names
+        return "ignored" if is_ignored else "outside", path
 
 
 def describe_path(path: Path) -> str:
