@@ -34,7 +34,7 @@ class Host:
         self._operations = {}
         self._store_error_time = -math.inf
         self._deferred_calls = []
-        self._is_poll_scheduled = False
+        self._is_poll_scheduled = self._is_poll_timer_set = False
         self._monotonic_offset = world.random.uniform(0, 1e5)
         self._wall_offset = world.random.uniform(0, world.scenario.clock_offset_seconds)
         self._measurements = Measurements(
@@ -125,6 +125,15 @@ class Host:
             else:
                 self.world.trace(self.id, item)
                 _HANDLERS[type(item)](self, item)
+        poll_time = self.machine.get_poll_time()
+        if poll_time is not None and not self._is_poll_timer_set:
+            self._is_poll_timer_set = True
+            delay = poll_time - self.world.now - self._monotonic_offset
+            self.call_later(max(0.001, delay), self._handle_poll_timer)
+
+    def _handle_poll_timer(self):
+        self._is_poll_timer_set = False
+        self._poll()
 
     def _connect(self, order):
         self.world.network.connect(self, order.connection_id, self.world.hosts[order.node_id])

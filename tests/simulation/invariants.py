@@ -1,6 +1,6 @@
 """Safety properties, checked against the simulator's ground truth at the instant of each action."""
 
-from tests.simulation.workload import compute_expected_states
+from tests.simulation.workload import compute_expected_inputs, compute_expected_states
 
 # A holder that has been up and in contact with the store for this many failure timeouts is known.
 SETTLING_TIMEOUTS = 3
@@ -108,7 +108,7 @@ class Invariants:
 
     def check_states(self, instance, states):
         require(
-            states == compute_expected_states(len(states), instance.step),
+            states == compute_expected_inputs(len(self._groups), instance.group, instance.step),
             f"P3: {instance.id} computes step {instance.step} from wrong states",
         )
 

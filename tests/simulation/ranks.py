@@ -1,12 +1,12 @@
 """The ranks of one instance, as a hash chain over the states of all groups.
 
-In every step each group sends its state to every other group, so a piece of another step, group or
-generation changes every later state. One more exchange follows `job.run`.
+In every step each group sends its state to every other group, or in a large job to six, so a piece
+of another step, group or generation changes all later states. One more exchange follows `job.run`.
 """
 
 from tests.simulation.invariants import require
 from tests.simulation.shadows import Shadow
-from tests.simulation.workload import Bundle, compute_expected_states, compute_next_state
+from tests.simulation.workload import Bundle, compute_expected_states, compute_next_state, list_stencil_groups
 from tideover.protocol import events, history
 from tideover.protocol.messages import CaptureSummary, Failure, LinkFailure, Progress
 
@@ -22,6 +22,7 @@ class Instance:
         self._group_count = world.parameters.group_count
         self.id = order.instance_id
         self.group = order.group
+        self.stencil_groups = list_stencil_groups(self._group_count, order.group)
         self.launch_id = order.launch_id
         self.generation = order.generation
         self.position = None
@@ -263,7 +264,7 @@ class Instance:
         tag = (self.generation, self.step)
         self._inbox.setdefault(tag, {})[self.group] = self.state
         deadline = self._world.now + self._world.parameters.failure_timeout_seconds
-        for group in range(self._group_count):
+        for group in self.stencil_groups:
             if group != self.group:
                 defect, self.next_send_defect = self.next_send_defect, None
                 self._count_message(self.generation, defect != "omitted")
@@ -304,7 +305,7 @@ class Instance:
 
     def _finish_exchange(self):
         tag = (self.generation, self.step)
-        if self.phase == "exchange" and len(self._inbox.get(tag, ())) == self._group_count:
+        if self.phase == "exchange" and len(self._inbox.get(tag, ())) == len(self.stencil_groups):
             states = self._inbox.pop(tag)
             self.phase = "compute"
             seconds = self._world.draw(self._world.scenario.step_seconds)

@@ -73,6 +73,7 @@ class Scenario:
 
     seed: int = 0
     group_count: int = 3
+    group_size: int = 2
     spare_count: int = 1
     failure_domain_count: int = 3
     step_count: int = 30
@@ -105,7 +106,40 @@ class Scenario:
             "step_timeout_seconds": 10.0,
             "pack_delay_seconds": 4.0,
         }
-        return Parameters(group_count=self.group_count, group_size=2, **defaults | self.settings)
+        return Parameters(group_count=self.group_count, group_size=self.group_size, **defaults | self.settings)
+
+
+def create_large_scenario(group_count, group_size, seed=0):
+    """Return reclaims, a squeeze of one node in eight, a coordinator loss and a sudden loss."""
+    squeeze = (
+        Fault(16 + 3 * index / (group_count // 8), "reclaim", "follower", 20)
+        for index in range(group_count // 8 - 2)
+    )
+    return Scenario(
+        seed=seed,
+        group_count=group_count,
+        group_size=group_size,
+        spare_count=max(1, group_count // 100),
+        failure_domain_count=4,
+        step_count=50,
+        step_seconds=1.0,
+        boot_seconds=3.0,
+        message_delay_seconds=0.002,
+        settings={
+            "checkpoint_interval_seconds": 6.0,
+            "store_interval_seconds": 20.0,
+            "failure_timeout_seconds": 5.0,
+        },
+        faults=(
+            Fault(3, "reclaim", "follower", 20),
+            Fault(9, "reclaim", "coordinator", 20),
+            Fault(16, "reclaim", "node_and_replica", 20),
+            *squeeze,
+            Fault(40, "silent_kill" if seed % 2 else "kill", "coordinator"),
+            Fault(54, "kill" if seed % 2 else "silent_kill", "follower"),
+        ),
+        forbidden_counts=("relaunch_count", "revocation_count"),
+    )
 
 
 def generate_scenario(seed):

@@ -118,7 +118,8 @@ class Shadow:
     def _receive_step(self, states):
         instance = self._instance
         # The rank's own contribution is not in the receive log.
-        states = (*states[: instance.group], instance.state, *states[instance.group + 1 :])
+        index = instance.stencil_groups.index(instance.group)
+        states = (*states[:index], instance.state, *states[index + 1 :])
         instance.step, instance.position = instance.step + 1, None
         instance.state = compute_next_state(instance.group, states)
         if self._world.pending_divergence_count:
