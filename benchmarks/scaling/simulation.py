@@ -23,7 +23,9 @@ def simulate_job(node_count, ranks_per_node, seed):
         if isinstance(item, instructions.Send):
             counts[type(item.message).__name__] += 1
             byte_counts[type(item.message).__name__] += len(msgspec.msgpack.encode(item.message))
-        elif isinstance(item, instructions.Append | instructions.Survey | instructions.WriteHeartbeat):
+        elif isinstance(
+            item, instructions.Append | instructions.Survey | instructions.WriteHeartbeat
+        ):
             counts[type(item).__name__] += 1
 
     start_time = time.monotonic()

@@ -6,7 +6,12 @@ of another step, group or generation changes all later states. One more exchange
 
 from tests.simulation.invariants import require
 from tests.simulation.shadows import Shadow
-from tests.simulation.workload import Bundle, compute_expected_states, compute_next_state, list_stencil_groups
+from tests.simulation.workload import (
+    Bundle,
+    compute_expected_states,
+    compute_next_state,
+    list_stencil_groups,
+)
 from tideover.protocol import events, history
 from tideover.protocol.messages import CaptureSummary, Failure, LinkFailure, Progress
 

@@ -106,7 +106,9 @@ class Scenario:
             "step_timeout_seconds": 10.0,
             "pack_delay_seconds": 4.0,
         }
-        return Parameters(group_count=self.group_count, group_size=self.group_size, **defaults | self.settings)
+        return Parameters(
+            group_count=self.group_count, group_size=self.group_size, **defaults | self.settings
+        )
 
 
 def create_large_scenario(group_count, group_size, seed=0):

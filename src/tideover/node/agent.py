@@ -105,7 +105,11 @@ class Agent:
         self._store_access = StoreAccess(context)
         self._transfers = Transfers(context)
         self._publications = Publications(
-            context, self._store_access.log, self._transfers.flush_bucket, self._ranks.mark_stored
+            context,
+            self._store_access.log,
+            lambda: self._node.agent.directive.log_position,
+            self._transfers.flush_bucket,
+            self._ranks.mark_stored,
         )
 
     @property

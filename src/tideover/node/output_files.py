@@ -17,7 +17,7 @@ from tideover.output.manifest import ChunkReference, Manifest, OutputSection
 from tideover.output.publisher import Publisher
 from tideover.protocol import events
 from tideover.protocol.identifiers import Ballot
-from tideover.protocol.messages import Route
+from tideover.protocol.messages import LogPosition, Route
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.store.commit_log import CommitLog
 from tideover.store.throttle import TokenBucket
@@ -40,11 +40,13 @@ class Publications:
         self,
         context: NodeContext,
         log: CommitLog,
+        get_log_position: Callable[[], LogPosition | None],
         flush_bucket: TokenBucket,
         mark_stored: Callable[[int, Manifest], None],
     ) -> None:
         self._context = context
         self._log = log
+        self._get_log_position = get_log_position
         self._flush_bucket = flush_bucket
         self._mark_stored = mark_stored
         self._publisher = Publisher(context.store, self._pace)
@@ -54,6 +56,9 @@ class Publications:
         context = self._context
 
         def is_current() -> bool:
+            position = self._get_log_position()
+            if position and position.ballot <= ballot and self._log.is_tail(position.index):
+                return True
             tail = self._log.read_tail()
             return tail is not None and tail.output is None and tail.ballot <= ballot
 

@@ -120,6 +120,13 @@ class FetchOrder(Value, frozen=True):
     sources: tuple[Source | None, ...]
 
 
+class LogPosition(Value, frozen=True):
+    """The index and the ballot of a record."""
+
+    index: int
+    ballot: Ballot
+
+
 class Directive(Message, frozen=True):
     """The desired state of one node, under the plan sent before it.
 
@@ -133,6 +140,8 @@ class Directive(Message, frozen=True):
         interrupted_step: The highest of all nodes' `NodeState.interrupted_step`.
         spilled: Bundles that only wait for their flush, and are the first to leave the memory.
         released: Bundles of a retained checkpoint that the store has and nothing else needs.
+        log_position: The coordinator's last record, unless that has the output commit. A node that
+            finds no later record need not read it, and its size grows with the node count.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -150,6 +159,7 @@ class Directive(Message, frozen=True):
     interrupted_step: int = 0
     spilled: tuple[BundleKey, ...] = ()
     released: tuple[BundleKey, ...] = ()
+    log_position: LogPosition | None = None
 
 
 class CaptureSummary(Value, frozen=True):

@@ -69,6 +69,10 @@ class CommitLog:
         self._known_tail = tail
         return tail
 
+    def is_tail(self, index: int) -> bool:
+        """Return whether the record `index`, which must exist, is the last one."""
+        return self.read(0) is not None and not self._is_filled(index + 1)
+
     def read_all(self) -> list[Record]:
         """Return every record in order."""
         records: list[Record] = []

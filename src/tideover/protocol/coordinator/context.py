@@ -123,10 +123,7 @@ class Context:
         """Return whether the store has a copy of the bundle that is not known to be corrupt."""
         if key in self._corrupt_in_store:
             return False
-        return key in self._stored or any(
-            commit.level == "store" and commit.checkpoint_id == key[0]
-            for commit in self.log.tail.commits
-        )
+        return key in self._stored or key[0] in self.log.stored_ids
 
     def is_corrupt_in_store(self, key: BundleKey) -> bool:
         """Return whether the store's copy of the bundle failed verification."""
@@ -134,9 +131,10 @@ class Context:
 
     def is_available(self, key: BundleKey, digest: str | None) -> bool:
         """Return whether a member or the store has the bundle, or a member is producing it."""
-        copies = self.members.get_copies(key).values()
-        is_held = any(digest is None or held in (None, digest) for held in copies)
-        return is_held or self.is_stored(key)
+        for held in self.members.get_copies(key).values():
+            if digest is None or held in (None, digest):
+                return True
+        return self.is_stored(key)
 
     def note_node_state(self, state: NodeState) -> None:
         """Remember the part of a node's state that outlives the node."""

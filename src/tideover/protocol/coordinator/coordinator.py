@@ -307,7 +307,7 @@ class Coordinator:
             checkpoints.cancel_output()
             self._recovery.remove_ranks()
         if context.outcome is None and output_commit is None:
-            self._watchdog.poll()
+            self._watchdog.poll(is_sampling=self._pacer.is_sampling)
         if context.outcome is None and output_commit is None:
             self._advance_ranks()
         self._check_stop_request()

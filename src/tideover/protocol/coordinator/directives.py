@@ -1,20 +1,33 @@
 """Sends each member its desired state when that changes."""
 
-from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.instructions import Send
-from tideover.protocol.messages import Directive, InstanceOrder, Plan, PlanUpdate
+from tideover.protocol.messages import (
+    Directive,
+    InstanceOrder,
+    LogPosition,
+    Plan,
+    PlanUpdate,
+    Route,
+)
 from tideover.protocol.records import Outcome
 
 
 class Directives:
-    """Derives the directives from the plan, the cut and the transfers of a round."""
+    """Derives the directives from the plan, the cut and the transfers of a round.
+
+    Most nodes only run ranks. Their directives change only with the part that all have in common.
+    """
 
     def __init__(
         self,
@@ -29,40 +42,50 @@ class Directives:
         self._checkpoints = checkpoints
         self._takeovers = takeovers
         self._transfers = transfers
+        self._common = Directive()
+        self._order_inputs: object = None
+        self._routed_orders: dict[str, tuple[InstanceOrder, ...]] = {}
+        self._special_ids: set[str] = set()
 
     def send(self, retained_ids: tuple[str, ...], *, may_return: bool) -> None:
         """Send the plan and the directive to each member that lacks them."""
-        context, transfers, plan = self._context, self._transfers, self._map.plan
-        orders: dict[str, list[InstanceOrder]] = defaultdict(list)
-        for group, route in self._map.list_all_routes() if context.outcome is None else ():
-            orders[route.node_id].append(self._takeovers.create_order(group, route))
-        cut, leader_id = self._checkpoints.get_cut(), context.leader.node_id
-        newest, upload_rate = context.log.tail.newest_commit, transfers.get_upload_rate()
-        is_stepping = plan.header.state == "running" and self._checkpoints.hold is None
-        group_bytes = newest.largest_group_bytes if newest and is_stepping else 0
+        context, plan, tail = self._context, self._map.plan, self._context.log.tail
+        common = Directive(
+            cut=self._checkpoints.get_cut(),
+            retained_ids=retained_ids,
+            committed_id=tail.newest_commit.checkpoint_id if tail.newest_commit else None,
+            may_return=may_return,
+            interrupted_step=context.interrupted_step,
+            log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
+        )
         pinned_id = context.log.get_pinned_id()
+        order_inputs = (plan.header, common.committed_id, context.outcome)
+        is_common_new = (common, order_inputs) != (self._common, self._order_inputs)
+        if order_inputs != self._order_inputs:
+            self._routed_orders = self._create_orders(enumerate(plan.routes))
+        self._common, self._order_inputs = common, order_inputs
+        standby_orders = self._create_orders(self._map.standbys.items())
+        transfers, previous_ids = self._transfers, self._special_ids
+        self._special_ids = special_ids = {
+            *standby_orders,
+            *(node_id for node_id, orders in transfers.fetches.items() if orders),
+            *transfers.uploads,
+            *transfers.publications,
+        }
+        for group in context.groups if pinned_id else ():
+            holders = context.members.get_copies((pinned_id or "", group))
+            special_ids.update(member.node_id for member in holders)
+
         updates: dict[Epoch | None, Plan | PlanUpdate] = {}
         for node_id, member in context.members.by_node.items():
-            uploads = tuple(transfers.uploads.get(node_id, ()))
-            is_needed = node_id in orders or node_id in transfers.needed_ids
-            is_needed |= member.state.is_stop_requested  # The request would leave with it.
-            pinned = [key for key, _ in member.state.bundles if key[0] == pinned_id]
-            directive = Directive(
-                instances=tuple(orders.get(node_id, ())),
-                cut=cut if node_id in orders else None,
-                fetches=tuple(transfers.fetches.get(node_id, {}).values()),
-                uploads=uploads,
-                upload_bytes_per_second=upload_rate if uploads else None,
-                retained_ids=retained_ids,
-                committed_id=newest.checkpoint_id if newest else None,
-                final_publications=tuple(transfers.publications.get(node_id, ())),
-                may_return=may_return,
-                is_dismissed=not (member.is_safe or is_needed or node_id == leader_id),
-                spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
-                interrupted_step=context.interrupted_step,
-                spilled=tuple(key for key in pinned if not context.is_stored(key)),
-                released=tuple(filter(context.is_stored, pinned)),
-            )
+            orders = self._routed_orders.get(node_id, ())
+            if not orders or node_id in special_ids:
+                orders += standby_orders.get(node_id, ())
+                directive = self._create_directive(member, orders, pinned_id)
+            elif is_common_new or node_id in previous_ids or member.sent_directive is None:
+                directive = replace(common, instances=orders)
+            else:
+                continue
             is_plan_new = member.plan is not plan
             if is_plan_new:
                 epoch = member.plan.header.epoch if member.plan else None
@@ -81,6 +104,46 @@ class Directives:
             if member.sent_directive != directive:
                 member.sent_directive = directive
                 self._context.output.append(Send(member.connection_id, directive))
+
+    def _create_orders(
+        self, routes: Iterable[tuple[int, Route | None]]
+    ) -> dict[str, tuple[InstanceOrder, ...]]:
+        orders: dict[str, tuple[InstanceOrder, ...]] = {}
+        for group, route in routes if self._context.outcome is None else ():
+            if route is not None:
+                order = self._takeovers.create_order(group, route)
+                orders[route.node_id] = (*orders.get(route.node_id, ()), order)
+        return orders
+
+    def _create_directive(
+        self, member: Member, orders: tuple[InstanceOrder, ...], pinned_id: str | None
+    ) -> Directive:
+        context, transfers, node_id = self._context, self._transfers, member.node_id
+        uploads = tuple(transfers.uploads.get(node_id, ()))
+        pinned = [key for key, _ in member.state.bundles if key[0] == pinned_id]
+        directive = replace(
+            self._common,
+            instances=orders,
+            fetches=tuple(transfers.fetches.get(node_id, {}).values()),
+            uploads=uploads,
+            upload_bytes_per_second=transfers.get_upload_rate() if uploads else None,
+            final_publications=tuple(transfers.publications.get(node_id, ())),
+            spilled=tuple([key for key in pinned if not context.is_stored(key)]),
+            released=tuple(filter(context.is_stored, pinned)),
+        )
+        if orders:
+            return directive
+        # A stop request would leave with its node.
+        is_needed = node_id in transfers.needed_ids or member.state.is_stop_requested
+        is_stepping = self._map.header.state == "running" and self._checkpoints.hold is None
+        newest = context.log.tail.newest_commit
+        group_bytes = newest.largest_group_bytes if newest and is_stepping else 0
+        return replace(
+            directive,
+            cut=None,
+            is_dismissed=not (member.is_safe or is_needed or node_id == context.leader.node_id),
+            spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
+        )
 
 
 def _create_update(previous: Plan | None, plan: Plan) -> Plan | PlanUpdate:

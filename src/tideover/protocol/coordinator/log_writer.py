@@ -10,6 +10,7 @@ class LogWriter:
 
     Attributes:
         tail: The last record known to be durable.
+        stored_ids: The ids of its store-level commits.
         pending: The record whose append is undecided. It may or may not be in the log, so the
             pieces of both `tail` and `pending` must be kept.
         flush: The checkpoint that is being uploaded. It starts as that of the previous coordinator.
@@ -17,6 +18,7 @@ class LogWriter:
 
     def __init__(self, tail: Record, output: Output) -> None:
         self.tail = tail
+        self.stored_ids = _list_stored_ids(tail)
         self.pending: Record | None = None
         self.flush = tail.flush
         self._output = output
@@ -43,7 +45,7 @@ class LogWriter:
             (item for item in candidates if item and item.checkpoint_id == record.checkpoint_id),
             None,
         )
-        self.tail, self.pending = record, None
+        self.tail, self.pending, self.stored_ids = record, None, _list_stored_ids(record)
         self._output.append(
             history.RecordAppended(
                 index=record.index,
@@ -80,3 +82,7 @@ class LogWriter:
             for commit in (*record.commits, *record.revoked, record.flush, record.output)
             if commit is not None
         ]
+
+
+def _list_stored_ids(record: Record) -> list[str]:
+    return [commit.checkpoint_id for commit in record.commits if commit.level == "store"]

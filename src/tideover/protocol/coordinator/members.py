@@ -56,9 +56,15 @@ class Member:
 
 
 class Members:
-    """An index of the members by node, connection and bundle."""
+    """An index of the members by node, connection and bundle.
+
+    Attributes:
+        state_version: Rises when a member's state changes.
+        loss_version: Rises when a verified copy ceases to exist.
+    """
 
     def __init__(self) -> None:
+        self.state_version = self.loss_version = 0
         self.by_node: dict[str, Member] = {}
         self.by_connection: dict[str, Member] = {}
         self._copies: dict[BundleKey, dict[Member, str | None]] = {}
@@ -124,7 +130,10 @@ class Members:
 
     def _set_state(self, member: Member, state: NodeState) -> None:
         bundles = dict(state.bundles)
-        for key, _ in member.state.bundles:
+        self.state_version += 1
+        for key, digest in member.state.bundles:
+            if digest and bundles.get(key) != digest:
+                self.loss_version += 1
             if key not in bundles:
                 del self._copies[key][member]
                 if not self._copies[key]:

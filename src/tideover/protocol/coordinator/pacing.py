@@ -17,13 +17,18 @@ IDLE_PERIOD_COUNT = 5
 
 
 class RoundPacer:
-    """Debounces changes, and limits the rate of rounds with a token bucket."""
+    """Debounces changes, and limits the rate of rounds with a token bucket.
+
+    Attributes:
+        is_sampling: The current round examines the progress samples, as an idle round does.
+    """
 
     def __init__(self, heartbeat_seconds: float, now: float) -> None:
         self._heartbeat_seconds = heartbeat_seconds
         self._first_change_at: float | None = now
         self._last_change_at = now
-        self._round_at = self._bucket_full_at = -math.inf
+        self._round_at = self._sampled_at = self._bucket_full_at = -math.inf
+        self.is_sampling = True
 
     def note_change(self, now: float) -> None:
         """An input of the next round has changed."""
@@ -44,14 +49,19 @@ class RoundPacer:
         """Return whether a round is due, for a change or for the timers, and count it if so."""
         period, heartbeat_seconds = self._get_period(member_count), self._heartbeat_seconds
         due_at = self.get_due_time(member_count)
+        idle_seconds = min(IDLE_PERIOD_COUNT * period, heartbeat_seconds)
         if due_at is None:
-            idle_seconds = min(IDLE_PERIOD_COUNT * period, heartbeat_seconds)
             due_at = self._round_at + max(heartbeat_seconds / 8, idle_seconds)
         if now < due_at:
             return False
         self._first_change_at, self._round_at = None, now
         if member_count >= MIN_PACED_MEMBER_COUNT:
             self._bucket_full_at = max(self._bucket_full_at, now) + period
+        self.is_sampling = (
+            member_count < MIN_PACED_MEMBER_COUNT or now - self._sampled_at >= idle_seconds
+        )
+        if self.is_sampling:
+            self._sampled_at = now
         return True
 
     def _get_period(self, member_count: int) -> float:

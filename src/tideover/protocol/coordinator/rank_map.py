@@ -18,6 +18,7 @@ class RankMap:
 
     Attributes:
         routed_ids: The instance ids of the plan's routes.
+        is_packed: Some node has several of the plan's routes.
         standbys: Per group, the instance that is being prepared to replace the routed one.
         hung_ids: Instances that must not be reused if their node reconnects before it ends them.
     """
@@ -25,9 +26,12 @@ class RankMap:
     def __init__(self, context: Context) -> None:
         self.plan = Plan(PlanHeader(), (None,) * context.parameters.group_count)
         self.routed_ids: set[str] = set()
+        self.is_packed = False
         self.standbys: dict[int, Route] = {}
         self.hung_ids: set[str] = set()
         self._context = context
+        self._instances: list[InstanceReport | None] = []
+        self._instances_version: int | None = None
         self._former_node_ids: dict[int, str] = {}
 
     @property
@@ -43,6 +47,8 @@ class RankMap:
             header, tuple(changed.get(group, old) for group, old in enumerate(self.plan.routes))
         )
         self.routed_ids = {route.instance_id for route in self.plan.routes if route}
+        node_ids = {route.node_id for route in self.plan.routes if route}
+        self.is_packed, self._instances_version = len(node_ids) < len(self.routed_ids), None
 
     def clear(self) -> None:
         """Remove every instance."""
@@ -70,8 +76,12 @@ class RankMap:
         }
 
     def list_instances(self) -> list[InstanceReport | None]:
-        """Return the report of each group's routed instance."""
-        return [self._context.members.get_instance(route) for route in self.plan.routes]
+        """Return the report of each group's routed instance. The list is shared."""
+        members = self._context.members
+        if self._instances_version != members.state_version:
+            self._instances_version = members.state_version
+            self._instances = list(map(members.get_instance, self.plan.routes))
+        return self._instances
 
     def list_all_routes(self) -> list[tuple[int, Route]]:
         """Return the group and route of every routed and standby instance."""

@@ -237,7 +237,7 @@ class Takeovers:
 
     def _list_packed_groups(self) -> list[int]:
         seen_ids, packed = set(), []
-        for group in self._context.groups:
+        for group in self._context.groups if self._map.is_packed else ():
             owner = self._map.get_owner(group)
             if owner is not None and owner.is_safe:
                 if owner.node_id in seen_ids:

@@ -37,7 +37,17 @@ class TransferOrders:
             for group, host in self._map.find_former_hosts().items():
                 key = (newest.checkpoint_id, group)
                 self._transfers.fetch(host.node_id, key, newest.digests[group])
-        for group, route in self._map.list_all_routes() if context.outcome is None else ():
+        routes = self._map.list_all_routes() if context.outcome is None else []
+        if header.state == "running":
+            instances = self._map.list_instances()
+            routes = [
+                (group, route)
+                for group, route in routes
+                if group in self._map.standbys
+                or (instance := instances[group]) is None
+                or instance.generation != header.generation
+            ]
+        for group, route in routes:
             instance = context.members.get_instance(route)
             if header.state != "launching" and (instance is None or instance.phase == "pending"):
                 self._transfers.fetch(route.node_id, (header.launch_id or "", group), None)

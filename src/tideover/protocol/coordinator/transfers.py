@@ -49,6 +49,9 @@ class Transfers:
         self._has_urgent_upload = False
         self._first_copy_counts: Counter[str] = Counter()
         self._deferrable: set[tuple[str, BundleKey]] = set()
+        # The bundles that have enough safe copies, until a copy or a safe node is gone.
+        self._replicated: set[tuple[BundleKey, str | None]] = set()
+        self._loss_version = 0
 
     def start_round(self) -> None:
         """Forget the orders, and remember who carried them out."""
@@ -62,7 +65,11 @@ class Transfers:
             orders.clear()
         self._previous_targets, self._targets = self._targets, {}
         self._previous_workers, self._workers = self._workers, {}
-        self._safe = self._context.members.list_safe()
+        members = self._context.members
+        safe = members.list_safe()
+        if (safe, members.loss_version) != (self._safe, self._loss_version):
+            self._replicated.clear()
+        self._safe, self._loss_version = safe, members.loss_version
         self._is_placement_current = self._has_urgent_upload = False
         self._first_copy_counts = Counter(
             node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
@@ -104,12 +111,13 @@ class Transfers:
         is about to go, because the link is needed for something more urgent.
         """
         context = self._context
-        if context.is_stored(key):
+        if (key, digest) in self._replicated or context.is_stored(key):
             return True
         holders = context.members.list_holders(key, digest)
         safe_count = sum(member.is_safe for member in holders)
         target_count = min(context.parameters.replica_count, len(self._safe))
         if safe_count >= max(2, target_count):
+            self._replicated.add((key, digest))
             return True
         self.needed_ids.update(member.node_id for member in context.members.get_copies(key))
         is_under_way = key in self._previous_targets
@@ -207,8 +215,9 @@ class Transfers:
         """Return the safe node with the fewest first copies to receive, ideally in `targets`."""
         task, counts = ("first copy", key), self._first_copy_counts
         node_id = self._workers.get(task) or self._previous_workers.get(task)
-        safe_ids = [member.node_id for member in self._safe]
-        if node_id is None or node_id not in safe_ids:
+        member = self._context.members.by_node.get(node_id or "")
+        if node_id is None or member is None or not member.is_safe:
+            safe_ids = [member.node_id for member in self._safe]
             standby_ids = {route.node_id for route in self._map.standbys.values()}
             node_id = min(
                 [*reversed(targets), *safe_ids],

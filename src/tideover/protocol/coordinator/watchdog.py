@@ -46,13 +46,15 @@ class Watchdog:
         self._busy_since.clear()
         self._stall = None
 
-    def poll(self) -> None:
-        """Act on failed, hung and deadlocked ranks."""
+    def poll(self, *, is_sampling: bool) -> None:
+        """Act on failed ranks and, with `is_sampling`, on hung and deadlocked ones."""
         is_running = self._map.header.state == "running"
         if is_running and self._attempt_count and self._get_job_step() > self._failed_step + 1:
             self._attempt_count = 0
         self._check_broken_links()
         self._check_failures()
+        if not is_sampling:
+            return
         self._check_hangs()
         samples = map(self._context.members.get_progress, self._map.plan.routes)
         self._checkpoints.restart_if_missed(list(samples))
