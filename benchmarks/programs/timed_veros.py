@@ -15,6 +15,9 @@ parser.add_argument("--refinement", type=int, default=1, help="of the horizontal
 parser.add_argument("--num-proc", type=int, nargs=2, required=True)
 parser.add_argument("--diskless", action="store_true")
 parser.add_argument("--plain", action="store_true", help="use Veros's run(), not the adapter")
+parser.add_argument("--turn-file", type=Path, help="holds the --turn-index of the job that may run")
+parser.add_argument("--turn-index", type=int, choices=[0, 1])
+parser.add_argument("--turn-steps", type=int)
 parser.add_argument("--timing-file", type=Path, required=True)
 options = parser.parse_args()
 runtime_settings.update(
@@ -27,7 +30,23 @@ from veros.setups.acc import ACCSetup  # noqa: E402
 
 from tideover.veros import run_setup  # noqa: E402
 
-step_end_times = []
+comm = MPI.COMM_WORLD
+step_end_times = []  # On a clock that stands still during the other job's turns.
+waited_seconds = 0.0
+
+
+def end_turn(step_count):
+    """Sleep during the other job's turn. Step 1 ends the set-up, which both jobs run at once."""
+    global waited_seconds
+    comm.Barrier()
+    start_time = time.time()
+    if comm.rank == 0 and (step_count > 1 or options.turn_index == 1):
+        options.turn_file.write_text(str(1 - options.turn_index))
+    comm.Barrier()
+    while step_count < options.steps and options.turn_file.read_text() != str(options.turn_index):
+        time.sleep(0.01)
+    comm.Barrier()
+    waited_seconds += time.time() - start_time
 
 
 class TimedSetup(ACCSetup):
@@ -50,7 +69,12 @@ class TimedSetup(ACCSetup):
 
     @veros_routine
     def after_timestep(self, state):
-        step_end_times.append(time.time())
+        step_count = int(state.variables.itt)
+        if options.turn_file and (
+            (step_count - 1) % options.turn_steps == 0 or step_count == options.steps
+        ):
+            end_turn(step_count)
+        step_end_times.append(time.time() - waited_seconds)
 
 
 setup = TimedSetup()
@@ -60,7 +84,7 @@ if options.plain:
 else:
     run_setup(setup)
 variables = setup.state.variables
-digests = MPI.COMM_WORLD.gather(hashlib.sha256(variables.temp.tobytes()).digest())
+digests = comm.gather(hashlib.sha256(variables.temp.tobytes()).digest())
 if digests:
     options.timing_file.write_text(json.dumps({"step_end_times": step_end_times}))
     print(hashlib.sha256(b"".join(digests)).hexdigest())
