@@ -55,6 +55,57 @@ def create_object_allreduce(mpi):
     return lambda: mpi.COMM_WORLD.allreduce(value)
 
 
+def create_nonblocking_allreduce(mpi):
+    values, totals = np.ones(1), np.zeros(1)
+    return lambda: mpi.COMM_WORLD.Iallreduce(values, totals).Wait()
+
+
+def create_location_allreduce(mpi):
+    pairs, result = np.zeros((2, 1), np.dtype("d,i", align=True))
+    buffers = [pairs, mpi.DOUBLE_INT], [result, mpi.DOUBLE_INT]
+    return lambda: mpi.COMM_WORLD.Allreduce(*buffers, mpi.MAXLOC)
+
+
+def create_typed_halo(mpi, side):
+    """Shift one face per axis of a cube along a ring of ranks, with subarray datatypes."""
+    comm, field = mpi.COMM_WORLD, np.ones((side,) * 3)
+    right, left = (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size
+
+    def create_face(axis, index):
+        is_normal = np.arange(3) == axis
+        subsizes, starts = np.where(is_normal, 1, side - 2), np.where(is_normal, index, 1)
+        face = mpi.DOUBLE.Create_subarray(field.shape, subsizes.tolist(), starts.tolist())
+        return [field, 1, face.Commit()]
+
+    faces = [(create_face(axis, side - 2), create_face(axis, 0)) for axis in range(3)]
+
+    def step():
+        for face, halo in faces:
+            comm.Sendrecv(face, right, 0, halo, left)
+
+    return step
+
+
+def create_alltoall(mpi, count):
+    values, output = np.ones((2, mpi.COMM_WORLD.size, count))
+    return lambda: mpi.COMM_WORLD.Alltoall(values, output)
+
+
+def create_transpose(mpi, side):
+    """Redistribute a matrix from rows to columns, as a parallel FFT does."""
+    size = mpi.COMM_WORLD.size
+    width = side // size
+    rows, columns = np.ones((width, width * size)), np.zeros((width * size, width))
+    types = [
+        [
+            mpi.DOUBLE.Create_subarray(array.shape, [width, width], starts).Commit()
+            for starts in np.outer(range(size), direction).tolist()
+        ]
+        for array, direction in ((rows, [0, width]), (columns, [width, 0]))
+    ]
+    return lambda: mpi.COMM_WORLD.Alltoallw([rows, types[0]], [columns, types[1]])
+
+
 def create_model(mpi, dimension_count, face_bytes, iteration_count, sum_count, compute_seconds):
     """Each iteration exchanges all faces of a periodic grid, computes and sums."""
     world = mpi.COMM_WORLD
@@ -88,6 +139,13 @@ WORKLOADS = {
     "Allreduce-32B": (create_allreduce, (4,), 3000),
     "Allreduce-1MB": (create_allreduce, (125_000,), 50),
     "allreduce-float64": (create_object_allreduce, (), 3000),
+    "Iallreduce-8B": (create_nonblocking_allreduce, (), 3000),
+    "Allreduce-MAXLOC": (create_location_allreduce, (), 3000),
+    "subarray-halo-16": (create_typed_halo, (16,), 1000),
+    "subarray-halo-128": (create_typed_halo, (128,), 200),
+    "Alltoall-8B": (create_alltoall, (1,), 500),
+    "Alltoall-100KB": (create_alltoall, (12_500,), 100),
+    "Alltoallw-32MB": (create_transpose, (2048,), 20),
     "stencil-10KB": (create_model, (3, 10**4, 1, 1, 0.017), 60),
     "stencil-100KB": (create_model, (3, 10**5, 1, 1, 0.017), 60),
     "stencil-1MB": (create_model, (3, 10**6, 1, 1, 0.017), 60),

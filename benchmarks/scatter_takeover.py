@@ -3,11 +3,14 @@
     python -m benchmarks.scatter_takeover [--nodes 4] [--ranks-per-node 2] [SIZE_PER_RANK ...]
 
 The baseline, "local", creates the same field on each rank. Each run reclaims rank 0's node and then
-the last rank's. Memory is that of the whole machine, so nothing else may run, and it is given as a
-multiple of the job's state, after subtracting the level before the job.
+the last rank's. Memory is the anonymous and the memfd pages of all processes of the job, the spare
+included, sampled about five times a second.
 """
 
 import argparse
+import contextlib
+import os
+import re
 import tempfile
 import threading
 import time
@@ -24,20 +27,31 @@ PROGRAM = Path(__file__).with_name("programs") / "scattered_state.py"
 
 
 class MemorySampler(threading.Thread):
-    def __init__(self):
+    def __init__(self, pid):
         super().__init__(daemon=True)
-        self._initial_bytes = psutil.virtual_memory().available
+        self._launcher = psutil.Process(pid)
         self._peak_bytes = 0
         self.is_stopped = False
         self.start()
 
     def run(self):
         while not self.is_stopped:
-            self._peak_bytes = max(self._peak_bytes, self.get_used_bytes())
-            time.sleep(0.02)
+            used_bytes = self.get_used_bytes()
+            self._peak_bytes = max(self._peak_bytes, used_bytes)
+            time.sleep(0.1)
 
     def get_used_bytes(self):
-        return self._initial_bytes - psutil.virtual_memory().available
+        anonymous_bytes, memfd_bytes = 0, {}
+        for process in [self._launcher, *self._launcher.children(recursive=True)]:
+            with contextlib.suppress(OSError, TypeError):  # The process has exited.
+                rollup = Path(f"/proc/{process.pid}/smaps_rollup").read_text()
+                anonymous_bytes += 1024 * int(re.search(r"Pss_Anon: +(\d+)", rollup)[1])
+                for path in Path(f"/proc/{process.pid}/fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if os.readlink(path).startswith("/memfd:"):
+                            status = path.stat()
+                            memfd_bytes[status.st_ino] = 512 * status.st_blocks
+        return anonymous_bytes + sum(memfd_bytes.values())
 
     def take_peak_bytes(self):
         peak_bytes, self._peak_bytes = self._peak_bytes, 0
@@ -45,11 +59,11 @@ class MemorySampler(threading.Thread):
 
 
 def wait_until_settled(job, node_count):
-    """Wait for a store-level commit, a spare, and the end of any departed node."""
+    """Wait for a commit, a spare, and the end of any departed node."""
     return job.wait_for_status(
         lambda status: (
             status.state == "running"
-            and status.store_step
+            and status.committed_step
             and len(status.nodes) == node_count + 1
             and not any(node.incoming_ranks for node in status.nodes)
         )
@@ -58,9 +72,9 @@ def wait_until_settled(job, node_count):
 
 def measure_run(job, options, method, byte_count):
     rank_count = options.nodes * options.ranks_per_node
-    sampler = MemorySampler()
     arguments = ["--checkpoint-interval", "5m", PROGRAM, method, byte_count]
-    gated.start_gated(job, options.nodes, options.ranks_per_node, *arguments)
+    launcher = gated.start_gated(job, options.nodes, options.ranks_per_node, *arguments)
+    sampler = MemorySampler(launcher.process.pid)
     wait_until_settled(job, options.nodes)
     time.sleep(2)
     status = wait_until_settled(job, options.nodes)
@@ -71,6 +85,7 @@ def measure_run(job, options, method, byte_count):
         status = wait_until_settled(job, options.nodes)
     memory["takeovers"] = sampler.take_peak_bytes()
     sampler.is_stopped = True
+    sampler.join()
     gated.open_gate(job)
     summary = job.finish()
     if summary["relaunch_count"] or summary["rollback_count"]:

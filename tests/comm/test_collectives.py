@@ -104,7 +104,7 @@ def test_all_to_all_routes_deliver_every_block(cluster_sizes):
     while any(cursor < len(plan.stages) for cursor, plan in zip(cursors, plans, strict=True)):
         for is_local in (True, False):
             arrivals, sent_pairs, expected_pairs = [set() for _ in members], set(), set()
-            for rank, (cluster_indices, stages) in enumerate(plans):
+            for rank, (cluster_indices, stages, _) in enumerate(plans):
                 is_alone = cluster_sizes[members[rank] // 8] == 1
                 if cursors[rank] == len(stages) or (is_local and is_alone):
                     arrivals[rank] |= held[rank]

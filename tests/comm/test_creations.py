@@ -62,6 +62,15 @@ def test_replacements_get_the_cached_communicator_without_a_collective():
 def test_after_a_relaunch_all_ranks_create_the_cached_communicator():
     process = Process(use_cache, "next launch").restore(Process(use_cache).save(10))
     assert process.run_to(13) == [1, 0, 0]
+    assert Process(use_cache, "next launch").restore(process.save(13)).run_to(15) == [0, 0]
+
+
+def test_after_a_relaunch_a_rollback_over_the_repeated_call_requires_another():
+    piece = Process(use_cache).save(6)
+    survivor = Process(use_cache, "next launch").restore(piece)
+    survivor.run_to(7)
+    with pytest.raises(RelaunchRequiredError, match="step 6 created"):
+        survivor.restore(piece)
 
 
 @pytest.mark.parametrize(("keys", "step"), [("ab", 10), ("a", 6)])

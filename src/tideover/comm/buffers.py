@@ -43,6 +43,8 @@ def parse_buffer(
         except (BufferError, KeyError, ValueError):
             pass  # The general path names the problem.
     view, datatype, count, first = _split_specification(specification, is_output)
+    if type(count) is int and first is None:
+        return _select_items(view, datatype, count, 0, is_read), datatype
     if first is None and isinstance(count, (list, tuple)):
         count, first = count
     start = 0 if first is None else operator.index(first) * datatype.extent
@@ -93,7 +95,10 @@ def parse_vector_blocks(
 def parse_typed_blocks(
     specification: Any, block_count: int, is_output: bool = False
 ) -> tuple[list[memoryview], Datatype]:
-    """Return one block per rank of `[buffer, counts, byte displacements, datatypes]`."""
+    """Return one block per rank of `[buffer, counts, byte displacements, datatypes]`.
+
+    Staged output blocks start uninitialised, so the call must fill them.
+    """
     match specification:
         case [buffer, datatypes]:
             counts = displacements = None
@@ -113,7 +118,7 @@ def parse_typed_blocks(
     )
     view = _split_specification([buffer, BYTE], is_output)[0]
     return [
-        _select_items(view, datatype, count, int(start))
+        _select_items(view, datatype, count, int(start), is_read=not is_output)
         for count, start, datatype in zip(counts, displacements, datatypes, strict=True)
     ], BYTE
 
@@ -127,6 +132,26 @@ def _check_one_per_rank(block_count: int, **sequences: Any) -> None:
 
 
 def _split_specification(
+    specification: Any, is_output: bool
+) -> tuple[memoryview, Datatype, Any, Any]:
+    # The usual forms, [array, datatype] and [array, count, datatype], take a short path.
+    if (
+        type(specification) in (list, tuple)
+        and 2 <= len(specification) <= 3
+        and type(array := specification[0]) is ndarray
+        and type(datatype := specification[-1]) is Datatype
+        and datatype is not DATATYPE_NULL
+    ):
+        try:
+            view = PickleBuffer(array).raw()  # type: ignore[arg-type, unused-ignore]
+            if not (is_output and view.readonly):
+                return view, datatype, specification[1] if len(specification) == 3 else None, None
+        except (BufferError, ValueError):
+            pass  # The general path names the problem.
+    return _split_any_specification(specification, is_output)
+
+
+def _split_any_specification(
     specification: Any, is_output: bool
 ) -> tuple[memoryview, Datatype, Any, Any]:
     is_list = isinstance(specification, (list, tuple))
@@ -199,20 +224,20 @@ def _select_items(
         return view[origin:stop]
     if not count or (count > 0 and not datatype.size):
         return view[:0]
-    layout = datatype.layout.repeat(count, datatype.extent)
-    start, stop = layout.compute_bounds()
+    packing = datatype.get_packing(abs(count))
     memory, offset = view, origin
-    if not 0 <= offset + start <= offset + stop <= len(memory) and not datatype.is_predefined:
-        memory, view_offset = _find_base_memory(view)
-        offset += view_offset
-    if count < 0 or not 0 <= offset + start <= offset + stop <= len(memory):
-        raise ProgramError(
-            f"count={count} items of {datatype!r} at byte {origin} "
-            f"are outside the buffer of {len(view)} bytes."
-        )
-    if layout.is_one_run:
-        return memory[offset + start : offset + stop]
-    staging = StagingBuffer.create(layout, memory, offset)
+    if count < 0 or not -packing.start <= offset <= len(memory) - packing.stop:
+        if not datatype.is_predefined:
+            memory, view_offset = _find_base_memory(view)
+            offset += view_offset
+        if count < 0 or not -packing.start <= offset <= len(memory) - packing.stop:
+            raise ProgramError(
+                f"count={count} items of {datatype!r} at byte {origin} "
+                f"are outside the buffer of {len(view)} bytes."
+            )
+    if packing.is_one_run:
+        return memory[offset + packing.start : offset + packing.stop]
+    staging = StagingBuffer.create(packing, memory, offset)
     if is_read:
         staging.pack()
     return staging.data.toreadonly() if memory.readonly else staging.data

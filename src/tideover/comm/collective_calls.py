@@ -307,7 +307,7 @@ class CollectiveCalls(PointToPoint):
     ) -> None:
         outputs, datatype = parse(recvbuf, self.size, True)
         is_in_place = sendbuf is IN_PLACE or sendbuf is None
-        blocks = outputs if is_in_place else parse(sendbuf, self.size, False)[0]
+        blocks = parse(recvbuf if is_in_place else sendbuf, self.size, False)[0]
         if self._collectives.begin(_create_buffer_signature(call_name, None, blocks[0], datatype)):
             received = self._collectives.alltoall(blocks)
             self._store_blocks(call_name, range(self.size), received, outputs)
@@ -322,7 +322,7 @@ class CollectiveCalls(PointToPoint):
     ) -> None:
         for source, block, output in zip(sources, blocks, outputs, strict=True):
             # As in MPICH, a vector call may have more room for a block than it needs.
-            if len(block) > len(output) or (len(block) < len(output) and call_name[-1] not in "vw"):
+            if len(block) > len(output) or (len(block) < len(output) and call_name[-1] != "v"):
                 raise ProgramError(
                     f"Mismatched sizes in {call_name}: rank {source} sent {len(block)} bytes, "
                     f"but rank {self.rank} expects {len(output)} bytes."

@@ -192,9 +192,17 @@ class Collectives:
         return blocks
 
     def alltoall(self, blocks: Sequence[Payload]) -> list[Payload]:
-        """Exchange one block per pair of ranks. Empty blocks do not travel."""
-        cluster_indices, stages = self._topology.exchange_plan
+        """Exchange one block per pair of ranks. Empty blocks are not forwarded."""
+        cluster_indices, stages, is_direct = self._topology.exchange_plan
         rank, size = self._rank, self._size
+        if is_direct:
+            peers = [*range(rank + 1, size), *range(rank)]
+            sends = [self._start_send(peer, blocks[peer]) for peer in peers]
+            received = list(blocks)
+            for peer in reversed(peers):
+                received[peer] = self._receive(peer)
+            self._wait_for_sends(sends)
+            return received
         # The blocks that this rank holds. A label is source * size + destination.
         held = [block for block in blocks if len(block)]
         labels = np.flatnonzero([len(block) for block in blocks]) + rank * size
@@ -217,7 +225,7 @@ class Collectives:
             self._wait_for_sends(sends)
             labels = np.frombuffer(b"".join([part[0] for part in parts]), np.int64)
             held = [block for part in parts for block in part[1:]]
-        received: list[Payload] = [b""] * size
+        received = [b""] * size
         for source, block in zip((labels // size).tolist(), held, strict=True):
             received[source] = block
         return received

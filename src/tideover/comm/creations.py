@@ -213,6 +213,9 @@ class CreationRegistry:
         self._site_counts = Counter(table.site_counts)
         self._recurring_sites = self._find_recurring_sites(table.live)
         self._is_same_launch = table.launch_id == launch_id
+        if not self._is_same_launch:
+            # All ranks will fill their caches again, which does not make those sites recurring.
+            self._site_counts -= Counter(creation.site for creation in self._missing.values())
         self._claim_steps.clear()
         self._describe_outside(table.live)
         self._watch_uses(step - 1)

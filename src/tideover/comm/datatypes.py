@@ -8,7 +8,14 @@ import numpy as np
 
 from tideover.alignment import round_up
 from tideover.comm.handles import Handle
-from tideover.comm.layouts import EMPTY_LAYOUT, ByteOffsets, Layout, concatenate_layouts, create_run
+from tideover.comm.layouts import (
+    EMPTY_LAYOUT,
+    ByteOffsets,
+    Layout,
+    Packing,
+    concatenate_layouts,
+    create_run,
+)
 from tideover.comm.messages import ELEMENT_TYPE_NAMES
 from tideover.comm.unsupported import DATATYPE_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
@@ -47,9 +54,16 @@ class Datatype(Handle):
 
     def _set_layout(self, layout: Layout, lb: int, ub: int) -> Self:
         self.layout, self.size = layout, layout.byte_count
+        self._packing: tuple[int, Packing] | None = None
         self.lb, self.ub, self.extent = lb, ub, ub - lb
         self.is_dense = layout.is_one_run and not layout.offsets[0] and self.size == self.extent
         return self
+
+    def get_packing(self, count: int) -> Packing:
+        """Return the packing of `count` > 0 items. Most programs use one count per datatype."""
+        if self._packing is None or self._packing[0] != count:
+            self._packing = count, Packing(self.layout.repeat(count, self.extent))
+        return self._packing[1]
 
     def __repr__(self) -> str:
         return self.name or f"a derived datatype with size={self.size} and extent={self.extent}"
@@ -133,7 +147,7 @@ class Datatype(Handle):
         return self._repeat(count, self.extent)
 
     def Create_vector(self, count: int, blocklength: int, stride: int) -> "Datatype":
-        return self.Create_hvector(count, blocklength, stride * self.extent)
+        return self.Create_hvector(count, blocklength, operator.index(stride) * self.extent)
 
     def Create_hvector(self, count: int, blocklength: int, stride: int) -> "Datatype":
         return self.Create_contiguous(blocklength)._repeat(count, stride)
@@ -141,7 +155,7 @@ class Datatype(Handle):
     def Create_indexed(
         self, blocklengths: Sequence[int], displacements: Sequence[int]
     ) -> "Datatype":
-        return self.Create_hindexed(blocklengths, [item * self.extent for item in displacements])
+        return self.Create_hindexed(blocklengths, np.array(displacements, np.int64) * self.extent)
 
     def Create_indexed_block(self, blocklength: int, displacements: Sequence[int]) -> "Datatype":
         return self.Create_indexed([blocklength] * len(displacements), displacements)
@@ -150,7 +164,7 @@ class Datatype(Handle):
         return self.Create_hindexed([blocklength] * len(displacements), displacements)
 
     def Create_hindexed(
-        self, blocklengths: Sequence[int], displacements: Sequence[int]
+        self, blocklengths: Sequence[int], displacements: Sequence[int] | ByteOffsets
     ) -> "Datatype":
         lengths, starts = np.array(blocklengths, np.int64), np.array(displacements, np.int64)
         if lengths.shape != starts.shape or (lengths < 0).any():

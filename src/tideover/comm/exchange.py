@@ -29,6 +29,7 @@ class Stage(NamedTuple):
 class ExchangePlan(NamedTuple):
     cluster_indices: IndexArray  # By rank.
     stages: list[Stage]
+    is_direct: bool  # On every rank, each block goes straight to its destination.
 
 
 def choose_radix(cluster_count: int, smallest_cluster_size: int) -> int:
@@ -72,4 +73,5 @@ def plan_exchange(groups: IndexArray, rank: int) -> ExchangePlan:
         stride *= radix
     if other_ranks:
         stages.append(Stage(other_ranks, other_ranks, None))
-    return ExchangePlan(cluster_indices, stages)
+    is_direct = cluster_count == 1 or len(groups) == cluster_count <= radix
+    return ExchangePlan(cluster_indices, stages, is_direct)

@@ -5,8 +5,10 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy import ndarray
 
 ByteOffsets = np.ndarray[Any, np.dtype[np.int64]]
+_UINT8 = np.dtype(np.uint8)
 
 
 class Layout(NamedTuple):
@@ -87,46 +89,58 @@ def _create_irregular_layout(unit_bytes: int, offsets: ByteOffsets) -> Layout:
     return Layout(unit_bytes * unit_count, offsets[::unit_count].copy())
 
 
+class Packing:
+    """The array shapes that copy one layout. They take longer to compute than a small copy."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.start, self.stop = layout.compute_bounds()
+        self.is_one_run = layout.is_one_run
+        self.dtype = np.dtype((np.void, layout.run_bytes))
+        self.first_offset = int(layout.offsets.min())
+        self.shape = self.packed_shape = tuple(count for count, _ in layout.axes)
+        self.strides = tuple(stride for _, stride in layout.axes)
+        self.index: Any = ...
+        if len(layout.offsets) > 1:
+            # The last axis has an overlapping run at every byte, and the offsets select from it.
+            self.index = (..., layout.offsets - self.first_offset)
+            self.packed_shape += (len(layout.offsets),)
+            self.shape += (int(layout.offsets.max()) - self.first_offset + 1,)
+            self.strides += (1,)
+        self.byte_count = layout.byte_count
+
+
 class StagingBuffer(np.ndarray[Any, np.dtype[np.uint8]]):
     """The contiguous bytes of a message whose positions in the user's buffer have gaps.
 
     The transport and the logs see a memoryview of it, whose `obj` leads back here.
     """
 
+    __slots__ = ("_packing", "_runs")
+    _packing: Packing
     _runs: np.ndarray[Any, Any]  # A view of the user's buffer.
-    _index: Any  # Selects the message's runs from `_runs`.
-    _packed_shape: list[int]
 
     @classmethod
-    def create(cls, layout: Layout, memory: memoryview, origin: int) -> "StagingBuffer":
-        """`layout` counts from byte `origin` of `memory`, and lies within it."""
-        staging = cls(layout.byte_count, np.uint8)
-        shape = staging._packed_shape = [count for count, _ in layout.axes]
-        strides = [stride for _, stride in layout.axes]
-        dtype, offsets = np.dtype((np.void, layout.run_bytes)), layout.offsets
-        if len(offsets) == 1:
-            staging._runs = np.ndarray(shape, dtype, memory, origin + int(offsets[0]), strides)
-            staging._index = ...
-        else:
-            # The last axis has an overlapping run at every byte, and the offsets select from it.
-            first = int(offsets.min())
-            span = int(offsets.max()) - first + 1
-            staging._runs = np.ndarray([*shape, span], dtype, memory, origin + first, [*strides, 1])
-            staging._index = (..., offsets - first)
-            shape.append(len(offsets))
+    def create(cls, packing: Packing, memory: memoryview, origin: int) -> "StagingBuffer":
+        """The layout counts from byte `origin` of `memory`, and lies within it."""
+        staging = cls(packing.byte_count, _UINT8)
+        staging._packing = packing
+        offset = origin + packing.first_offset
+        staging._runs = ndarray(packing.shape, packing.dtype, memory, offset, packing.strides)
         return staging
 
     def pack(self) -> None:
         """Copy from the user's buffer."""
-        np.ndarray(self._packed_shape, self._runs.dtype, self)[...] = self._runs[self._index]
+        packing = self._packing
+        ndarray(packing.packed_shape, packing.dtype, self)[...] = self._runs[packing.index]
 
     def unpack(self, byte_count: int | None = None) -> None:
         """Copy to the user's buffer. Positions beyond `byte_count` keep their contents."""
-        if byte_count is not None and byte_count < len(self):
+        packing = self._packing
+        if byte_count is not None and byte_count < packing.byte_count:
             received = self.data[:byte_count].tobytes()
             self.pack()
             self.data[:byte_count] = received
-        self._runs[self._index] = np.ndarray(self._packed_shape, self._runs.dtype, self)
+        self._runs[packing.index] = ndarray(packing.packed_shape, packing.dtype, self)
 
 
 def unpack_view(view: memoryview, byte_count: int | None = None) -> None:
