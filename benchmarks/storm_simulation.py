@@ -92,7 +92,7 @@ def main():
     run_until_entry(world, lambda entry: getattr(entry, "phase", None) == "store_flush")
     if run_phase(world, "flush", lambda e: getattr(e, "level", None) == "store", scale, generator):
         world._injector._fire(Fault(0, "kill", "all"))
-        run_until_entry(world, lambda entry: getattr(entry, "kind", None) == "revoke")
+        run_until_entry(world, lambda entry: type(entry) is history.InstanceStarted)
         run_phase(world, "restore", lambda e: type(e) is history.RecoveryFinished, scale, generator)
 
 
