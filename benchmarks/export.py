@@ -28,7 +28,7 @@ CASES = {
     "small": (2, 2, 5, 8_000),
     "large": (4, 2, 6, 32_000_000),
     "many-ranks": (64, 48, 6, 16_000),
-    "many-arrays": (1, 2, 5_000, 800),
+    "many-arrays": (1, 2, 2_000, 800),
 }
 LOAD = "import tideover; tideover.load_checkpoint('store', 'job')"
 LOAD_ARCHIVES = "import glob, numpy; [dict(numpy.load(path)) for path in glob.glob('npz/*')]"

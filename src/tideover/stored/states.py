@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from queue import LifoQueue
 from typing import Any, TypeVar
 
 import numpy as np
@@ -39,9 +40,19 @@ def map_states(
     """Yield each rank and `convert` of its state, in order. `convert` runs in other threads."""
 
     def read_rank(rank: int, byte_count: int) -> tuple[int, Result]:
-        piece = checkpoint.read_piece(rank, np.empty(byte_count, np.uint8).data)
-        return rank, convert(read_state(piece.state))
+        buffer = free_buffers.get()
+        if len(buffer) < byte_count:
+            del buffer
+            buffer = np.empty(byte_count, np.uint8).data
+        try:
+            return rank, convert(read_state(checkpoint.read_piece(rank, buffer[:byte_count]).state))
+        finally:
+            free_buffers.put(buffer)
 
+    # A reused buffer takes no page faults.
+    free_buffers = LifoQueue[memoryview]()
+    for _ in range(STREAM_COUNT):
+        free_buffers.put(memoryview(b""))
     budget_bytes = READ_AHEAD_MEMORY_SHARE * psutil.virtual_memory().available
     pending: deque[tuple[Future[tuple[int, Result]], int]] = deque()
     with ThreadPoolExecutor(STREAM_COUNT, "read") as executor:
