@@ -1,0 +1,71 @@
+# Reading a checkpoint outside its job
+
+Users need a checkpoint's arrays for analysis, and a way to extend a finished run. The design size is
+2.5 TB on 3,072 ranks, so nothing may hold or serialise the whole checkpoint in one place.
+
+## The export format
+
+Only NetCDF-4 and `.npz` were built. The other rows were decided on their properties, without timings.
+
+| Option | For | Against |
+|---|---|---|
+| NetCDF-4, one file per rank (chosen) | What ocean and climate tools read, and xarray's default. A rank is one file to copy. | Few dtypes; one writer per process |
+| NetCDF-4, one file with a group per rank | One name | One 2.5 TB file that one process writes, and that opens as empty in `xarray.open_dataset` |
+| Zarr | Parallel writes | At least two files per array, so 300,000 for 50 arrays per rank |
+| `.npz` (kept as `--format npz`) | Every dtype exactly, with NumPy alone | xarray does not open it |
+
+Complex and structured arrays become one variable per part, not compound types, so that one rule serves nested
+fields and no reader needs an option. Dates stay integers with their dtype as an attribute: with CF units, one
+value out of range could keep xarray from opening the file.
+
+Dimensions named after axis and length let `u + v` work in xarray. The first version named the character axis of
+strings in the same way. xarray joins characters only along a dimension that nothing else uses, so a numeric array
+of the same length turned `["a", "bc"]` into single characters, and `"é"` into a `UnicodeDecodeError`.
+
+A key that is not plain gets a hash of itself, not a counter, so that its name does not depend on which other keys
+a rank has.
+
+`--key` still downloads whole pieces. A piece's digest is over part digests that are not stored, so a range cannot
+be verified.
+
+## Speed
+
+[The figures](../docs/export.md#speed) are level with `numpy.load`, which verifies only a CRC, and export is
+1.2 to 2.5 times as fast as converting with xarray.
+
+- Reusing the pieces' buffers took the 2.1 GB load from 1.44 s (0.95 to 1.89) to 1.22 s (0.85 to 1.24), and its
+  export from 1.58 s (1.53 to 2.02) to 2.13 s (1.53 to 2.40). Both are within the noise. It stayed because the
+  lowest CPU time of six loads on two busy cores fell from 1.76 s to 1.20 s.
+- Returning views of the piece would save a copy. It was not built: a loop that keeps one small array of each rank
+  would then keep every piece in memory.
+- The import takes 1.7 times as long as `cp` for large pieces, and 4.4 times for 3,072 small ones. It verifies
+  each piece and makes it durable by itself, at 2 ms per piece.
+
+## `--restart-from`
+
+| Option | Verdict |
+|---|---|
+| Refer to the source's pieces | No copy, but the new job dies with the source, or with its next garbage collection |
+| Keep the source's job id and copy the bytes | The id separates the two jobs' connections and labels, so it must differ |
+| Copy, relabel, and commit as record 1 (chosen) | To the coordinator it is an ordinary resume, so the protocol did not change |
+
+Four things would have made an extended run differ from an uninterrupted one:
+
+- Unseeded generators were seeded from the job id, so set-up would have drawn other values. A job now inherits
+  its source's seed.
+- A load compares step 0 with the piece's. Changed code would count as a divergence, so the import drops that
+  digest. The new job's own pieces have it again.
+- A commit without a valid copy is revoked, and a job without commits starts from step 0. With changed code that is a
+  wrong result, so a rank below the imported step fails.
+- `tideover clean` deleted all chunks, to which the final checkpoint still refers. The first fix took them from the
+  published files, and failed on a file that the program deletes after `job.run`. `clean` now keeps the chunks of
+  files whose published version differs. It reads only the end of each piece for that.
+
+Bootstrap logs are not imported. The new job's first launch runs set-up live and records its own.
+
+Record 0 names the source but not its checkpoint, since a running source can retire that during the copy. The copy's id
+derives from the source checkpoint's, so copies of two checkpoints never mix, and the first complete one wins record 1.
+
+All agents start at once, and 64 whole copies would cost 64 times the traffic, so they lease groups. The first version
+waited after it lost the race for a free lease; a test with three threads showed one of them idle beside a free group.
+It now takes another. A lease has no role in correctness, because every copy of a group has the same bytes.
