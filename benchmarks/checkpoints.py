@@ -4,6 +4,7 @@
 
 The unit is the time that all ranks need to copy their state at once into pre-faulted memory. Each
 figure is a median with its range. Every run's digest is compared with that of the other capture.
+`--rows time --captures compiled` measures a C model under `--exec`.
 """
 
 import argparse
@@ -21,6 +22,8 @@ import numpy as np
 import psutil
 
 from benchmarks.runs import (
+    COMPILED_STENCIL,
+    STENCIL,
     check_digest,
     compute_block_size,
     compute_piece_bytes,
@@ -32,7 +35,7 @@ from tideover.units import parse_size
 COPY_COUNT = 9
 # The first checkpoints allocate the buffers, and are reported separately.
 WARM_UP_CHECKPOINTS = 2
-CAPTURE_ARGUMENTS = {"copy": ["--copy-capture"], "zero-copy": []}
+CAPTURE_ARGUMENTS = {"copy": ["--copy-capture"], "zero-copy": [], "compiled": []}
 
 
 def print_row(name, values, unit=""):
@@ -111,14 +114,16 @@ class Benchmark:
     def run(self, capture, step_count, *run_options, block_size=None, trace=None):
         options, block_size = self.options, block_size or self.block_size
         arguments = ["--block-size", block_size, "--output-interval", 0, "--steps", step_count]
+        program = COMPILED_STENCIL if capture == "compiled" else STENCIL
         run = run_under_tideover(
             options.nodes,
             options.ranks_per_node,
             ["--spares", 0, "--store-interval", "1h", *run_options],
             [*arguments, *CAPTURE_ARGUMENTS[capture]],
             trace,
+            program,
         )
-        check_digest(run, self.references.setdefault((block_size, step_count), run))
+        check_digest(run, self.references.setdefault((program, block_size, step_count), run))
         return run
 
     def measure_time(self, capture):
@@ -214,7 +219,7 @@ def main():
     rows, captures = ["time", "memory", "link", "store"], list(CAPTURE_ARGUMENTS)
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
-    parser.add_argument("--captures", nargs="+", choices=captures, default=captures)
+    parser.add_argument("--captures", nargs="+", choices=captures, default=captures[:2])
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--ranks-per-node", type=int, default=2)
     parser.add_argument("--piece-size", type=parse_size, default="128MiB")

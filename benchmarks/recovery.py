@@ -17,7 +17,13 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.runs import check_digest, compute_block_size, run_under_tideover
+from benchmarks.runs import (
+    COMPILED_STENCIL,
+    STENCIL,
+    check_digest,
+    compute_block_size,
+    run_under_tideover,
+)
 from tideover.protocol import history
 from tideover.units import parse_size
 
@@ -51,7 +57,7 @@ def measure_copy_seconds(rank_count, byte_count):
     return float(np.median(np.max(durations, axis=0)))
 
 
-def describe_recovery(run, kill, process_times):
+def describe_recovery(run, kill, process_times, rank_count):
     """Return the kind of the killed node, and the seconds from the kill to each milestone."""
     finished = next(item for item in run.select(history.RecoveryFinished) if item.time > kill.time)
     entries = [item for item in run.events if kill.time <= item.time <= finished.time]
@@ -66,10 +72,9 @@ def describe_recovery(run, kill, process_times):
         if isinstance(item, history.BundleHeld)
         and (item.node_id, item.group) == (started.node_id, started.group)
     ]
-    # The processes that took part had finished step 0 by then.
-    later_times = [
-        times[times > finished.time] for times in process_times if 0 < times[0] < finished.time
-    ]
+    later_times = [times[times > finished.time] for times in process_times]
+    # Any further process took part only in a later recovery.
+    next_step_times = sorted(times[0] for times in later_times if len(times))[:rank_count]
     milestones = {
         "detected": min(list_times(history.RecoveryStarted)),
         "ranks forked": started.time,
@@ -77,7 +82,7 @@ def describe_recovery(run, kill, process_times):
         "set-up replayed": max(list_times(history.SetupFinished)),
         "all loaded": max(list_times(history.Loaded)),
         "resumed": finished.time,
-        "next step": max(times[0] for times in later_times if len(times)),
+        "next step": next_step_times[-1],
     }
     leaders = [item for item in run.select(history.CoordinatorStarted) if item.time < kill.time]
     kind = "coordinator" if leaders[-1].node_id == kill.member_id else "plain node"
@@ -93,6 +98,7 @@ def parse_options():
     parser.add_argument("--kills", type=int, default=6)
     parser.add_argument("--period", type=float, default=3.0, help="seconds between two kills")
     parser.add_argument("--silent", action="store_true", help="connections time out, not reset")
+    parser.add_argument("--compiled", action="store_true", help="a C model under --exec")
     parser.add_argument("--failure-timeout", type=float, default=5.0)
     parser.add_argument("--no-check", dest="check", action="store_false", help="of the digest")
     parser.add_argument("--events", action="store_true", help="print each recovery's event log")
@@ -108,7 +114,12 @@ def main():
         compute_block_size(options.piece_size),
     )
     arguments = ["--block-size", block_size, "--output-interval", 0]
-    calibration = run_under_tideover(*layout, ["--spares", 0], [*arguments, "--steps", 20])
+    program, timed_program = (
+        [COMPILED_STENCIL] * 2 if options.compiled else (STENCIL, "timed_stencil")
+    )
+    calibration = run_under_tideover(
+        *layout, ["--spares", 0], [*arguments, "--steps", 20], None, program
+    )
     arguments += ["--steps", round((options.kills + 1) * options.period / calibration.step_seconds)]
     period = options.period + options.silent * 2 * options.failure_timeout
     events = [
@@ -125,12 +136,11 @@ def main():
     copy_seconds = measure_copy_seconds(layout[0] * layout[1], options.piece_size)
     with tempfile.TemporaryDirectory() as directory:
         os.environ["STEP_TIMES_DIRECTORY"] = directory
-        run = run_under_tideover(
-            *layout, run_options, arguments, {"events": events}, "timed_stencil"
-        )
+        run = run_under_tideover(*layout, run_options, arguments, {"events": events}, timed_program)
         process_times = [np.fromfile(path) for path in Path(directory).iterdir()]
+        del os.environ["STEP_TIMES_DIRECTORY"]
     if options.check:
-        check_digest(run, run_under_tideover(*layout, ["--spares", 0], arguments))
+        check_digest(run, run_under_tideover(*layout, ["--spares", 0], arguments, None, program))
 
     recoveries = defaultdict(list)
     last_step_time = np.nanmax(run.step_end_times)
@@ -138,7 +148,7 @@ def main():
         if kill.time > last_step_time:
             print(f"{kill.member_id} was killed after the last step, and is not counted")
             continue
-        kind, milestones = describe_recovery(run, kill, process_times)
+        kind, milestones = describe_recovery(run, kill, process_times, layout[0] * layout[1])
         recoveries[kind].append(milestones)
         for item in run.events if options.events else ():
             if 0 <= item.time - kill.time <= milestones["next step"]:

@@ -7,6 +7,7 @@ import sys
 import tempfile
 import time
 from dataclasses import dataclass, field
+from importlib import resources
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 
 STENCIL = "tideover.examples.stencil"
+COMPILED_STENCIL = Path(__file__).with_name("programs") / "compiled_stencil.c"
 MPICH_LOOPBACK_ENVIRONMENT = {
     "FI_PROVIDER": "tcp",
     "FI_TCP_IFACE": "lo",
@@ -88,9 +90,29 @@ def run_under_mpiexec(node_count, ranks_per_node, arguments, module=STENCIL):
         return run_command(command, directory, environment)
 
 
+def build_program(source, directory):
+    """Compile a C program with the client, and return the executable."""
+    executable = Path(directory, source.stem)
+    compiler, client = (
+        Path(sys.executable).with_name("mpicc"),
+        resources.files("tideover") / "client",
+    )
+    subprocess.run([compiler, "-O2", f"-I{client}", source, "-o", executable], check=True)
+    return executable
+
+
 def run_under_tideover(node_count, ranks_per_node, options, arguments, trace=None, module=STENCIL):
-    """The store is in memory, so that only `--store-bandwidth` limits it."""
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+    """The store is in memory, so that only `--store-bandwidth` limits it.
+
+    `module` may be the path of a C source file.
+    """
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+        tempfile.TemporaryDirectory() as build_directory,
+    ):
+        program = ["-m", module]
+        if isinstance(module, Path):
+            program = ["--exec", build_program(module, build_directory)]
         store_path, summary_path = Path(directory, "store"), Path(directory, "summary.json")
         command = [sys.executable, "-m", "tideover", "run", "--nodes", node_count]
         command += ["--ranks-per-node", ranks_per_node, "--store", store_path, "--job", "job"]
@@ -98,7 +120,7 @@ def run_under_tideover(node_count, ranks_per_node, options, arguments, trace=Non
         if trace is not None:
             Path(directory, "trace.json").write_text(json.dumps(trace))
             command += ["--faults", "trace.json"]
-        run = run_command([*command, "-m", module, *arguments], directory)
+        run = run_command([*command, *program, *arguments], directory)
         run.summary = json.loads(summary_path.read_text())
         run.events = read_events(open_store(str(store_path), "job"))
     return run
