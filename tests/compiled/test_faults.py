@@ -43,7 +43,7 @@ def wait_for_commit(job, *departed_nodes):
 
 def prepare_job(job):
     job.environment["CONTROL_DIRECTORY"] = str(job.directory)
-    return ["--restart-directory", job.directory / "restart", *gated.FREQUENT_CHECKPOINTS]
+    return gated.FREQUENT_CHECKPOINTS
 
 
 def assert_reference_result(job, model, rank_count, restart_interval):
@@ -101,7 +101,7 @@ def test_operations_and_a_crash_on_separate_agents(job):
     wrapper.write_text(f'#!/bin/sh\nln -sf / link\n{options[-1]} "$@"\nexit\n')
     wrapper.chmod(0o755)
     arguments = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *prepare_job(job), *options[:-1]]
-    arguments += ["./wrapper.sh", 1000]
+    arguments += ["--restart-directory", job.directory / "restart", "./wrapper.sh", 1000]
     agents = [job.start_agent(*arguments) for _ in range(3)]
     status = wait_for_commit(job)
 

@@ -67,6 +67,7 @@ def create_model_program(options: JobOptions, shared_directory: str | None) -> P
         restart_marker=options.restart_marker,
         final_step=options.final_step,
         restart_hook=_parse_hook(options.restart_hook),
+        may_mount=options.restart_directory is None and options.restart_marker is None,
         shared_directory=shared_directory,
     )
     return Program(target, False, tuple(arguments), settings)

@@ -30,7 +30,7 @@ def begin_checkpoint(step: int, is_last: bool) -> Path | None:
 def end_checkpoint() -> None:
     """Report that the restart files are complete. Flushes Python's and C's open files."""
     while path := _call_driver("end"):
-        OpenFileTracker(path.parent).flush_files()
+        OpenFileTracker(path.parent.resolve()).flush_files()
 
 
 def _call_driver(request: str) -> Path | None:

@@ -6,13 +6,13 @@
 | `end` | An open file to flush before the client repeats the request, or `-` |
 """
 
+import contextlib
 import os
 import selectors
 import socket
+import stat
 from collections.abc import Sequence
 from pathlib import Path
-
-import psutil
 
 from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES
 from tideover.errors import ProgramError
@@ -89,13 +89,18 @@ class ClientModel(ModelProcess):
                 )
 
     def _list_writable_files(self, directories: Sequence[Path]) -> list[Path]:
+        roots, paths = {item.resolve(): item for item in directories}, set()
         try:
-            files = psutil.Process(self.mpi_pid or self._process.pid).open_files()
-        except psutil.NoSuchProcess as error:
+            links = list(Path(f"/proc/{self.mpi_pid or self._process.pid}/fd").iterdir())
+        except FileNotFoundError as error:
             raise ModelFailure("ended during a checkpoint") from error
-        roots = [directory.resolve() for directory in directories]
-        paths = {Path(file.path) for file in files if file.flags & os.O_ACCMODE != os.O_RDONLY}
-        return sorted(path for path in paths if any(map(path.is_relative_to, roots)))
+        for link in links:
+            with contextlib.suppress(FileNotFoundError):  # Another thread has closed it.
+                # The link's own mode shows how the file was opened.
+                target, is_writable = link.readlink(), link.lstat().st_mode & stat.S_IWUSR
+                for root in filter(target.is_relative_to, roots if is_writable else ()):
+                    paths.add(roots[root] / target.relative_to(root))
+        return sorted(paths)
 
     def _reply(self, path: Path | None) -> None:
         self._connection.send(os.fsencode(path or "-"))

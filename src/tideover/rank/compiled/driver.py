@@ -27,6 +27,7 @@ from tideover.rank.compiled.client_channel import ClientModel
 from tideover.rank.compiled.environment import create_model_environment
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.marker_pipe import MarkerModel
+from tideover.rank.compiled.memory_directory import mount_memory_directory
 from tideover.rank.compiled.model_process import Boundary, ModelFailure, ModelProcess
 from tideover.rank.compiled.restart_files import (
     Location,
@@ -73,6 +74,8 @@ class Driver:
         self._run_directory = directory_type(specification, settings, self._link)
         self._restart_directory = Path(specification.restart_directory)
         self._restart_directory.mkdir(parents=True)
+        if settings.may_mount:
+            self._restart_directory = mount_memory_directory(self._restart_directory)
         self._environment = create_model_environment(specification.is_loopback)
         self._model: ModelProcess | None = None
         self._step = 0

@@ -12,6 +12,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
         restart_marker: A regular expression whose first group is the step.
         final_step: The step of the last marker.
         restart_hook: A command, with `{step}` and `{rank}`, that precedes each restart.
+        may_mount: The client's files may go to a private tmpfs.
         shared_directory: Holds one run directory for all ranks, in place of one for each.
     """
 
@@ -20,4 +21,5 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     restart_marker: str | None = None
     final_step: int | None = None
     restart_hook: tuple[str, ...] = ()
+    may_mount: bool = True
     shared_directory: str | None = None
