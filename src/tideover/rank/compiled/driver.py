@@ -80,7 +80,6 @@ class Driver:
         self._model: ModelProcess | None = None
         self._step = 0
         self._is_beginning, self._is_final, self._is_written = True, False, True
-        self._has_restored_files = False
         self._passed_limit = NO_LIMIT
         self._write_seconds = 0.0
         if specification.replay_bytes is None:
@@ -224,15 +223,12 @@ class Driver:
             if self._is_written:
                 self._run_directory.synchronize(f"captured-{self._step}")
             model.release()
-            if self._is_written or self._has_restored_files:
-                self._clear_restart_directory()
             return model
         if model is not None:
             self._kill_model()
             model.check_still_waiting()
         if not self._is_written:
             raise ModelFailure("has no restart files at the step where the ranks have moved")
-        self._has_restored_files = True
         step = None if self._is_beginning else self._step
         directory = self._run_directory.prepare_launch(step, self._environment)
         arguments = (self._specification, link, self._command, directory, self._environment)
@@ -244,6 +240,7 @@ class Driver:
 
     def _write_restart(self) -> None:
         start_time = time.monotonic()
+        # Deleted only now: a virtual machine returns idle pages to its host, and refaults slowly.
         self._clear_restart_directory()
         if self._model is not None:
             self._model.write_restart(self._restart_directory)
@@ -350,7 +347,6 @@ class Driver:
             self._model = None
 
     def _clear_restart_directory(self) -> None:
-        self._has_restored_files = False
         shutil.rmtree(self._restart_directory)
         self._restart_directory.mkdir()
 
