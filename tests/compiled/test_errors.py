@@ -1,5 +1,7 @@
 """A model or a command line that cannot be protected gets an error that names the cause."""
 
+import os
+import signal
 import subprocess
 
 import pytest
@@ -40,15 +42,14 @@ def test_model_that_ignores_its_restart_files_is_refused(job):
     options = builds.C_MODEL.build(job.directory, has_client=False)
     options[options.index("--restart-hook") + 1] = "true"
     job.environment["CONTROL_DIRECTORY"] = str(job.directory)
-    job.start("--nodes", 1, "--ranks-per-node", 2, "--checkpoint-interval", "0.1s", *options, 2)
+    launcher = job.start("--nodes", 1, "--checkpoint-interval", "0.1s", *options, 2)
     job.wait_for_status(lambda status: status.committed_step)
-    assert job.start_command("stop").wait() == 0
-    job.launcher.wait()
 
-    message = run_failing_job(job, *options, 2)
+    os.kill(int((job.directory / "trace.0").read_text().split()[0]), signal.SIGKILL)
 
-    assert "reported step 2 next" in message
-    assert "check that --restart-hook points it at them" in message
+    assert launcher.wait() == 1
+    assert "reported step 2 next" in launcher.stderr
+    assert "check that --restart-hook points it at them" in launcher.stderr
 
 
 def test_ranks_that_do_not_use_pmi_are_refused(job):

@@ -67,7 +67,8 @@ def test_reclaim_sudden_loss_total_loss_and_squeeze(job, model, has_client):
     restart_interval = 7 if has_client else 3
     arguments = [*prepare_job(job), *model.build(job.directory, has_client=has_client)]
     arguments += [restart_interval]
-    first = gated.start_gated(job, 2, 2, "--store-interval", "0.3s", *arguments)
+    options = ["--store-interval", "0.3s", "--restart-directory", job.directory / "restart"]
+    first = gated.start_gated(job, 2, 2, *options, *arguments)
     warned = gated.find_node(wait_for_commit(job), 0)
 
     gated.reclaim(job, warned)

@@ -199,7 +199,8 @@ class Captures:
         bundle = Bundle(key, buffers, [result.byte_count for result in results])
         context.cache.add_unhashed(bundle)
         context.tasks.start(context.cache.compute_digests(bundle))
-        if not (self._has_second_buffers or request.is_hold or first.is_final):
+        # A compiled model's piece of step 0 is empty.
+        if first.step and not (self._has_second_buffers or request.is_hold or first.is_final):
             # The ranks would otherwise wait for this allocation at the next cut.
             self._has_second_buffers = True
             context.tasks.start(self._reserve_buffers())

@@ -35,6 +35,7 @@ static FILE *open_file(const char *directory, const char *name, const char *mode
 
 static void write_restart(const char *directory, const char *name) {
     FILE *file = open_file(directory, name, "wb");
+    MPI_Barrier(MPI_COMM_WORLD); /* Hangs unless all ranks write. */
     if (fwrite(&state, sizeof state, 1, file) != 1 || fclose(file)) MPI_Abort(MPI_COMM_WORLD, 3);
 }
 
@@ -99,7 +100,7 @@ int main(int argc, char **argv) {
     while (state.step < FINAL_STEP) {
         /* This write follows the marker at once, and belongs to the next step. */
         fprintf(history, "%ld %a\n", state.step, state.tracer[1]);
-        if (restart_interval == 1) fflush(history);
+        if (state.step % restart_interval == 0) fflush(history);
         int is_last = stop_step ? state.step + 1 == stop_step : poll_gate();
         sum = advance(velocity);
         if (rank == 0) printf("step %ld: %a\n", state.step, sum);
