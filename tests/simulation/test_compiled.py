@@ -17,7 +17,7 @@ def inject_model_failure(injector, hosts, duration):
             host.run(host.deliver, events.LinkFailed(failure))
 
 
-@pytest.mark.parametrize("selector", ["rank_zero", "all"])
+@pytest.mark.parametrize("selector", ["follower", "all"])
 def test_model_failure_rolls_back_once_and_replaces_no_driver(monkeypatch, selector):
     monkeypatch.setattr(FaultInjector, "_inject_model_failure", inject_model_failure, raising=False)
 
@@ -31,7 +31,7 @@ def test_model_failure_rolls_back_once_and_replaces_no_driver(monkeypatch, selec
 def test_all_groups_resume_from_one_position_whenever_a_route_changes():
     """A new MPI world needs every rank to start from the restart files of the same step."""
     worlds = run_seeds(
-        Fault(3, "reclaim", "rank_zero", 12),
+        Fault(3, "reclaim", "follower", 12),
         Fault(3.2, "reclaim", "coordinator", 12),
         Fault(15, "reclaim", "all", 12),
         settings={"takeover_method": "copy"},

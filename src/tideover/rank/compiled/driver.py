@@ -190,7 +190,8 @@ class Driver:
 
     def _explain_early_end(self, model: ModelProcess) -> Exception:
         if not model.has_succeeded:
-            return ModelFailure(model.describe_end())
+            hint = " (of your files, its working directory has only those given as --input)"
+            return ModelFailure(model.describe_end() + hint * self._is_beginning)
         if self._settings.restart_marker:
             expected = f"a restart marker for --final-step {self._settings.final_step}"
         else:

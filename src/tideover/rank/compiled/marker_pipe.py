@@ -71,12 +71,6 @@ class MarkerModel(ModelProcess):
 
     def write_restart(self, directory: Path) -> None:
         self.check_still_waiting()
-        if path := find_unflushed_file(self.mpi_pid or 0, self._directory):
-            raise ProgramError(
-                f"the model printed its restart marker while data for {path!r} was still in a "
-                "stdio buffer, so a restart would lose that data; the model must call fflush or "
-                "fclose before the marker, or use the client"
-            )
 
     def release(self) -> None:
         self.boundary = None
@@ -117,6 +111,12 @@ class MarkerModel(ModelProcess):
                 f"the restart marker {match.string!r} arrived together with later text, so the "
                 "model buffers its standard output and its files may have changed since; the "
                 "model must flush standard output after the marker, or use the client"
+            )
+        if path := find_unflushed_file(self.mpi_pid, self._directory):
+            raise ProgramError(
+                f"the model printed its restart marker while data for {path!r} was still in a "
+                "stdio buffer, so a restart would lose that data; the model must call fflush or "
+                "fclose before the marker, or use the client"
             )
         if not re.fullmatch(r"\s*[0-9]{1,18}\s*", match[1] or ""):
             raise ProgramError(
