@@ -17,6 +17,8 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from benchmarks.accounting import compute_account
 from benchmarks.designs import create_design_environment
 from benchmarks.runs import (
@@ -196,6 +198,7 @@ def validate_case(directory, name, seed):
         case.list_arguments(step_count),
     )
     run = run_under_tideover(*layout, options, arguments, trace, TIMED_STENCIL)
+    path.with_suffix(".events").write_bytes(msgspec.json.Encoder().encode_lines(run.events))
     check_digest(run, run_reference(step_count))
     result["measured"] = measure_loss(case, run)
     path.write_text(json.dumps(result, indent=1))
