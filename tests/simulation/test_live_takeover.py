@@ -45,6 +45,27 @@ def test_logs_that_would_take_over_half_of_the_link_select_the_copy(log_share, e
     assert list_methods(worlds) == [expected] * 2
 
 
+@pytest.mark.parametrize("notice_time", [12, 12.7, 13.4])
+def test_waves_do_not_share_the_link_with_a_periodic_checkpoint(notice_time):
+    transfer_seconds = 1.5
+    for world in run_seeds(
+        Fault(notice_time, "reclaim", "node-1", 25),
+        step_count=60,
+        transfer_seconds=transfer_seconds,
+        # This time scale makes automatic checkpoints run back to back.
+        settings={"checkpoint_interval_seconds": None, "time_scale": 1e5},
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=2,
+    ):
+        (takeover,) = select_entries(world, history.TakeoverFinished)
+        starts = select_entries(world, history.PhaseStarted)
+        *_, previous, hold = [
+            entry for entry in starts if entry.time < takeover.time and entry.phase != "store_flush"
+        ]
+        assert (takeover.method, previous.phase, hold.phase) == ("live", "commit", "snapshot")
+        assert hold.time - previous.time > transfer_seconds
+
+
 def test_ranks_that_write_files_get_their_state_at_the_hold():
     worlds = run_seeds(
         Fault(6, "reclaim", "node-1", 12),

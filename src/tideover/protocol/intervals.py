@@ -44,7 +44,22 @@ def compute_checkpoint_interval(
     if interval is None:
         cost = max(MINIMUM_COST_SECONDS, pause_seconds + REPLICATION_COST_SHARE * latency_seconds)
         interval = compute_daly_interval(cost, seconds_per_loss)
-    return max(0.0, min(interval, 0.8 * parameters.max_loss_seconds - 2 * latency_seconds))
+    return min(interval, compute_max_checkpoint_interval(parameters, latency_seconds))
+
+
+def compute_max_checkpoint_interval(parameters: Parameters, latency_seconds: float) -> float:
+    """Return the longest time between cuts that `max_loss_seconds` allows."""
+    return max(0.0, 0.8 * parameters.max_loss_seconds - 2 * latency_seconds)
+
+
+def may_defer_checkpoint(
+    parameters: Parameters, latency_seconds: float, age_seconds: float
+) -> bool:
+    """Return whether a due checkpoint may wait for the hold of a running live takeover."""
+    is_automatic = parameters.checkpoint_interval_seconds is None
+    return is_automatic and age_seconds < compute_max_checkpoint_interval(
+        parameters, latency_seconds
+    )
 
 
 def compute_store_interval(parameters: Parameters, flush_seconds: float) -> float:

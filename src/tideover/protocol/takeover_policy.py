@@ -57,6 +57,17 @@ def is_live_better(
     return stall_seconds < costs.transfer_seconds and wave_seconds < spare_seconds
 
 
+def may_defer_waves(
+    method: TakeoverMethod, costs: Measurements, log_share: float, spare_seconds: float
+) -> bool:
+    """Return whether a live takeover can wait for a checkpoint's copies, and still catch up.
+
+    A wave that shares the link with those copies leaves its shadows several times the lag.
+    """
+    remaining_seconds = spare_seconds - compute_commit_latency(costs)
+    return method != "copy" and is_live_better("auto", costs, log_share, remaining_seconds)
+
+
 def compute_wave_size(
     rank_count: int, step_seconds: float, capture_seconds: float, piece_seconds: float
 ) -> int:

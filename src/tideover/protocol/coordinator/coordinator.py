@@ -405,9 +405,10 @@ class Coordinator:
         if checkpoints.attempt is not None or context.log.pending is not None:
             return
         instances = self._map.list_instances()
+        is_due = context.now - checkpoints.started_at >= checkpoints.get_interval()
         if (
             context.log.tail.newest_commit is None
-            or context.now - checkpoints.started_at >= checkpoints.get_interval()
+            or (is_due and not takeovers.shadows.is_deferring_checkpoint())
             or takeovers.needs_early_checkpoint()
             or self._save_requests.needs_checkpoint()
             or any(instance and instance.end_step is not None for instance in instances)

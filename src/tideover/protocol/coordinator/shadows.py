@@ -7,8 +7,9 @@ from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
 from tideover.protocol.coordinator.members import Member
 from tideover.protocol.coordinator.rank_map import RankMap
+from tideover.protocol.intervals import may_defer_checkpoint
 from tideover.protocol.messages import InstanceReport, ShadowReport
-from tideover.protocol.takeover_policy import is_live_better
+from tideover.protocol.takeover_policy import is_live_better, may_defer_waves
 
 # Forwarding competes with the job for the link and the cores. Once that has cost this share of a
 # stop-and-copy, the job holds instead of waiting for the shadows any longer.
@@ -62,6 +63,8 @@ class Shadows:
             key = route.instance_id
             if key in previous_ids:
                 self._shadow_ids[key] = previous_ids[key]
+            elif group != forced_group and instance.generation is None and self._must_wait(owner):
+                continue
             else:
                 is_live = group == forced_group or self._is_live_better(owner)
                 # An instance that has run in the job must load a piece to forget its cuts.
@@ -80,6 +83,14 @@ class Shadows:
             timeout_seconds = 2 * context.latency_seconds + context.parameters.heartbeat_seconds
             if state in ("failed", "diverged") or is_late or waited_seconds > timeout_seconds:
                 self._shadow_ids[key] = None
+
+    def is_deferring_checkpoint(self) -> bool:
+        """Return whether a periodic checkpoint waits, since the hold of a live takeover is near."""
+        context = self._context
+        age_seconds = context.now - self._checkpoints.started_at
+        return any(self._shadow_ids.values()) and may_defer_checkpoint(
+            context.parameters, context.latency_seconds, age_seconds
+        )
 
     def get_shadow_id(self, instance_id: str) -> str | None:
         """Return the id of the live takeover that the instance is the target of, if any."""
@@ -121,6 +132,13 @@ class Shadows:
             SLOWDOWN_BUDGET * context.costs.transfer_seconds, context.parameters.heartbeat_seconds
         )
         return slowdown is not None and slowdown.lost_seconds > budget_seconds
+
+    def _must_wait(self, owner: Member) -> bool:
+        context, attempt = self._context, self._checkpoints.attempt
+        if attempt is None or attempt.is_saved or self._is_forwarding_too_slow:
+            return False
+        method, log_share = context.parameters.takeover_method, owner.measurements.log_share
+        return may_defer_waves(method, context.costs, log_share, self._get_spare_seconds(owner))
 
     def _is_live_better(self, owner: Member) -> bool:
         costs, method = self._context.costs, self._context.parameters.takeover_method
