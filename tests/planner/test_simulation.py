@@ -13,7 +13,7 @@ from tideover.analysis.planner.timing import LINK_EFFICIENCY
 from tideover.protocol import takeover_policy
 from tideover.protocol.parameters import Parameters
 
-# A transfer takes 10 s, a flush 40 s and a commit 11 s. The last safe moment is 36 s before the end.
+# A transfer takes 10 s, a flush 40 s and a commit 11 s. The last safe moment leaves 36 s.
 INPUTS = Inputs(
     node_count=4,
     ranks_per_node=10,
@@ -49,7 +49,9 @@ def simulate(losses, boot_seconds=50, shortages=(), method="copy", replica_count
 
 def get_losses(outcome):
     lost = outcome.lost_seconds
-    return {cause: seconds for cause, seconds in lost.items() if seconds > 1e-9 and cause != "finish"}
+    return {
+        cause: seconds for cause, seconds in lost.items() if seconds > 1e-9 and cause != "finish"
+    }
 
 
 def test_a_run_without_faults_pays_for_checkpoints_flushes_and_the_finish():

@@ -178,6 +178,8 @@ def _measure_live_takeover(
         return {}
     rank_count, step_seconds = values["ranks_per_node"], values["step_seconds"]
     lost_seconds = (slowdown or 0.0) * (_find_median_length(spans.shadows) or 0.0)
+    # The simulation charges the sending of the waves as half of a replication.
+    lost_seconds = max(0.0, lost_seconds - values.get("replication_seconds", 0.0) / 2)
     wave_seconds = lost_seconds / compute_waves(rank_count, step_seconds, 0, transfer_seconds).count
     waves = compute_waves(rank_count, step_seconds, wave_seconds, transfer_seconds)
     lag_seconds = min(waves.lag_seconds, max(step_seconds, hold_seconds - CONTROL_SECONDS))
@@ -206,7 +208,8 @@ def _measure_restore(
         start_time = find_next_time(start_times, item.start_time, math.inf)
         if item.kind == "recovery" and start_time < item.resume_time and not item.capacity_seconds:
             excesses.append(item.resume_time - start_time - load_seconds)
-    return _find_median(max(0.0, seconds) for seconds in excesses)
+    # The lower quartile, since the simulation adds the effect of other transfers by itself.
+    return max(0.0, sorted(excesses)[len(excesses) // 4]) if excesses else None
 
 
 def _measure_reclaims(index: EventIndex, losses: Losses) -> dict[str, Any]:

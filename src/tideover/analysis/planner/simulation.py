@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from tideover.analysis.planner.inputs import Inputs
 from tideover.analysis.planner.nodes import Nodes, list_holders
 from tideover.analysis.planner.schedule import Loss, Schedule
-from tideover.analysis.planner.timing import Timing
+from tideover.analysis.planner.timing import Timing, Waves
 from tideover.protocol import intervals, takeover_policy
 from tideover.protocol.parameters import Parameters
 
@@ -22,6 +22,8 @@ CAUSES = (
 EVENTS = ("checkpoint", "flush", "live_takeover", "copy_takeover", "rollback", "store_restore")
 # A job that takes more than this multiple of its fault-free time counts as never finishing.
 MAX_SLOWDOWN = 10
+# The loss of this group's node stands for that of the coordinator, which adds an election.
+COORDINATOR_GROUP = 0
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,8 @@ class _Move:
         safe_until: The last safe moment.
         is_lost: The group's ranks are gone, so the job rolls back.
         assigned_at: When the group got a spare.
+        set_up_at: When that spare has replayed the set-up.
+        waves_end_at: Until when a checkpoint's copies would share the link with the waves.
         ready_at: From when the job holds for the move.
     """
 
@@ -56,6 +60,8 @@ class _Move:
     is_lost: bool = False
     is_live: bool = False
     assigned_at: float | None = None
+    set_up_at: float = math.inf
+    waves_end_at: float = 0.0
     ready_at: float = math.inf
     hold_seconds: float = 0.0
     done_at: float = math.inf
@@ -92,7 +98,7 @@ class Simulation:
         self._start_checkpoint()
         if inputs.spare_count and self._parameters.takeover_method != "copy":
             self._rehearsal_at = self._commit_at + inputs.setup_seconds + timing.waves.seconds
-            self._rehearsal_at += timing.compute_catch_up(math.inf)[0]
+            self._rehearsal_at += timing.compute_catch_up(timing.waves, math.inf)[0]
         time_limit = MAX_SLOWDOWN * work_seconds + 100 * inputs.boot_seconds
         is_finished = False
         while not is_finished and self._now < time_limit:
@@ -102,6 +108,8 @@ class Simulation:
         self._lost["communication"] = work_seconds - inputs.duration_seconds
         self._lost["finish"] = timing.commit_seconds - inputs.step_seconds
         self._lost["finish"] += timing.flush_seconds if timing.holder_count > 1 else 0.0
+        if self._commit_at < math.inf:
+            self._lost["finish"] += self._commit_at - self._now
         end_time = self._now + self._lost["finish"]
         node_seconds, boot_seconds = self._nodes.sum_node_seconds(end_time)
         node_seconds += (inputs.node_count + inputs.spare_count) * inputs.setup_seconds
@@ -122,7 +130,10 @@ class Simulation:
             *(deadline for deadline, _ in self._late_notices),
         ]
         for move in self._moves:
-            times += (move.known_at, move.safe_until, move.ready_at, move.done_at)
+            times += (move.known_at, move.safe_until, move.set_up_at, move.ready_at, move.done_at)
+            # Waves that wait for a checkpoint start when their time runs short.
+            if move.set_up_at <= self._now and move.ready_at == math.inf:
+                times.append(self._now + self._timing.latency_seconds / 8)
         now = self._now
         return min([time for time in times if time > now], default=math.inf)
 
@@ -168,9 +179,9 @@ class Simulation:
         elif self._rehearsal_at <= now:
             self._rehearsal_at = math.inf
             self._start_checkpoint("start_up")
-            hold_seconds = self._timing.compute_catch_up(math.inf)[1] - self._inputs.pause_seconds
-            wave_seconds = self._timing.waves.count * self._inputs.wave_seconds
-            self._charge("start_up", wave_seconds + hold_seconds)
+            hold_seconds = self._timing.compute_catch_up(self._timing.waves, math.inf)[1]
+            seconds = self._timing.shadow_seconds + hold_seconds - self._inputs.pause_seconds
+            self._charge("start_up", seconds)
 
     def _handle_loss(self, loss: Loss) -> None:
         parameters, nodes = self._parameters, self._nodes
@@ -187,6 +198,8 @@ class Simulation:
             self._sudden_loss_count += 1
             # On average, the last heartbeat is half a period old.
             seconds = parameters.failure_timeout_seconds - parameters.heartbeat_seconds / 2
+            if group == COORDINATOR_GROUP:
+                seconds += parameters.failure_timeout_seconds / 2
             self._roll_back(group, detection_seconds=seconds if loss.is_silent else 0.0)
 
     def _find_running_group(self, first_group: int) -> int | None:
@@ -210,6 +223,7 @@ class Simulation:
         latency_seconds = timing.latency_seconds + (0.0 if safe_count else timing.flush_seconds)
         margin = takeover_policy.compute_safety_margin(latency_seconds, rounds, notice_seconds)
         may_be_late = takeover_policy.may_finish_late(timing.costs, notice_seconds, margin)
+        self._commit_at += timing.transfer_seconds  # The warned node's copies no longer count.
         self._moves.append(_Move(group, self._now, deadline, deadline - margin, may_be_late))
 
     def _roll_back(self, group: int, *, detection_seconds: float) -> None:
@@ -248,11 +262,12 @@ class Simulation:
             self._moves.remove(move)
             if move.is_lost:
                 self._cut_at = now
+                self._charge("recovery", timing.background_seconds)  # The repair of lost copies.
                 self._update_interval()
                 continue
             self._counts["live_takeover" if move.is_live else "copy_takeover"] += 1
             if move.is_live:
-                self._charge("takeovers", timing.waves.count * self._inputs.wave_seconds)
+                self._charge("takeovers", timing.shadow_seconds)
             # The hold's copies wait for the move, and a shadow has no copy of the hold.
             copied_at = now + (timing.holder_count - 1 + move.is_live) * timing.transfer_seconds
             if self._commit_at < math.inf:
@@ -272,7 +287,7 @@ class Simulation:
                 self._cut_at < move.known_at and (move.assigned_at is None or move.may_finish_late)
                 for move in moves
             )
-            if is_early_due or now >= self._cut_at + self._interval_seconds:
+            if is_early_due or self._is_checkpoint_due():
                 self._start_checkpoint("takeovers" if is_early_due else "checkpoints")
         is_due = now >= self._flush_started_at + self._timing.store_interval_seconds
         is_paused = self._stall_cause == "capacity" and self._commit_at == math.inf
@@ -281,6 +296,14 @@ class Simulation:
             self._counts["flush"] += 1
             self._flush_started_at, self._flush_progress = now, self._committed
             self._flush_end_at = now + self._timing.flush_seconds
+
+    def _is_checkpoint_due(self) -> bool:
+        if self._now < self._cut_at + self._interval_seconds:
+            return False
+        has_shadows = any(move.is_live and move.ready_at < math.inf for move in self._moves)
+        return not has_shadows or not intervals.may_defer_checkpoint(
+            self._parameters, self._timing.latency_seconds, self._now - self._cut_at
+        )
 
     def _assign_spares(self) -> None:
         """Lost groups go first and may take a standby's node. Then the earliest deadline does."""
@@ -293,13 +316,16 @@ class Simulation:
                     nodes.spare_count -= 1
                     move.assigned_at = now
                 elif move.is_lost and (standby := self._find_last_standby()):
-                    standby.assigned_at, move.assigned_at = None, now
+                    standby.assigned_at, standby.set_up_at = None, math.inf
+                    move.assigned_at = now
             if move.assigned_at is None:
                 continue
+            move.set_up_at = move.assigned_at + inputs.setup_seconds
             if move.is_lost and move.done_at == math.inf:
-                load_seconds = max(inputs.setup_seconds, self._timing.transfer_seconds)
-                move.done_at = now + load_seconds + inputs.restore_seconds
-            elif not is_recovering and move.ready_at == math.inf:
+                is_flushing = self._flush_end_at < math.inf
+                fetched_at = now + self._timing.compute_fetch_seconds(is_flushing=is_flushing)
+                move.done_at = max(move.set_up_at, fetched_at) + inputs.restore_seconds
+            elif not is_recovering and move.ready_at == math.inf and move.set_up_at <= now:
                 self._choose_method(move, move.assigned_at)
 
     def _find_last_standby(self) -> _Move | None:
@@ -307,24 +333,38 @@ class Simulation:
         return next((move for move in reversed(warned) if move.assigned_at is not None), None)
 
     def _choose_method(self, move: _Move, assigned_at: float) -> None:
-        inputs, timing = self._inputs, self._timing
-        move.ready_at = max(self._now, assigned_at + inputs.setup_seconds)
-        spare_seconds = move.safe_until - move.ready_at
-        move.is_live = takeover_policy.is_live_better(
-            self._parameters.takeover_method, timing.costs, inputs.log_share, spare_seconds
-        )
-        if move.is_live and timing.waves.seconds <= spare_seconds:
-            seconds, move.hold_seconds = timing.compute_catch_up(
-                spare_seconds - timing.waves.seconds
-            )
-            move.ready_at += timing.waves.seconds + seconds
+        now, inputs, timing = self._now, self._inputs, self._timing
+        method, spare_seconds = self._parameters.takeover_method, move.safe_until - now
+        is_link_shared = self._commit_at < math.inf
+        if is_link_shared and takeover_policy.may_defer_waves(
+            method, timing.costs, inputs.log_share, spare_seconds
+        ):
             return
-        if move.is_live:
-            move.is_live, move.ready_at = False, move.safe_until
+        if takeover_policy.is_live_better(method, timing.costs, inputs.log_share, spare_seconds):
+            waves = timing.shared_waves if is_link_shared else timing.waves
+            # The copies end after one transfer, and the remaining waves have the whole link.
+            shared_seconds = min(timing.transfer_seconds, self._commit_at - now) * is_link_shared
+            move.waves_end_at = now + min(waves.seconds, timing.waves.seconds + shared_seconds)
+            self._schedule_switch(move, waves)
+            return
         # Once the source is gone, the replacement fetches during its set-up.
-        fetched_at = min(move.ready_at, max(assigned_at, move.deadline)) + timing.transfer_seconds
-        move.hold_seconds = max(0.0, fetched_at - move.ready_at) + inputs.restore_seconds
-        move.hold_seconds += 0.0 if move.safe_until < move.ready_at else inputs.pause_seconds
+        fetched_at = min(now, max(assigned_at, move.deadline)) + timing.transfer_seconds
+        move.is_live, move.ready_at = False, now
+        move.hold_seconds = max(0.0, fetched_at - now) + inputs.restore_seconds
+        move.hold_seconds += 0.0 if self._is_held else inputs.pause_seconds
+
+    def _schedule_switch(self, move: _Move, waves: Waves) -> None:
+        """Waves that do not end by the last safe moment give way to a stop-and-copy."""
+        inputs, timing = self._inputs, self._timing
+        available_seconds = move.safe_until - move.waves_end_at
+        move.is_live = available_seconds >= 0
+        if move.is_live:
+            seconds, move.hold_seconds = timing.compute_catch_up(waves, available_seconds)
+            move.ready_at = move.waves_end_at + seconds
+        else:
+            move.ready_at = move.safe_until
+            move.hold_seconds = inputs.pause_seconds + timing.transfer_seconds
+            move.hold_seconds += inputs.restore_seconds
 
     def _hold_ranks(self) -> bool:
         """Return whether a move needs a hold. That waits for a checkpoint that is being copied."""
@@ -352,6 +392,12 @@ class Simulation:
         self._commit_at = self._now + self._timing.commit_seconds
         pause_seconds = 0.0 if is_hold else self._inputs.pause_seconds
         self._charge(cause, pause_seconds + self._timing.background_seconds)
+        for move in self._moves:
+            if move.is_live and self._now < move.waves_end_at and move.ready_at < math.inf:
+                move.waves_end_at += min(
+                    self._timing.transfer_seconds, move.waves_end_at - self._now
+                )
+                self._schedule_switch(move, self._timing.shared_waves)
         self._update_interval()
 
     def _update_interval(self) -> None:

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from tideover.analysis.planner.inputs import Inputs
+from tideover.node.peer_transfer import STREAM_COUNT
 from tideover.protocol import intervals, takeover_policy
 from tideover.protocol.coordinator.transfers import MAX_BACKGROUND_UPLOADS
 from tideover.protocol.messages import Measurements
@@ -25,17 +26,22 @@ class Waves:
 
 
 def compute_waves(
-    rank_count: int, step_seconds: float, capture_seconds: float, transfer_seconds: float
+    rank_count: int,
+    step_seconds: float,
+    capture_seconds: float,
+    transfer_seconds: float,
+    other_stream_count: int = 0,
 ) -> Waves:
-    """The first wave has one rank, and each wave starts at a step boundary."""
+    """The first wave has one rank, each rank has one stream, and waves start between steps."""
     piece_seconds = transfer_seconds / rank_count
     size = takeover_policy.compute_wave_size(
         rank_count, step_seconds, capture_seconds, piece_seconds
     )
     sizes = [1, *(min(size, rank_count - start) for start in range(1, rank_count, size))]
-    step_count = sum(math.ceil(item * piece_seconds / step_seconds) for item in sizes)
+    durations = [(item + other_stream_count) * piece_seconds for item in sizes]
+    step_count = sum(math.ceil(duration / step_seconds) for duration in durations)
     seconds = step_count * step_seconds + len(sizes) * capture_seconds
-    lag_seconds = max(step_seconds, max(sizes) * piece_seconds)
+    lag_seconds = max(step_seconds, *durations)
     timeout_seconds = takeover_policy.compute_catch_up_timeout(seconds, lag_seconds)
     return Waves(len(sizes), seconds, lag_seconds, timeout_seconds)
 
@@ -47,6 +53,8 @@ class Timing:
         costs: What the coordinator would measure.
         commit_seconds: From the start of a cut to its record.
         background_seconds: What the copies of one checkpoint cost the running ranks.
+        shared_waves: The waves while a checkpoint's copies share their link.
+        shadow_seconds: What a live takeover costs the running ranks, beyond its checkpoint.
     """
 
     def __init__(self, inputs: Inputs, parameters: Parameters) -> None:
@@ -77,9 +85,18 @@ class Timing:
         self.commit_seconds = inputs.step_seconds + inputs.pause_seconds
         self.commit_seconds += copy_count * self.transfer_seconds or self.flush_seconds
         self.background_seconds = copy_count * inputs.replication_seconds
-        self.waves = compute_waves(
-            inputs.ranks_per_node, inputs.step_seconds, inputs.wave_seconds, self.transfer_seconds
-        )
+        sizes = (inputs.ranks_per_node, inputs.step_seconds, inputs.wave_seconds)
+        self.waves = compute_waves(*sizes, self.transfer_seconds)
+        self.shared_waves = compute_waves(*sizes, self.transfer_seconds, STREAM_COUNT)
+        # The source sends the waves, and the replacement later receives its own bundle.
+        self.shadow_seconds = self.waves.count * inputs.wave_seconds + inputs.replication_seconds
+        uploader_count = min(inputs.node_count, MAX_BACKGROUND_UPLOADS)
+        link_share = min(0.5, flush_rate / uploader_count / link_rate)
+        self._upload_link_share = link_share * uploader_count / inputs.node_count
+
+    def compute_fetch_seconds(self, *, is_flushing: bool) -> float:
+        """Return the mean time for a lost group's bundle, whose holder may be uploading."""
+        return self.transfer_seconds / (1 - self._upload_link_share * is_flushing)
 
     def compute_checkpoint_interval(self, seconds_per_loss: float) -> float:
         """Return the coordinator's choice for this estimate of the time between sudden losses."""
@@ -87,9 +104,9 @@ class Timing:
             self._parameters, self._inputs.pause_seconds, self.latency_seconds, seconds_per_loss
         )
 
-    def compute_catch_up(self, available_seconds: float) -> tuple[float, float]:
+    def compute_catch_up(self, waves: Waves, available_seconds: float) -> tuple[float, float]:
         """Return the time from the last wave to the hold, and the hold's duration."""
-        inputs, waves = self._inputs, self.waves
+        inputs = self._inputs
         excess_seconds = waves.lag_seconds - inputs.step_seconds
         needed_seconds = excess_seconds / inputs.wait_share if inputs.wait_share else math.inf
         needed_seconds = max(needed_seconds, 2 * inputs.step_seconds)
