@@ -61,6 +61,14 @@ Four things would have made an extended run differ from an uninterrupted one:
   published files, and failed on a file that the program deletes after `job.run`. `clean` now keeps the chunks of
   files whose published version differs. It reads only the end of each piece for that.
 
+Changed code has one more way to go wrong silently. With `history = state["history"] = np.zeros(step_count)`, the restore
+puts the old, shorter array into the state, and the program goes on writing to its own. Refusing every object that a
+restore drops would also refuse unchanged programs that alternate between two arrays. So each piece lists a hash of each
+object's label, type and shape after step 0, and only an object that the source lacked must be unreferenced afterwards.
+
+Veros's ACC set-up, extended from 3 to 12 days, had the variables and the restart file of a 12-day run. Its NetCDF files
+kept the source's `runlen` in an attribute that set-up writes.
+
 Bootstrap logs are not imported. The new job's first launch runs set-up live and records its own.
 
 Record 0 names the source but not its checkpoint, since a running source can retire that during the copy. The copy's id

@@ -45,6 +45,8 @@ state = {
     "constants": (2**70, 1 + 2j, "é\udc80", b"\0\xff", np.float16(1.5), np.str_("a"), bytearray(1)),
     "legacy_rng": np.random.RandomState(np.random.SFC64(1)),
 }
+if multiplier == 7:  # A change of the program that a restart must refuse.
+    history = state["history"] = np.zeros(step_count)
 state["alias"] = state["totals"]
 log = open(directory / f"rank_{rank}.log", "a")  # noqa: SIM115
 print("set-up", file=log)

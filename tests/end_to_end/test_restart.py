@@ -69,6 +69,9 @@ def test_changed_program_continues_but_never_starts_over(job, source_path):
         job.launcher.stderr
     )
 
+    assert job.start(*options, "--fresh", MODEL, 8, 7).wait() == 1
+    assert "state['history'] (<f8 (8,)) is new" in job.launcher.stderr
+
     # The multiplier changes step 0 too, which must not count as a divergence.
     job.start(*options, "--fresh", MODEL, 8, 5)
     job.finish()

@@ -36,7 +36,8 @@ class FirstStep(msgspec.Struct, frozen=True):
 class PieceHeader(msgspec.Struct, frozen=True):
     """`partial_line` is standard output that had no line end yet.
 
-    `communicators` lists the communicators that exist at `step`; see `comm.creations`.
+    `communicators` lists the communicators that exist at `step`; see `comm.creations`. `signatures`
+    describes the state's objects after step 0; see `state_changes`.
     """
 
     label: PieceLabel
@@ -47,6 +48,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     state_bytes: int
     first_step: FirstStep | None
     communicators: bytes = b""
+    signatures: bytes = b""
 
 
 class Section(Protocol):
@@ -73,6 +75,7 @@ class PieceWriter:
         global_generators: bytes = b"",
         first_step: FirstStep | None = None,
         communicators: bytes = b"",
+        signatures: bytes = b"",
     ) -> None:
         state_bytes = state.byte_count if state else 0
         header = PieceHeader(
@@ -84,6 +87,7 @@ class PieceWriter:
             state_bytes,
             first_step,
             communicators,
+            signatures,
         )
         self._trailer = encode_trailer(header)
         self._output, self._state = output, state

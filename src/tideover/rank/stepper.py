@@ -31,6 +31,7 @@ from tideover.rank.state import (
     record_origins,
     restore_state,
 )
+from tideover.rank.state_changes import encode_signatures, refuse_dropped_objects
 from tideover.rank.state_encoder import Placements
 from tideover.rank.state_swaps import SwapCheck
 
@@ -60,6 +61,7 @@ class Stepper:
         self._state: Any = None
         self._origins = StateOrigins()
         self._first_step: FirstStep | None = None
+        self._signatures = b""
 
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
@@ -81,6 +83,7 @@ class Stepper:
         use_system_entropy()
         swap_check.verify()
         record_origins(self._state, self._origins)
+        self._signatures = encode_signatures(self._origins)
         if log.hasher is not None:
             self._first_step = FirstStep(log.hasher.hexdigest(), self.compute_digest())
 
@@ -132,6 +135,7 @@ class Stepper:
             save_global_generators(),
             self._first_step,
             self._endpoint.creations.save(self.specification.job_id, self.specification.launch_id),
+            self._signatures,
         )
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
@@ -145,7 +149,10 @@ class Stepper:
         restore_output(self.specification, self._link, OutputSection(piece.output))
         creations = self._endpoint.creations
         creations.begin_restore(piece.header.communicators, self.specification.job_id)
-        restore_state(self._state, piece.state, self._origins)
+        is_import = piece.header.step == self.specification.imported_step and self.step == 1
+        signatures = piece.header.signatures if is_import else b""
+        with refuse_dropped_objects(self._state, self._origins, signatures):
+            restore_state(self._state, piece.state, self._origins)
         creations.finish_restore(self.specification.launch_id, piece.header.step)
         restore_global_generators(piece.header.global_generators)
         self._words[STEP] = self.step = piece.header.step
