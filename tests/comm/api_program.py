@@ -141,6 +141,7 @@ def exercise_reductions(mpi, comm):
     yield comm.allreduce(np.bool_(rank), mpi.LOR), comm.allreduce(np.complex128(rank, 1))
     yield comm.allreduce(rank if rank % 2 else np.float64(rank)), comm.allreduce(values)
     yield comm.allreduce((rank % 3, rank), mpi.MAXLOC), comm.allreduce((-rank, 0), mpi.MINLOC)
+    yield mpi.MAX([1], [2]), mpi.MINLOC((1, "a"), (0, "b"))
     own_list = [rank]
     yield comm.allreduce(own_list, op=list.__iadd__), comm.scan(own_list), own_list
     yield comm.allreduce(rank, op=lambda left, right: (left, right))
@@ -230,6 +231,9 @@ def exercise_send_modes(mpi, comm):
         second = comm.Improbe(tag=5, status=status)
     second.Recv(output)
     yield describe_status(status), output, first.recv(), bool(first), request.Wait()
+
+    request = comm.Isend([None, 0, "B"], right, 7)
+    yield comm.recv(source=left, tag=7), request.Wait()
 
     request = comm.Irecv(output, left, 6)
     request.Cancel()

@@ -136,12 +136,33 @@ def test_restore_undoes_and_repeats_free():
     assert Process(advance).restore(piece).variables["comm"] == mpi.COMM_NULL
 
 
-def test_communicator_that_a_replacement_never_creates_is_reported():
+@pytest.mark.parametrize(("period", "expected_step"), [(1, 53), (10, 60)])
+def test_communicator_that_a_replacement_never_creates_is_reported(period, expected_step):
     def advance(world, variables, step):
         if step == 5:
             variables["comm"] = world.Dup()
-        if "comm" in variables:
+        if "comm" in variables and step % period == 0:
             variables["comm"].Barrier()
 
-    (diagnosis,) = Process(advance, "next launch").restore(Process(advance).save(10)).run_to(11)
+    piece = Process(advance, "second launch").restore(Process(advance).save(53)).save(53)
+    *earlier, diagnosis = Process(advance, "third launch").restore(piece).run_to(expected_step + 1)
+    assert not any(earlier)
     assert "step 5 created" in diagnosis and "Keep it in the state" in diagnosis
+
+
+@pytest.mark.parametrize("use_steps", [(5, 6, 7, 8, 20), (5, 7, 9, 11, 12, 14, 20), (5, 14, 30)])
+def test_cache_that_is_used_at_irregular_steps_is_not_reported(use_steps):
+    def advance(world, variables, step):
+        if step in use_steps:
+            use_cache(world, variables, step)
+
+    assert not any(Process(advance).restore(Process(advance).save(15)).run_to(40))
+
+
+def test_rank_that_was_relaunched_and_its_replacement_both_fill_the_cache():
+    def advance(world, variables, step):
+        use_cache(world, variables, step, interval=5)
+
+    survivor = Process(advance, "next launch").restore(Process(advance).save(11))
+    replacement = Process(advance, "next launch").restore(survivor.save(13))
+    assert survivor.run_to(17) == replacement.run_to(17) == [0, 0, 1, 0]

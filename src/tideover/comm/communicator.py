@@ -449,5 +449,6 @@ COMM_NULL = Comm().predefine("COMM_NULL")
 # `install_mpi4py` binds these two.
 COMM_WORLD = Intracomm().predefine("COMM_WORLD")
 COMM_SELF = Intracomm().predefine("COMM_SELF")
+COMM_NULL.name = "MPI_COMM_NULL"
 COMM_WORLD.name = "MPI_COMM_WORLD"
 COMM_SELF.name = "MPI_COMM_SELF"

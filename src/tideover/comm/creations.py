@@ -21,8 +21,6 @@ from tideover.comm.members import EncodedMembers
 from tideover.errors import ProgramError
 
 _ADVICE = "Keep it in the state, or create it in set-up"
-# Uses in this many consecutive steps predict a use in the next one.
-_MIN_STREAK_STEPS = 3
 
 
 class RelaunchRequiredError(ProgramError):
@@ -37,8 +35,9 @@ class Creation(msgspec.Struct):
         call_digest: Covers the parent communicator, the call's name and its arguments.
         members: Empty if the call gave this rank a null communicator.
         parent: The creation of the parent, if the same step made it. A repeated call repeats it.
-        streak_end: The communicator was used in every step from `step` to this one.
-        is_reused: The communicator was used in a later step.
+        use_gaps: The steps between the first uses, counted from `step`. See `record_use`.
+        is_reused: The communicator, or one derived from it, was used in a later step.
+        is_lost: A relaunch has ended every process that had the communicator.
     """
 
     site: str
@@ -47,9 +46,11 @@ class Creation(msgspec.Struct):
     context: int
     members: EncodedMembers
     parent: "Creation | None"
-    streak_end: int
+    last_use_step: int
+    use_gaps: tuple[int, ...] = ()
     is_reused: bool = False
     is_in_state: bool = False
+    is_lost: bool = False
 
     def list_lineage(self) -> Iterator["Creation"]:
         creation: Creation | None = self
@@ -58,10 +59,22 @@ class Creation(msgspec.Struct):
             creation = creation.parent
 
     def record_use(self, step: int) -> None:
-        if self.streak_end == step - 1:
-            self.streak_end = step
+        """After three uses, only one that keeps their period is recorded."""
+        if len(self.use_gaps) < 3 and step > self.last_use_step:
+            self.use_gaps += (step - self.last_use_step,)
+            self.last_use_step = step
+        elif step == self.predict_next_use():
+            self.last_use_step = step
+        elif step > self.last_use_step:
+            self.use_gaps = (0, 0, 0)
         for creation in self.list_lineage():
             creation.is_reused = True
+
+    def predict_next_use(self) -> int | None:
+        """Return the step of the next use, if the uses so far have had a constant period."""
+        gaps = self.use_gaps
+        is_periodic = len(gaps) >= 2 and gaps[-1] == gaps[-2] > 0
+        return self.last_use_step + gaps[-1] if is_periodic else None
 
     def describe(self) -> str:
         return f"the communicator that step {max(self.step, 0)} created at {self.site}"
@@ -106,7 +119,6 @@ class CreationRegistry:
         self._missing: dict[int, Creation] = {}
         self._recurring_sites: set[str] = set()
         self._claim_steps: dict[tuple[str, int], int] = {}
-        self._is_same_launch = False
         self._outside_description = ""
 
     def track(self, comm: TrackedComm) -> None:
@@ -121,14 +133,14 @@ class CreationRegistry:
     def claim(self, site: str, call_digest: int, step: int) -> Creation | None:
         """Return the earlier call that this one repeats, or None if all ranks are making it."""
         key = site, call_digest
-        # After a relaunch a parent has a new context, so only the sites can be compared.
-        matches = [
-            item
-            for item in self._missing.values()
-            if item.site == site and (item.call_digest == call_digest or not self._is_same_launch)
-        ]
+        # All ranks make a lost communicator again. Its parent may then have another context.
+        at_site = [creation for creation in self._missing.values() if creation.site == site]
+        for creation in at_site:
+            if creation.is_lost:
+                del self._missing[creation.context]
+        matches = [item for item in at_site if item.call_digest == call_digest and not item.is_lost]
         is_recurring = site in self._recurring_sites
-        if not self._is_same_launch or (is_recurring and not any(m.is_reused for m in matches)):
+        if is_recurring and not any(creation.is_reused for creation in matches):
             for creation in matches:
                 del self._missing[creation.context]
             return None
@@ -147,13 +159,13 @@ class CreationRegistry:
         if not self._has_step_work:
             return None
         self._watch_uses(step)
-        self._has_step_work = bool(self._watched_comms)
+        self._has_step_work = bool(self._watched_comms or self._missing)
         for creation in self._missing.values():
-            if creation.streak_end == step - 1 and step - creation.step >= _MIN_STREAK_STEPS:
+            if creation.predict_next_use() == step:
                 return (
                     f"{creation.describe()} is kept outside the state, and this process has none. "
-                    f"Every step used it until the restore, but step {step} did not create it "
-                    f"again. {_ADVICE}"
+                    f"The program used it every {creation.use_gaps[-1]} step(s) until a restore, "
+                    f"but step {step} did not create it again. {_ADVICE}"
                 )
         return None
 
@@ -163,9 +175,7 @@ class CreationRegistry:
 
     def save(self, job_id: str, launch_id: str) -> bytes:
         """Call this after the state was encoded, which marks the creations that it holds."""
-        live = self._list_creations(is_freed=False)
-        if self._is_same_launch:
-            live += self._missing.values()
+        live = [*self._list_creations(is_freed=False), *self._missing.values()]
         self._describe_outside(live)
         freed_contexts = [creation.context for creation in self._list_creations(is_freed=True)]
         table = _Table(job_id, launch_id, self._site_counts, live, freed_contexts)
@@ -211,11 +221,16 @@ class CreationRegistry:
             if creation.context not in held_contexts
         }
         self._site_counts = Counter(table.site_counts)
-        self._recurring_sites = self._find_recurring_sites(table.live)
-        self._is_same_launch = table.launch_id == launch_id
-        if not self._is_same_launch:
+        if table.launch_id != launch_id:
             # All ranks will fill their caches again, which does not make those sites recurring.
-            self._site_counts -= Counter(creation.site for creation in self._missing.values())
+            lost_sites = [item.site for item in self._missing.values() if not item.is_lost]
+            self._site_counts -= Counter(lost_sites)
+            for newest in self._missing.values():
+                for creation in newest.list_lineage():
+                    creation.is_lost = creation.context in self._missing
+        present = [live[context] for context in live if context not in self._missing]
+        present += (creation for creation in self._missing.values() if not creation.is_lost)
+        self._recurring_sites = self._find_recurring_sites(present)
         self._claim_steps.clear()
         self._describe_outside(table.live)
         self._watch_uses(step - 1)
@@ -229,7 +244,9 @@ class CreationRegistry:
                 or comm._is_freed
                 or comm._is_invalid
                 or creation.is_in_state
-                or (creation.is_reused and creation.streak_end < ended_step)
+                or (
+                    len(creation.use_gaps) == 3 and (creation.predict_next_use() or 0) <= ended_step
+                )
             ):
                 del self._watched_comms[key]
             else:

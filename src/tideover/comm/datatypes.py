@@ -116,6 +116,8 @@ class Datatype(Handle):
 
     @classmethod
     def fromcode(cls, code: str) -> "Datatype":
+        if code in ("c", "S1"):
+            return DATATYPES_BY_NAME["CHAR"]
         dtype = np.dtype(code)
         if dtype.char not in DATATYPES_BY_TYPECHAR or not dtype.isnative:
             raise ProgramError(f"No basic datatype has code={code!r}.")
@@ -317,6 +319,7 @@ _PAIR_NAMES_BY_TYPECHAR = {
 }
 BYTE = _create_basic_datatype("BYTE", "B", RAW_KIND)
 DATATYPE_NULL = Datatype().predefine("DATATYPE_NULL")
+DATATYPE_NULL.name = "MPI_DATATYPE_NULL"
 DATATYPES_BY_NAME = {"BYTE": BYTE, "DATATYPE_NULL": DATATYPE_NULL} | {
     name: _create_basic_datatype(name, typechar)
     for typechar, names in _NAMES_BY_TYPECHAR.items()

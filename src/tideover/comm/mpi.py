@@ -84,6 +84,14 @@ def Is_thread_main() -> bool:
     return _threading.current_thread() is _threading.main_thread()
 
 
+def Alloc_mem(size: int, info: None = None) -> memoryview:
+    return memoryview(bytearray(size))
+
+
+def Free_mem(mem: memoryview) -> None:
+    """The memory lasts until its last reference is dropped."""
+
+
 def Attach_buffer(buf: _Any) -> None:
     """A buffered send makes a copy of its own."""
 

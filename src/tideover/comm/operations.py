@@ -115,6 +115,7 @@ class Op:
         self.is_predefined = code != OperationCode.USER_DEFINED
         self.is_commutative = is_commutative
         self.object_reduction = create_object_reduction(combine_objects)
+        self._combine_objects = combine_objects
         self._combine_arrays = combine_arrays
         self._dtype_kinds = dtype_kinds
         self._user_function: Any = None
@@ -131,7 +132,7 @@ class Op:
         return operation
 
     def __call__(self, x: Any, y: Any) -> Any:
-        return self.object_reduction.combine(x, y)
+        return self._combine_objects(x, y)
 
     def __repr__(self) -> str:
         return f"MPI.{OperationCode(self.code).name}"

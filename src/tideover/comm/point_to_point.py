@@ -1,7 +1,6 @@
 """The point-to-point methods of a communicator."""
 
 import os
-import pickle
 from collections.abc import Callable
 from functools import partial
 from itertools import count
@@ -123,7 +122,7 @@ class PointToPoint:
             return Request(self).wait(status)
         receive = self._start_receive(None, source, tag)
         self._finish_receive(receive, tag, status)
-        return pickle.loads(receive.buffer)
+        return load_object(receive)
 
     def Irecv(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Request:
         if source == PROC_NULL:

@@ -56,6 +56,21 @@ class Status:
     def Get_error(self) -> int:
         return self.error
 
+    def Set_source(self, source: int) -> None:
+        self.source = source
+
+    def Set_tag(self, tag: int) -> None:
+        self.tag = tag
+
+    def Set_error(self, error: int) -> None:
+        self.error = error
+
+    def Set_cancelled(self, flag: bool) -> None:
+        self.cancelled = flag
+
+    def Set_elements(self, datatype: Datatype, count: int) -> None:
+        self.count = count * datatype.dtype.itemsize
+
     def Get_count(self, datatype: Datatype = BYTE) -> int:
         count, remainder = divmod(self.count, max(datatype.size, 1))
         return UNDEFINED if remainder else count
@@ -77,7 +92,8 @@ Statuses = list[Status] | None
 
 
 def load_object(receive: Receive) -> Any:
-    return pickle.loads(receive.buffer)
+    """As in mpi4py, an empty message from a buffer send is None."""
+    return pickle.loads(receive.buffer) if receive.size else None
 
 
 def unpack_items(receive: Receive) -> None:

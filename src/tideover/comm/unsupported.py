@@ -50,10 +50,7 @@ REQUEST_ALTERNATIVES = HANDLE_ALTERNATIVES | {
     "get_status get_status_any get_status_all get_status_some": "Test and its variants",
     "Pready Pready_range Pready_list Parrived": "Send_init and Recv_init",
 }
-STATUS_ALTERNATIVES = {
-    "Set_source Set_tag Set_error Set_elements Set_cancelled": "assignment to its attributes",
-    "tomemory py2f f2py": _NATIVE,
-}
+STATUS_ALTERNATIVES = {"tomemory py2f f2py": _NATIVE}
 OP_ALTERNATIVES = HANDLE_ALTERNATIVES
 GROUP_ALTERNATIVES = HANDLE_ALTERNATIVES | {"Create_from_session_pset": "Comm.Get_group"}
 DATATYPE_ALTERNATIVES = HANDLE_ALTERNATIVES | {
@@ -82,7 +79,6 @@ CLASS_ALTERNATIVES = {
 MODULE_ALTERNATIVES = {
     "MODE_NO.* WIN_.* LOCK_.* REPLACE NO_OP": _MESSAGES,
     "MODE_.* SEEK_.* DISP.* FILE_NULL Register_datarep": _FILES,
-    "Alloc_mem Free_mem": "numpy.empty",
     "BOTTOM Get_address Aint_.*": "displacements from the start of one array",
     "COMM_TYPE_.*": "Comm.Split with a color computed from the rank",
     "COMBINER_.*": _CONSTRUCTOR_ARGUMENTS,
