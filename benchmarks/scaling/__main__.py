@@ -14,8 +14,9 @@ import shutil
 import statistics
 import sys
 import tempfile
+import threading
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
@@ -27,7 +28,8 @@ from tests.faults.fault_sequence import FaultSequence
 from tideover.protocol import history
 
 POLL_SECONDS = 1.0
-STEADY_COMMIT_COUNT = 3
+CPU_SAMPLE_SECONDS = 0.05
+STEADY_COMMIT_COUNT = 5
 RECLAIM_COUNT = 3
 
 
@@ -37,27 +39,31 @@ class Period:
 
     name: str
     start_time: float
-    end_time: float
-    coordinator_core_share: float | None
+    end_time: float = 0.0
+    cpu_samples: list[tuple[float, float]] = field(default_factory=list)
 
     def select(self, items):
         return [item for item in items if self.start_time <= item.time < self.end_time]
 
 
-def read_cpu_seconds(pid):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return sum(psutil.Process(pid).cpu_times()[:2])
-
-
 def run_period(sequence, name, inject_fault=lambda: None, commit_count=1):
-    pid = next(node.pid for node in sequence.status.nodes if node.is_coordinator)
-    start_time, start_cpu_seconds = time.time(), read_cpu_seconds(pid)
+    process = psutil.Process(
+        next(node.pid for node in sequence.status.nodes if node.is_coordinator)
+    )
+    period, has_ended = Period(name, time.time()), threading.Event()
+
+    def sample_cpu_time():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            while not has_ended.wait(CPU_SAMPLE_SECONDS):
+                period.cpu_samples.append((time.time(), sum(process.cpu_times()[:2])))
+
+    threading.Thread(target=sample_cpu_time, daemon=True).start()
     inject_fault()
     sequence.wait_for_commits(commit_count)
-    seconds, cpu_seconds = time.time() - start_time, read_cpu_seconds(pid)
-    print(f"{name}: {seconds:.1f} s, step {sequence.status.step}", file=sys.stderr, flush=True)
-    core_share = cpu_seconds and (cpu_seconds - start_cpu_seconds) / seconds
-    return Period(name, start_time, start_time + seconds, core_share)
+    period.end_time = time.time()
+    has_ended.set()
+    print(f"{name}: until step {sequence.status.step}", file=sys.stderr, flush=True)
+    return period
 
 
 def measure_resources(job, status):
@@ -142,16 +148,19 @@ def describe_period(period, entries, probes):
     result = {
         "name": period.name,
         "duration_seconds": period.end_time - period.start_time,
-        "coordinator_core_share": period.coordinator_core_share,
         "commit_count": len(costs.select_entries(selected, history.RecordAppended, kind="commit")),
         "entry_count": len(selected),
         "store_request_count": sum(probe.kind != "cut" for probe in period.select(probes)),
     }
-    if period.name in ("reclaim", "squeeze"):
+    if period.name != "coordinator_loss":
+        result["core_share"] = costs.compute_core_share(period.cpu_samples)
+    if period.name == "steady":
+        result["idle_core_share"] = costs.compute_idle_core_share(period.cpu_samples, selected)
+    elif period.name in ("reclaim", "squeeze"):
         result |= costs.compute_takeover_costs(selected)
         times = (period.start_time, period.end_time)
         result["new_partner_count"] = costs.count_new_partners(entries, *times)
-    elif period.name != "steady":
+    else:
         result |= costs.compute_recovery_costs(selected, period.start_time)
     return result
 

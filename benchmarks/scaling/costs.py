@@ -1,5 +1,7 @@
 """Derives the cost of each event from a finished job's entries and probes."""
 
+import math
+import statistics
 from collections import defaultdict
 
 from tideover.protocol import history
@@ -82,3 +84,20 @@ def compute_recovery_costs(entries, kill_time):
         "kinds": [entry.kind for entry in finished],
         "lost_node_count": len(select_entries(entries, history.NodeLost)),
     }
+
+
+def compute_core_share(cpu_samples):
+    """Return the mean load from (time, CPU seconds) samples."""
+    (start_time, start_seconds), (end_time, end_seconds) = cpu_samples[0], cpu_samples[-1]
+    return (end_seconds - start_seconds) / (end_time - start_time)
+
+
+def compute_idle_core_share(cpu_samples, entries):
+    """Return the median load from a second after a commit until the next cut, if that is later."""
+    commits = select_entries(entries, history.RecordAppended, kind="commit")
+    shares = []
+    for start in select_entries(entries, history.PhaseStarted, phase="snapshot"):
+        since = max((item.time + 1 for item in commits if item.time < start.time), default=math.inf)
+        if len(samples := [item for item in cpu_samples if since < item[0] < start.time]) > 10:
+            shares.append(compute_core_share(samples))
+    return statistics.median(shares) if shares else None
