@@ -113,7 +113,6 @@ def run_job(job, node_count, ranks_per_node, arguments):
     job.start_workload(
         f"--spares={spare_count}",
         f"--checkpoint-interval={arguments.checkpoint_interval}s",
-        f"--failure-timeout={arguments.failure_timeout}s",
         nodes=node_count,
         ranks_per_node=ranks_per_node,
     )
@@ -176,7 +175,6 @@ def main():
     parser.add_argument("layouts", nargs="+", metavar="NODESxRANKS")
     parser.add_argument("--steps", type=int, default=150, help="of 1 s; must outlast the faults")
     parser.add_argument("--checkpoint-interval", type=float, default=5.0, help="in seconds")
-    parser.add_argument("--failure-timeout", type=float, default=5.0, help="in seconds")
     parser.add_argument("--all-to-all-interval", type=int, default=0, help="in steps")
     parser.add_argument("--output", type=Path, help="a file to append one JSON line per job to")
     arguments = parser.parse_args()

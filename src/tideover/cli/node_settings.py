@@ -16,13 +16,18 @@ from tideover.units import format_duration
 
 # Process start-up and scheduling delays do not shrink with the time scale.
 _MIN_SCALED_SECONDS = 2.0
+# The coordinator's share of a core falls with the number of local nodes that start ranks at once.
+_TIMEOUT_SECONDS_PER_NODE_AND_CORE = 0.15
 _FLUSH_SHARE = 0.9
 # One message passes a descriptor per rank of a node, and Linux allows 253 per message.
 MAX_RANKS_PER_NODE = 250
 
 
 def create_parameters(
-    options: JobOptions, time_scale: float = 1.0, store_bytes_per_second: float | None = None
+    options: JobOptions,
+    time_scale: float = 1.0,
+    store_bytes_per_second: float | None = None,
+    local_node_count: int = 1,
 ) -> Parameters:
     """Return the protocol's parameters. Only defaults are divided by `time_scale`."""
     if options.ranks_per_node > MAX_RANKS_PER_NODE:
@@ -35,6 +40,8 @@ def create_parameters(
             f"--checkpoint-interval {format_duration(options.checkpoint_interval or 0)} exceeds "
             f"--max-loss {format_duration(options.max_loss)}"
         )
+    nodes_per_core = local_node_count / len(os.sched_getaffinity(0))
+    starved_seconds = _TIMEOUT_SECONDS_PER_NODE_AND_CORE * nodes_per_core
     pack_delay_seconds = options.pack_delay
     if pack_delay_seconds is None:
         pack_delay_seconds = max(_MIN_SCALED_SECONDS, 30.0 / time_scale)
@@ -46,7 +53,7 @@ def create_parameters(
         store_interval_seconds=options.store_interval,
         max_loss_seconds=max_loss_seconds,
         failure_timeout_seconds=options.failure_timeout
-        or max(_MIN_SCALED_SECONDS, 5.0 / time_scale),
+        or max(_MIN_SCALED_SECONDS, 5.0 / time_scale, starved_seconds),
         step_timeout_seconds=options.step_timeout,
         pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
         flush_bytes_per_second=options.flush_bandwidth

@@ -120,11 +120,12 @@ def create_cluster_settings(
     boot_delays_seconds = tuple(delay / time_scale for delay in trace.boot_delays_s)
     if boot_delay_seconds is not None or not boot_delays_seconds:
         boot_delays_seconds = (boot_delay_seconds or 0.0,)
+    local_node_count = options.nodes + options.spares
     node = create_node_settings(
         options,
-        create_parameters(options, time_scale, store_bytes_per_second),
+        create_parameters(options, time_scale, store_bytes_per_second, local_node_count),
         token or load_or_create_token(options.token_file),
-        local_node_count=options.nodes + options.spares,
+        local_node_count=local_node_count,
     )
     settings = ClusterSettings(
         node=replace(node, link_bytes_per_second=link_bytes_per_second),
