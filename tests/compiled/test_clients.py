@@ -1,6 +1,7 @@
 """The clients are small, and harmless without tideover."""
 
 import re
+import sys
 
 import pytest
 
@@ -29,3 +30,20 @@ def test_c_client_does_nothing_under_mpiexec(job):
 def test_python_client_does_nothing_without_a_driver():
     assert client.get_restart_directory() is None
     assert client.begin_checkpoint(1, is_last=True) is None
+
+
+def test_job_finishes_if_the_library_shuts_its_pmi_socket_down(job):
+    (job.directory / "model.py").write_text(
+        "import os, socket\n"
+        "from tideover import client\n"
+        "client.get_restart_directory()\n"
+        "log = open(client.begin_checkpoint(0, True) / 'unflushed', 'w')\n"
+        "log.write('state')\n"
+        "client.end_checkpoint()\n"
+        "print(os.path.getsize(log.name))\n"
+        "socket.socket(fileno=int(os.environ['PMI_FD'])).shutdown(socket.SHUT_RDWR)\n"
+    )
+
+    launcher = job.start("--nodes", 1, "--spares", 0, "--exec", sys.executable, "model.py")
+
+    assert (launcher.wait(), launcher.stdout) == (0, "5\n")

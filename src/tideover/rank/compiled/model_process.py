@@ -46,8 +46,11 @@ class ModelProcess:
         self.has_reached_boundary = False
         self._specification = specification
         self._link = link
+        self._segments: set[str] = set()
         self._cleanup = contextlib.ExitStack()
-        self._pmi = PmiConnection(specification, link, self._adopt_mpi_process)
+        self._pmi = PmiConnection(
+            specification, link, self._adopt_mpi_process, self._record_segments
+        )
         self._cleanup.callback(self._pmi.close)
         self._lifelines = [self._create_pipe(), self._create_pipe()]
 
@@ -150,11 +153,16 @@ class ModelProcess:
 
     def _unlink_segments(self) -> None:
         """MPICH removes its shared memory only in `MPI_Finalize`, so SIGKILL would leak it."""
+        self._record_segments()
+        while self._segments:
+            Path(self._segments.pop()).unlink(missing_ok=True)
+
+    def _record_segments(self) -> None:
         with contextlib.suppress(OSError):  # The process is gone, or has not called MPI_Init.
             for line in Path(f"/proc/{self.mpi_pid}/maps").read_bytes().splitlines():
                 path = os.fsdecode(line.split(maxsplit=5)[-1])
                 if path.startswith(_SEGMENT_PREFIX):
-                    Path(path).unlink(missing_ok=True)
+                    self._segments.add(path)
 
 
 def signal_on_activity(read_descriptor: int, pid: int, signal_number: int) -> None:

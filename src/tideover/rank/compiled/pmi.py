@@ -15,6 +15,8 @@ _CREDENTIALS = struct.Struct("iII")  # struct ucred: pid, uid, gid.
 class PmiConnection:
     """`handle_start` gets the process id of the MPI process before `MPI_Init` returns.
 
+    `handle_barrier` is called while that process waits in a barrier.
+
     Attributes:
         model_end: The socket that the model inherits.
         abort_code: The argument of `MPI_Abort`, if the process has called it.
@@ -25,6 +27,7 @@ class PmiConnection:
         specification: RankSpecification,
         link: DriverLink,
         handle_start: Callable[[int], None],
+        handle_barrier: Callable[[], None],
     ) -> None:
         self._connection, self.model_end = socket.socketpair()
         self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
@@ -32,6 +35,7 @@ class PmiConnection:
         self._specification = specification
         self._link = link
         self._handle_start = handle_start
+        self._handle_barrier = handle_barrier
         self._partial_line = b""
         self._barrier_count = 0
         self._new_entries: dict[str, str] = {}
@@ -58,7 +62,8 @@ class PmiConnection:
 
     def close(self) -> None:
         """Stop serving."""
-        self._link.selector.unregister(self._connection)
+        if self._connection.fileno() >= 0:
+            self._link.selector.unregister(self._connection)
         self._connection.close()
         self.model_end.close()
 
@@ -66,6 +71,8 @@ class PmiConnection:
         data, ancillary, _, _ = self._connection.recvmsg(
             1 << 16, socket.CMSG_SPACE(_CREDENTIALS.size)
         )
+        if not data:  # MPICH 3 shuts the socket down after its last command.
+            self.close()
         *lines, self._partial_line = (self._partial_line + data).split(b"\n")
         for line in lines:
             # A value is the last field, and may contain spaces.
@@ -97,6 +104,7 @@ class PmiConnection:
                 self._reply("get_result rc=-1 msg=key_not_found value=unknown")
             case "barrier_in":
                 self._barrier_count += 1
+                self._handle_barrier()
                 entries, self._new_entries = self._new_entries, {}
                 self._link.enter_fence(f"pmi-{self._barrier_count}", entries, self._leave_barrier)
             case "finalize":
