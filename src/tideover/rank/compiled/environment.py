@@ -12,6 +12,7 @@ COLLECTIVE_VARIABLES = {
     "MPIR_CVAR_IREDUCE_INTRA_ALGORITHM": "sched_binomial",
     "MPIR_CVAR_SCAN_INTRA_ALGORITHM": "recursive_doubling",
     "MPIR_CVAR_ISCAN_INTRA_ALGORITHM": "sched_recursive_doubling",
+    "I_MPI_CBWR": "1",  # Intel MPI's switch for reproducible collectives.
 }
 # For a cluster on one machine, whose sockets must not be reachable from other machines.
 LOOPBACK_VARIABLES = {

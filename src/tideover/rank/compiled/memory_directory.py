@@ -43,7 +43,7 @@ def _mount_in_new_namespace(path: Path) -> list[int]:
     Path("/proc/self/setgroups").write_text("deny")
     Path("/proc/self/uid_map").write_text(f"{user_id} {user_id} 1")
     Path("/proc/self/gid_map").write_text(f"{group_id} {group_id} 1")
-    flags, options = ctypes.c_ulong(_MS_NOSUID_NODEV), b"mode=700,huge=always"
+    flags, options = ctypes.c_ulong(_MS_NOSUID_NODEV), b"mode=700,huge=within_size"
     if libc.mount(b"tideover", os.fsencode(path), b"tmpfs", flags, options):
         raise OSError(ctypes.get_errno(), "mount")
     (path / "files").mkdir()
