@@ -38,9 +38,18 @@ def test_history_in_a_stdio_buffer_at_the_marker_is_refused(job):
     assert "data for 'history." in message
 
 
-def test_model_that_ignores_its_restart_files_is_refused(job):
+@pytest.mark.parametrize(
+    ("hook", "expected"),
+    [
+        ("true", "reported step 2 next, but it must continue from the restart files"),
+        (builds.C_MODEL.restart_hook, "the restarted model overwrote 'history.0'"),
+    ],
+    ids=["ignores_restart", "recreates_history"],
+)
+def test_model_whose_restart_loses_data_is_refused(job, hook, expected):
     options = builds.C_MODEL.build(job.directory, has_client=False)
-    options[options.index("--restart-hook") + 1] = "true"
+    options[options.index("--restart-hook") + 1] = hook
+    job.environment["SKIP_APPEND"] = "1"
     job.environment["CONTROL_DIRECTORY"] = str(job.directory)
     launcher = job.start("--nodes", 1, "--checkpoint-interval", "0.1s", *options, 2)
     job.wait_for_status(lambda status: status.committed_step)
@@ -48,8 +57,7 @@ def test_model_that_ignores_its_restart_files_is_refused(job):
     os.kill(int((job.directory / "trace.0").read_text().split()[0]), signal.SIGKILL)
 
     assert launcher.wait() == 1
-    assert "reported step 2 next" in launcher.stderr
-    assert "check that --restart-hook points it at them" in launcher.stderr
+    assert expected in launcher.stderr
 
 
 def test_ranks_that_do_not_use_pmi_are_refused(job):

@@ -4,7 +4,8 @@
  *
  * The model reads its velocity from the file `velocity`, and continues from the step in the file
  * `start_step` if there is one. It runs slowly until $CONTROL_DIRECTORY/gate exists, or quickly until
- * STOP_STEP, and then calls that step FINAL_STEP. WITH_TIDEOVER adds the client.
+ * STOP_STEP, and then calls that step FINAL_STEP. WITH_TIDEOVER adds the client. $SKIP_FLUSH and
+ * $SKIP_APPEND each add a defect.
  */
 #include <mpi.h>
 #include <stdio.h>
@@ -96,7 +97,7 @@ int main(int argc, char **argv) {
     const char *directory = tideover_get_restart_directory();
     if (directory) read_restart(directory, "state");
 #endif
-    FILE *history = open_file(".", "history", state.step ? "a" : "w");
+    FILE *history = open_file(".", "history", state.step && !getenv("SKIP_APPEND") ? "a" : "w");
     while (state.step < FINAL_STEP) {
         /* This write follows the marker at once, and belongs to the next step. */
         fprintf(history, "%ld %a\n", state.step, state.tracer[1]);

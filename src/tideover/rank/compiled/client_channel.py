@@ -6,11 +6,9 @@
 | `end` | An open file to flush before the client repeats the request, or `-` |
 """
 
-import contextlib
 import os
 import selectors
 import socket
-import stat
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -50,7 +48,7 @@ class ClientModel(ModelProcess):
     def write_restart(self, directory: Path) -> None:
         self._is_writing = True
         self._reply_and_wait(directory)
-        for path in self._list_writable_files((self._directory, directory)):
+        for path in self.list_writable_files((self._directory, directory)):
             self._reply_and_wait(path)
         self._is_writing = False
 
@@ -87,20 +85,6 @@ class ClientModel(ModelProcess):
                     f"the model's client sent {b' '.join(request).decode(errors='replace')!r}, "
                     f"but the next call must be tideover_{expected}_checkpoint"
                 )
-
-    def _list_writable_files(self, directories: Sequence[Path]) -> list[Path]:
-        roots, paths = {item.resolve(): item for item in directories}, set()
-        try:
-            links = list(Path(f"/proc/{self.mpi_pid or self._process.pid}/fd").iterdir())
-        except FileNotFoundError as error:
-            raise ModelFailure("ended during a checkpoint") from error
-        for link in links:
-            with contextlib.suppress(FileNotFoundError):  # Another thread has closed it.
-                # The link's own mode shows how the file was opened.
-                target, is_writable = link.readlink(), link.lstat().st_mode & stat.S_IWUSR
-                for root in filter(target.is_relative_to, roots if is_writable else ()):
-                    paths.add(roots[root] / target.relative_to(root))
-        return sorted(paths)
 
     def _reply(self, path: Path | None) -> None:
         self._connection.send(os.fsencode(path or "-"))

@@ -25,6 +25,7 @@ from tideover.rank import messages
 from tideover.rank.agent_link import Rollback
 from tideover.rank.compiled.client_channel import ClientModel
 from tideover.rank.compiled.environment import create_model_environment
+from tideover.rank.compiled.history_files import FileTail, check_tails, read_tails
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.marker_pipe import MarkerModel
 from tideover.rank.compiled.memory_directory import mount_memory_directory
@@ -80,6 +81,7 @@ class Driver:
         self._model: ModelProcess | None = None
         self._step = 0
         self._is_beginning, self._is_final, self._is_written = True, False, True
+        self._tails: tuple[FileTail, ...] = ()
         self._passed_limit = NO_LIMIT
         self._write_seconds = 0.0
         if specification.replay_bytes is None:
@@ -166,6 +168,8 @@ class Driver:
         if boundary is None:
             raise self._explain_early_end(model)
         self._check_step(boundary, is_first)
+        if is_first:
+            self._check_history_files()
         self._marker.end_step(step)
         self._words[STEP] = self._step = boundary.step
         self._is_beginning, self._is_final, self._is_written = False, boundary.is_final, False
@@ -206,6 +210,7 @@ class Driver:
     def _finish(self) -> None:
         """Let the model run from its last boundary to its exit."""
         model = self._release_or_launch()
+        is_launched = not model.has_reached_boundary
         while (boundary := model.wait_for_boundary()) is not None:
             if boundary.step != self._step:
                 raise ProgramError(f"the model reported step {boundary.step} after its last step")
@@ -215,7 +220,13 @@ class Driver:
             self._link.send(messages.Failed("crash", self._describe(text)))
             os._exit(1)
         self._kill_model()
+        if is_launched:
+            self._check_history_files()
         self._run_directory.finish()
+
+    def _check_history_files(self) -> None:
+        if self._specification.is_divergence_fatal:
+            check_tails(self._link.output.path, self._tails)
 
     def _release_or_launch(self) -> ModelProcess:
         link, model = self._link, self._model
@@ -253,6 +264,10 @@ class Driver:
                     "see --restart-directory and --work-directory"
                 )
         self._run_directory.synchronize(f"written-{self._step}")
+        root = self._link.output.path
+        self._tails = read_tails(
+            root, self._model.list_writable_files([root]) if self._model else ()
+        )
         self._is_written, self._write_seconds = True, time.monotonic() - start_time
 
     def _capture(self, request: messages.CaptureRequest, buffer: memoryview) -> None:
@@ -289,7 +304,9 @@ class Driver:
         specification, root = self._specification, self._restart_directory
         run_files, output = self._run_directory.snapshot(self._step, self._is_beginning)
         files = (*describe_files("restart", root, list_tree(root)), *run_files)
-        index = RestartIndex(self._is_beginning, self._is_final, files)
+        restart_paths = {file.path for file in run_files}
+        self._tails = tuple(tail for tail in self._tails if tail.path not in restart_paths)
+        index = RestartIndex(self._is_beginning, self._is_final, files, self._tails)
         return PieceWriter(
             PieceLabel(specification.job_id, checkpoint_id, specification.rank),
             self._step,
@@ -320,6 +337,7 @@ class Driver:
             return
         index = extract_files(piece.state, self._get_roots())
         self._is_beginning, self._is_final = index.is_beginning, index.is_final
+        self._tails = index.tails
         self._words[STEP] = self._step = piece.header.step
         self._marker.restore_partial_line(piece.header.partial_line)
         link.send(messages.Loaded(self._step, interrupted_step))

@@ -5,6 +5,7 @@ import fcntl
 import os
 import selectors
 import signal
+import stat
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -95,6 +96,21 @@ class ModelProcess:
         if self.mpi_pid is None and self._specification.rank_count > 1:
             raise create_no_pmi_error()
         return self.boundary
+
+    def list_writable_files(self, directories: Sequence[Path]) -> list[Path]:
+        """Return the files below `directories` that the process has open for writing."""
+        roots, paths = {item.resolve(): item for item in directories}, set()
+        try:
+            links = list(Path(f"/proc/{self.mpi_pid or self._process.pid}/fd").iterdir())
+        except FileNotFoundError as error:
+            raise ModelFailure("ended during a checkpoint") from error
+        for link in links:
+            with contextlib.suppress(FileNotFoundError):  # Another thread has closed it.
+                # The link's own mode shows how the file was opened.
+                target, is_writable = link.readlink(), link.lstat().st_mode & stat.S_IWUSR
+                for root in filter(target.is_relative_to, roots if is_writable else ()):
+                    paths.add(roots[root] / target.relative_to(root))
+        return sorted(paths)
 
     def kill(self) -> None:
         """End the process, and free its resources."""

@@ -17,6 +17,7 @@ import msgspec
 from tideover.alignment import round_up
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.manifest import is_valid_path
+from tideover.rank.compiled.history_files import FileTail
 
 _MAGIC = b"TDFILES\x01"  # The last byte is the format version.
 _SUFFIX = struct.Struct("<8sQ")
@@ -41,6 +42,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     is_beginning: bool
     is_final: bool
     files: tuple[RestartFile, ...] = ()
+    tails: tuple[FileTail, ...] = ()
 
 
 def describe_files(
