@@ -16,14 +16,13 @@ TRACES = Path(__file__).parents[2] / "examples" / "traces"
 
 @pytest.fixture
 def run_plan(tmp_path, monkeypatch, capfd):
-    """Return a function that returns the exit code and the output. Few runs are averaged."""
+    """Return a function that returns the exit code and the output."""
     for name in [name for name in os.environ if name.startswith("TIDEOVER_")]:
         monkeypatch.delenv(name)
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr("tideover.analysis.planner.plan.EVENT_BUDGET", 200)
 
     def run(*arguments):
-        monkeypatch.setattr(sys, "argv", ["tideover", "plan", *map(str, arguments)])
+        monkeypatch.setattr(sys, "argv", ["tideover", "plan", "--runs", "1", *map(str, arguments)])
         with pytest.raises(SystemExit) as result:
             main()
         return result.value.code, "".join(capfd.readouterr())
@@ -69,7 +68,8 @@ def test_recommendations_follow_the_faults(read_plan):
     def recommend(*options):
         return read_plan("--duration", "1d", *options)["recommendation"]
 
-    assert recommend("--reclaim-interval", "never")["spare_count"] == 0
+    no_bursts = ["--burst-interval", "1h", "--burst-share", "0"]
+    assert recommend("--reclaim-interval", "never", *no_bursts)["spare_count"] == 0
     assert recommend("--reclaim-interval", "3m", "--boot-delay", "10m")["spare_count"] >= 3
     sudden = recommend("--sudden-share", "100%", "--checkpoint-interval", "20s")
     assert 60 < sudden["checkpoint_interval_seconds"] < 250

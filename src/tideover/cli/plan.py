@@ -22,7 +22,7 @@ from tideover.errors import ConfigurationError
 if TYPE_CHECKING:
     from tideover.analysis.planner.plan import Plan
 
-MAX_NODE_COUNT = 100_000
+MAX_NODE_COUNT = 10_000
 # The fields of `Inputs` that a fault trace replaces.
 _TRACE_FIELDS = (
     *("reclaim_interval_seconds", "sudden_share", "notice_seconds"),
@@ -60,6 +60,12 @@ def plan_job(
     seed: Annotated[
         int, create_count_option("SEED", 0, "Of the random faults and boot delays.")
     ] = 0,
+    runs: Annotated[
+        int | None,
+        create_count_option(
+            "COUNT", 1, "The simulated runs per setting.", show_default="by the job's size"
+        ),
+    ] = None,
     output: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Also write an HTML page with the plot.")
     ] = None,
@@ -117,7 +123,7 @@ def plan_job(
         inputs.store_bytes_per_second if is_paced else None,
     )
     notes = list(trace_schedule.list_approximations(trace)) if trace else []
-    plan = create_plan(inputs, origins, parameters, create_schedule, notes)
+    plan = create_plan(inputs, origins, parameters, create_schedule, notes, runs)
     if output is not None:
         write_page_file(output, page.render_page(plan))
     _print_plan(plan, is_json)

@@ -16,9 +16,11 @@ from tideover.node.capacity import MEMORY_RESERVE_SHARE, count_cached_copies, co
 from tideover.protocol.parameters import Parameters
 
 # A prediction averages as many runs as have about this many checkpoints and losses together.
-EVENT_BUDGET = 12_000
+EVENT_BUDGET = 8000
 MAX_RUN_COUNT = 200
 MAX_EVENTS_PER_RUN = 100_000
+# The work for an event grows with the number of nodes that are being replaced.
+MAX_EVENT_REPLACEMENTS = 2_000_000
 INTERVAL_FACTORS = (1 / 8, 1 / 4, 1 / 2, 0.7, 1, 1.4, 2, 4)
 # Another interval or replica count must save this share of the time lost, which is above the noise.
 MIN_GAIN = 0.05
@@ -91,9 +93,11 @@ def create_plan(
     parameters: Parameters,
     create_schedule: ScheduleFactory,
     notes: list[str],
+    run_count: int | None = None,
 ) -> Plan:
     """Choose the spares, then the replicas, then the interval, each for the lowest cost."""
-    predictor = _Predictor(inputs, parameters, create_schedule)
+    default_run_count = _choose_run_count(inputs, parameters)
+    predictor = _Predictor(inputs, create_schedule, run_count or default_run_count)
     prediction = predictor.predict(inputs.spare_count, parameters)
     automatic = replace(parameters, checkpoint_interval_seconds=None, store_interval_seconds=None)
     spares = list(_compare_spares(predictor, inputs.node_count, automatic))
@@ -138,25 +142,11 @@ def create_plan(
 class _Predictor:
     """Simulates each choice of settings once."""
 
-    def __init__(
-        self, inputs: Inputs, parameters: Parameters, create_schedule: ScheduleFactory
-    ) -> None:
+    def __init__(self, inputs: Inputs, create_schedule: ScheduleFactory, run_count: int) -> None:
+        self.run_count = run_count
         self._inputs = inputs
         self._create_schedule = create_schedule
         self._predictions: dict[tuple[int, Parameters], Prediction] = {}
-        timing = Timing(inputs, parameters)
-        interval_seconds = timing.compute_checkpoint_interval(_get_seconds_per_loss(inputs))
-        rate = (
-            1 / max(interval_seconds, timing.commit_seconds) + 1 / inputs.reclaim_interval_seconds
-        )
-        rate += count_burst_nodes(inputs) / inputs.burst_interval_seconds
-        event_count = rate * inputs.duration_seconds
-        if event_count > MAX_EVENTS_PER_RUN:
-            raise ConfigurationError(
-                f"the job would have {event_count:,.0f} checkpoints and reclaims, and the limit is "
-                f"{MAX_EVENTS_PER_RUN:,}; plan a shorter --duration"
-            )
-        self.run_count = min(MAX_RUN_COUNT, math.ceil(EVENT_BUDGET / max(1.0, event_count)))
 
     def predict(self, spare_count: int, parameters: Parameters) -> Prediction:
         key = (spare_count, parameters)
@@ -199,6 +189,30 @@ class _Predictor:
             cost=(node_hours + boot_node_hours) * inputs.spot_price,
             event_counts={name: mean(run.event_counts[name] for run in runs) for name in EVENTS},
         )
+
+
+def _choose_run_count(inputs: Inputs, parameters: Parameters) -> int:
+    """Also refuse a job whose simulation would take many minutes."""
+    timing = Timing(inputs, parameters)
+    automatic = Timing(inputs, replace(parameters, checkpoint_interval_seconds=None))
+    seconds_per_loss = _get_seconds_per_loss(inputs)
+    seconds = min(
+        item.compute_checkpoint_interval(seconds_per_loss) for item in (timing, automatic)
+    )
+    burst_count = count_burst_nodes(inputs) * (inputs.burst_interval_seconds < math.inf)
+    loss_rate = 1 / inputs.reclaim_interval_seconds + burst_count / inputs.burst_interval_seconds
+    replacement_seconds = inputs.boot_seconds + inputs.setup_seconds + timing.transfer_seconds
+    event_count = inputs.duration_seconds / max(seconds, timing.commit_seconds)
+    event_count += loss_rate * (inputs.duration_seconds + replacement_seconds)
+    replaced_count = min(inputs.node_count, burst_count + loss_rate * replacement_seconds)
+    max_event_count = min(MAX_EVENTS_PER_RUN, MAX_EVENT_REPLACEMENTS / max(1.0, replaced_count))
+    if event_count > max_event_count:
+        raise ConfigurationError(
+            f"the job would have {event_count:,.0f} checkpoints and reclaims, and the limit is "
+            f"{max_event_count:,.0f} with {replaced_count:,.0f} nodes being replaced at a time; "
+            "plan a shorter --duration"
+        )
+    return min(MAX_RUN_COUNT, max(1, round(EVENT_BUDGET / max(1.0, event_count))))
 
 
 def _compare_spares(

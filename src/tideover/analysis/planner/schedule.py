@@ -86,7 +86,9 @@ def _generate_reclaims(inputs: Inputs, generator: random.Random) -> Iterator[Los
 
 def _generate_bursts(inputs: Inputs, generator: random.Random) -> Iterator[Loss]:
     count, time = count_burst_nodes(inputs), 0.0
-    for arrival_time in _generate_arrivals(inputs.burst_interval_seconds, generator):
+    for arrival_time in (
+        _generate_arrivals(inputs.burst_interval_seconds, generator) if count else ()
+    ):
         times = spread_times(max(time, arrival_time), BURST_SPREAD_SECONDS, count)
         for time, group in zip(times, list_groups_by_domain(inputs, generator), strict=False):
             yield Loss(time, group, inputs.notice_seconds)

@@ -99,7 +99,7 @@ class Simulation:
         if inputs.spare_count and self._parameters.takeover_method != "copy":
             self._rehearsal_at = self._commit_at + inputs.setup_seconds + timing.waves.seconds
             self._rehearsal_at += timing.compute_catch_up(timing.waves, math.inf)[0]
-        time_limit = MAX_SLOWDOWN * work_seconds + 100 * inputs.boot_seconds
+        time_limit = MAX_SLOWDOWN * (work_seconds + inputs.setup_seconds + inputs.boot_seconds)
         is_finished = False
         while not is_finished and self._now < time_limit:
             self._apply_due_events()
