@@ -13,7 +13,9 @@ from tideover.analysis.planner.simulation import CAUSES, EVENTS, Simulation
 from tideover.analysis.planner.timing import Timing
 from tideover.errors import ConfigurationError
 from tideover.node.capacity import MEMORY_RESERVE_SHARE, count_cached_copies, count_pinned_copies
+from tideover.protocol.intervals import compute_max_checkpoint_interval
 from tideover.protocol.parameters import Parameters
+from tideover.units import format_duration
 
 # A prediction averages as many runs as have about this many checkpoints and losses together.
 EVENT_BUDGET = 8000
@@ -113,8 +115,8 @@ def create_plan(
         replica_count=best.replica_count,
         store_interval_seconds=best.store_interval_seconds,
     )
-    timing = Timing(inputs, replace(parameters, checkpoint_interval_seconds=math.inf))
-    max_seconds = timing.compute_checkpoint_interval(math.inf)
+    timing = Timing(inputs, parameters)
+    max_seconds = compute_max_checkpoint_interval(parameters, timing.latency_seconds)
     candidates = {
         min(max_seconds, max(timing.commit_seconds, factor * best.checkpoint_interval_seconds))
         for factor in INTERVAL_FACTORS
@@ -123,6 +125,9 @@ def create_plan(
         predictor.predict(spare_count, replace(fixed, checkpoint_interval_seconds=seconds))
         for seconds in sorted(candidates)
     ]
+    # On a trace, the best interval would only be the one that happens to precede its losses.
+    if origins["reclaim_interval_seconds"] != "trace":
+        best = _choose_prediction(best, intervals)
     wall_seconds = inputs.setup_seconds + inputs.duration_seconds
     node_hours = inputs.node_count * wall_seconds / 3600
     return Plan(
@@ -130,12 +135,12 @@ def create_plan(
         origins=origins,
         run_count=predictor.run_count,
         prediction=prediction,
-        recommendation=_choose_prediction(best, intervals),
+        recommendation=best,
         on_demand=OnDemand(wall_seconds, node_hours, node_hours * inputs.on_demand_price),
         intervals=intervals,
         spares=spares,
         replicas=replicas,
-        notes=[*notes, *_list_warnings(inputs, timing, max_seconds)],
+        notes=[*notes, *_list_warnings(inputs, timing, max_seconds, intervals[-1])],
     )
 
 
@@ -254,10 +259,14 @@ def _compute_lost_percent(lost_seconds: dict[str, float], wall_seconds: float) -
     return 100 * (sum(lost_seconds.values()) - capacity_seconds) / (wall_seconds - capacity_seconds)
 
 
-def _list_warnings(inputs: Inputs, timing: Timing, max_interval_seconds: float) -> Iterator[str]:
+def _list_warnings(
+    inputs: Inputs, timing: Timing, max_interval_seconds: float, longest: Prediction
+) -> Iterator[str]:
     if not inputs.communication_overhead:
         yield "Communication overhead is not included; --communication-overhead adds it."
     if inputs.notice_seconds < timing.commit_seconds:
         yield "The notice is shorter than a checkpoint, so a reclaim can cause a rollback."
     if max_interval_seconds < timing.commit_seconds:
         yield "A checkpoint takes too long for --max-loss, so checkpoints run back to back."
+    elif longest.checkpoint_interval_seconds == max_interval_seconds:
+        yield f"--max-loss limits the checkpoint interval to {format_duration(max_interval_seconds)}."

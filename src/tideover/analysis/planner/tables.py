@@ -131,7 +131,7 @@ def _describe_prediction(plan: Plan, item: Prediction) -> dict[str, str]:
         **{
             f"  {label}": f"{item.get_percent(cause):.2f}%" for cause, label in CAUSE_LABELS.items()
         },
-        "Time lost, range of the runs": "{:.2f}% to {:.2f}%".format(*item.lost_percent_range),
+        "Range of the runs": "{:.2f}% to {:.2f}%".format(*item.lost_percent_range),
         "Wait for capacity": format_duration(item.lost_seconds["capacity"]),
         "Wall time": format_duration(item.wall_seconds),
         "Node-hours": _format_amount(item.node_hours),
