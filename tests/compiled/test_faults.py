@@ -12,7 +12,9 @@ from tests.compiled import builds
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files, wait_until
 from tests.end_to_end.test_operations import run_command
+from tideover.errors import ConfigurationError
 from tideover.protocol import history
+from tideover.stored.reader import StoredJob
 
 # Every node gets its notice, and no replacement starts before all of them are gone.
 SQUEEZE = [
@@ -113,6 +115,8 @@ def test_operations_and_a_crash_on_separate_agents(job):
     assert "the job has stopped" in run_command(job, "stop")
     assert [agent.wait() for agent in agents] == [75] * 3
     assert "step 1: " in run_command(job, "logs")
+    with pytest.raises(ConfigurationError, match="ran with --exec"):
+        StoredJob(str(job.store_path), "job", None)
     assert any("rank 1 failed after step" in agent.stderr for agent in agents)
     pids = {pid for rank in range(2) for pid, _ in read_steps(job, rank)}
     wait_until(lambda: not any(map(is_running, pids)), "the end of the models' processes")

@@ -10,7 +10,6 @@ from tideover.analysis.event_index import EntryType, group_by
 from tideover.analysis.evidence import Evidence, Verdict
 from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.losses import Interruption, compute_losses
-from tideover.node.program import EXECUTABLE_KEY
 from tideover.protocol.history import (
     BundleReleased,
     Captured,
@@ -28,6 +27,7 @@ from tideover.protocol.history import (
     Problem,
     Resumed,
 )
+from tideover.rank.compiled.settings import EXECUTABLE_KEY
 
 _ORDERLY_ENDS = ("exited", "removed")
 

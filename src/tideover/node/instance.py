@@ -38,6 +38,7 @@ from tideover.rank.shared_words import (
     NO_LIMIT,
     STEP,
     STEP_NANOSECONDS,
+    STEP_STRIDE,
     create_shared_words,
 )
 
@@ -158,6 +159,7 @@ class Instance:
             in_flight_balance=sum(rank.words[IN_FLIGHT_BALANCE] for rank in self.ranks),
             # A compiled model may count in strides, and captures at its first step from the cut on.
             has_missed_cut=not self.world and any(map(self.captures.has_missed, self.ranks)),
+            step_stride=max(1, self.ranks[0].words[STEP_STRIDE]),
         )
 
     def flush_lines(self) -> None:

@@ -14,11 +14,9 @@ import xxhash
 
 from tideover.errors import ConfigurationError
 from tideover.node.executable import describe_settings, is_python_command, list_libraries
-from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.settings import EXECUTABLE_KEY, ModelSettings
 
 RUNTIME_PACKAGE = "tideover"
-# The identity of a job has this key if and only if the job runs with `--exec`.
-EXECUTABLE_KEY = "executable"
 # Programs and model adapters that ship with the runtime are scanned like the user's own code.
 SCANNED_PACKAGES = ("tideover.examples", "tideover.veros")
 # A rank gets the runtime's implementation under this name, whatever is installed.

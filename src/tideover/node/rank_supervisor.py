@@ -173,7 +173,7 @@ class RankSupervisor:
                     instance_id=instance.instance_id,
                     group=0,
                     step=progress.step,
-                    step_seconds=instance.step_seconds,
+                    step_seconds=instance.step_seconds / progress.step_stride,
                 )
             )
 

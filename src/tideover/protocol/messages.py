@@ -232,6 +232,8 @@ class Progress(Value, frozen=True):
         blocked_calls: Descriptions of a few blocked communication calls.
         in_flight_balance: Messages sent minus messages arrived; meaningful if no rank is busy.
         has_missed_cut: A rank has begun the step of the requested cut without a capture.
+        step_stride: The steps between two boundaries of a compiled model. `Measurements` has the
+            time between boundaries as the step time, since a cut waits for one.
     """
 
     instance_id: str
@@ -240,6 +242,7 @@ class Progress(Value, frozen=True):
     blocked_calls: tuple[str, ...] = ()
     in_flight_balance: int = 0
     has_missed_cut: bool = False
+    step_stride: int = 1
 
 
 class Measurements(Value, frozen=True):

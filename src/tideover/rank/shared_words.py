@@ -19,6 +19,7 @@ STEP_NANOSECONDS = 3
 WAVE_COUNT = 4  # Written by the agent: the number of wave requests that it has sent.
 LEAD_STEPS = 5  # The whole steps before a cut in which the rank should have its capture request.
 LOG_BYTES = 6  # The size of the receive log of the first live step, or the one after a capture.
+STEP_STRIDE = 7  # The steps between the last two boundaries of a compiled model.
 
 _WORDS_PER_LINE = 8
 

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.protocol.records import Commit, JobDescription
+from tideover.rank.compiled.settings import EXECUTABLE_KEY
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.checkpoints import CheckpointStore, Pace, PieceEntry, compute_bundle_digest
@@ -40,6 +41,11 @@ class StoredJob:
             raise ConfigurationError(f"cannot open the job {name!r}: {error}") from error
         if description is None:
             raise ConfigurationError(f"the store {location} holds no job named {name!r}")
+        if EXECUTABLE_KEY in description.identity:
+            raise ConfigurationError(
+                f"the job {name!r} ran with --exec, so its checkpoints hold the model's restart "
+                "files and no state that can be exported or imported"
+            )
         self.description: JobDescription = description
         self.rank_count = description.group_count * description.group_size
 

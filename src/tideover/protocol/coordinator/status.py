@@ -24,6 +24,9 @@ def create_status(
     committed_step = newest.step if newest else 0
     step_count = next((item.step_count for item in rank_map.list_instances() if item), None)
     step = rank_map.get_job_step()
+    samples = map(context.members.get_progress, rank_map.plan.routes)
+    stride = max((sample.step_stride for sample in samples if sample), default=1)
+    step_seconds = context.costs.step_seconds / stride
     outcome = tail.outcome or context.outcome
     return JobStatus(
         state=state,
@@ -31,8 +34,8 @@ def create_status(
         step_count=committed_step if newest and newest.is_final else step_count,
         committed_step=committed_step,
         store_step=stored.step if stored else 0,
-        step_seconds=context.costs.step_seconds,
-        seconds_at_risk=(step - committed_step) * context.costs.step_seconds,
+        step_seconds=step_seconds,
+        seconds_at_risk=(step - committed_step) * step_seconds,
         checkpoint_interval_seconds=checkpoints.get_interval(),
         store_interval_seconds=flush.get_interval(),
         sudden_loss_count=context.sudden_loss_count,

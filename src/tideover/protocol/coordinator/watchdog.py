@@ -81,7 +81,10 @@ class Watchdog:
                 del self._broken_links[failure]
             elif context.now - time >= context.parameters.heartbeat_seconds:
                 del self._broken_links[failure]
-                self._recovery.start(f"a rank's connection to {failure.peer_node_id} is broken")
+                reason = f"a rank's connection to {failure.peer_node_id} is broken"
+                if failure.instance_id == failure.peer_instance_id:
+                    reason = f"a process of the model on {failure.peer_node_id} has ended"
+                self._recovery.start(reason)
 
     def _is_current(self, failure: LinkFailure) -> bool:
         """A route changes at a hold, with no message in flight, so old connections may break."""

@@ -43,7 +43,14 @@ from tideover.rank.failures import describe_failure
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.main import STACK_DUMP_SIGNAL
 from tideover.rank.piece import PieceLabel, PieceWriter
-from tideover.rank.shared_words import IS_WAITING, NO_LIMIT, STEP, STEP_NANOSECONDS, SharedWords
+from tideover.rank.shared_words import (
+    IS_WAITING,
+    NO_LIMIT,
+    STEP,
+    STEP_NANOSECONDS,
+    STEP_STRIDE,
+    SharedWords,
+)
 from tideover.rank.standard_output import StepMarker
 
 FAILURE_REPORT_SECONDS = 1.0
@@ -174,6 +181,7 @@ class Driver:
         self._words[STEP] = self._step = boundary.step
         self._is_beginning, self._is_final, self._is_written = False, boundary.is_final, False
         mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
+        self._words[STEP_STRIDE] = boundary.step - step
         # The time to a first boundary includes the model's start-up.
         if not is_first or (self._settings.restart_marker and not mean):
             self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration

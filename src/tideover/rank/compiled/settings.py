@@ -2,6 +2,9 @@
 
 import msgspec
 
+# The identity of a job has this key if and only if the job runs with `--exec`.
+EXECUTABLE_KEY = "executable"
+
 
 class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Without a `restart_marker` the model uses the client.
