@@ -269,4 +269,5 @@ def _list_warnings(
     if max_interval_seconds < timing.commit_seconds:
         yield "A checkpoint takes too long for --max-loss, so checkpoints run back to back."
     elif longest.checkpoint_interval_seconds == max_interval_seconds:
-        yield f"--max-loss limits the checkpoint interval to {format_duration(max_interval_seconds)}."
+        limit = format_duration(max_interval_seconds)
+        yield f"--max-loss limits the checkpoint interval to {limit}."
