@@ -35,9 +35,10 @@ class NodePair:
         self.senders.append(asyncio.create_task(send_pieces(self.source, far, request)))
         return near
 
-    async def capture(self, checkpoint_id, piece):
+    async def capture(self, checkpoint_id, piece, is_wave=False):
         cache = self.source.cache
         bundle = Bundle((checkpoint_id, 0), [cache.pool.acquire(len(piece))], [len(piece)])
+        bundle.is_wave = is_wave
         bundle.get_view(0)[:] = piece
         cache.add_unhashed(bundle)
         await cache.compute_digests(bundle)
@@ -61,6 +62,18 @@ class NodePair:
 @pytest.fixture
 def nodes(tmp_path):
     return NodePair(str(tmp_path))
+
+
+@pytest.mark.parametrize(("share_bytes", "expected_count"), [(32 << 20, 1), (6 << 20, 3)])
+def test_wave_is_released_after_its_last_stream(nodes, monkeypatch, share_bytes, expected_count):
+    monkeypatch.setattr("tideover.node.peer_transfer.MIN_WAVE_SHARE_BYTES", share_bytes)
+
+    async def run():
+        copy, _ = await nodes.fetch(await nodes.capture("wave", PIECE, is_wave=True))
+        assert (bytes(copy.get_view(0)), len(nodes.senders)) == (PIECE, expected_count)
+        assert not nodes.source.cache.bundles
+
+    asyncio.run(run())
 
 
 def test_only_the_changed_parts_cross_the_link(nodes):

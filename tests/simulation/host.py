@@ -262,6 +262,11 @@ class Host:
         if kind == "fetch":
             self.fetch_orders.pop(key, None)
 
+    @property
+    def _transfer_seconds(self):
+        scenario = self.world.scenario
+        return scenario.transfer_seconds * (2 if self.id in scenario.slow_node_ids else 1)
+
     def _start_fetch(self, order):
         scenario = self.world.scenario
         is_bootstrap = order.key[0] == self.machine.agent.plan.header.launch_id
@@ -269,12 +274,12 @@ class Host:
             self._verify_fetch(order, None)
         elif scenario.is_link_shared and order.source is not None and not is_bootstrap:
             self.fetch_orders[order.key] = order
-            self._share_links(order, scenario.transfer_seconds)
+            self._share_links(order, self._transfer_seconds)
         else:
             self._verify_fetch(
                 order,
                 self.world.draw(
-                    0.0 if scenario.is_link_shared and is_bootstrap else scenario.transfer_seconds
+                    0.0 if scenario.is_link_shared and is_bootstrap else self._transfer_seconds
                 ),
             )
 
@@ -323,7 +328,7 @@ class Host:
             self.cache[key] = bundle
             self._measurements = msgspec.structs.replace(
                 self._measurements,
-                transfer_seconds=self.world.scenario.transfer_seconds,
+                transfer_seconds=self._transfer_seconds,
                 capture_seconds=self.world.scenario.capture_seconds,
                 setup_seconds=self.world.scenario.setup_seconds,
             )

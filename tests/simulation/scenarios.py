@@ -68,7 +68,8 @@ class Scenario:
     A step writes a file, which ends its shadow, with `write_probability`. A shadow's step takes
     `replay_time_factor` times as long as its primary's. With `is_link_shared`, concurrent fetches
     divide the rate of their source's and their target's link. With `store_bundle_seconds`, all
-    uploads and downloads share a store that moves one bundle in that time.
+    uploads and downloads share a store that moves one bundle in that time. A fetch by a node in
+    `slow_node_ids` takes twice as long.
     """
 
     seed: int = 0
@@ -82,6 +83,7 @@ class Scenario:
     capture_seconds: float = 0.02
     transfer_seconds: float = 0.2
     is_link_shared: bool = False
+    slow_node_ids: tuple[str, ...] = ()
     upload_seconds: float = 0.4
     store_bundle_seconds: float | None = None
     boot_seconds: float = 1.0

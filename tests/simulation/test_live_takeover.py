@@ -45,6 +45,25 @@ def test_logs_that_would_take_over_half_of_the_link_select_the_copy(log_share, e
     assert list_methods(worlds) == [expected] * 2
 
 
+@pytest.mark.parametrize(
+    ("slow_node_ids", "expected"), [(("node-0", "node-2"), "copy"), (("node-3",), "live")]
+)
+def test_only_a_slow_link_of_the_warned_node_s_holders_prevents_a_live_takeover(
+    slow_node_ids, expected
+):
+    worlds = run_seeds(
+        Fault(40, "reclaim", "node-1", 20),
+        group_count=4,
+        step_count=160,
+        transfer_seconds=3.0,
+        slow_node_ids=slow_node_ids,
+        settings={"checkpoint_interval_seconds": 100.0, "max_loss_seconds": 600.0},
+        forbidden_counts=LOSS_COUNTS,
+        seed_count=2,
+    )
+    assert list_methods(worlds) == [expected] * 2
+
+
 @pytest.mark.parametrize("notice_time", [12, 12.7, 13.4])
 def test_waves_do_not_share_the_link_with_a_periodic_checkpoint(notice_time):
     transfer_seconds = 1.5

@@ -26,6 +26,7 @@ class Bundle:
         entries: Resolves to the sizes and digests. Peers may copy the bytes before it does.
         part_digests: Those that are known so far.
         is_wave: One rank's piece for its shadow. The protocol does not know of it.
+        stream_count: The streams that have started to send it.
     """
 
     def __init__(
@@ -38,6 +39,7 @@ class Bundle:
     ) -> None:
         self.key = key
         self.is_wave = is_wave
+        self.stream_count = 0
         self.buffers = buffers
         self.byte_counts = byte_counts
         self.entries: asyncio.Future[list[PieceEntry]] = asyncio.get_running_loop().create_future()

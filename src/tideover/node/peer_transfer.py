@@ -36,6 +36,8 @@ from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import PART_BYTES, PART_DIGEST_BYTES, compute_part_digest, get_part
 
 STREAM_COUNT = 4
+# One stream does not fill a link. A wave of small pieces has many ranks, and so enough streams.
+MIN_WAVE_SHARE_BYTES = 32 << 20
 # On a capped link, a stream must not be silent for as long as a whole part takes.
 PACED_BYTES = 512 << 10
 # The receiver may have to allocate its buffers before it reads.
@@ -65,10 +67,13 @@ async def send_pieces(
         await context.network.reply(connection, None)
         return
     bundle = context.cache.pin(request.key)
+    stream_count = STREAM_COUNT
     if bundle.is_wave:
-        context.cache.release(request.key)
-    stream_count = 1 if bundle.is_wave else STREAM_COUNT
+        stream_count = min(stream_count, bundle.byte_counts[0] // MIN_WAVE_SHARE_BYTES)
     shares = split_parts(bundle.byte_counts, stream_count)
+    bundle.stream_count += 1
+    if bundle.is_wave and bundle.stream_count == len(shares):
+        context.cache.release(request.key)
     parts = [part for share in shares[request.share_index :][:1] for part in share]
     call_bytes = PACED_BYTES if context.outbound.bytes_per_second else PART_BYTES
 

@@ -27,10 +27,21 @@ def compute_commit_latency(costs: Measurements) -> float:
 
 
 def compute_safety_margin(
-    latency_seconds: float, first_copy_rounds: int, notice_seconds: float
+    latency_seconds: float,
+    first_copy_rounds: int,
+    notice_seconds: float,
+    slowest_latency_seconds: float = 0.0,
 ) -> float:
-    """Return the time from the last safe moment to a warned node's deadline."""
-    return (first_copy_rounds + LATENCY_MARGIN) * latency_seconds + NOTICE_MARGIN * notice_seconds
+    """Return the time from the last safe moment to a warned node's deadline.
+
+    `latency_seconds` is that of the node's own bundles. The first copies also fit if their target
+    has the job's slowest link, but then with no slack: some link of a large job is always slow.
+    """
+    copy_seconds = max(
+        (first_copy_rounds + LATENCY_MARGIN) * latency_seconds,
+        first_copy_rounds * slowest_latency_seconds,
+    )
+    return copy_seconds + NOTICE_MARGIN * notice_seconds
 
 
 def may_finish_late(costs: Measurements, notice_seconds: float, margin_seconds: float) -> bool:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.coordinator.log_writer import LogWriter
-from tideover.protocol.coordinator.members import Members
+from tideover.protocol.coordinator.members import Member, Members
 from tideover.protocol.identifiers import BundleKey, Epoch, format_epoch
 from tideover.protocol.instructions import Output
 from tideover.protocol.liveness import HeartbeatTracker
@@ -90,6 +90,21 @@ class Context:
         self.costs = self.members.get_highest_costs()
         self.has_safe_member = safe_count > 0
         self.first_copy_rounds = max(1, math.ceil(warned_count / safe_count)) if safe_count else 1
+
+    def get_node_costs(self, member: Member) -> Measurements:
+        """Return `costs`, with the transfer time that the holders of its bundles measured."""
+        newest = self.log.tail.newest_commit
+        seconds = [
+            holder.measurements.transfer_seconds
+            for instance in (member.state.instances if newest else ())
+            if newest
+            for holder in self.members.get_copies((newest.checkpoint_id, instance.group))
+            if holder is not member
+        ]
+        if not seconds or not all(seconds):
+            return self.costs
+        own_seconds = member.measurements.transfer_seconds
+        return replace(self.costs, transfer_seconds=max(own_seconds, *seconds))
 
     def create_epoch(self) -> Epoch:
         """Return an epoch above all earlier ones."""

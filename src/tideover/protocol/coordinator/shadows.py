@@ -138,10 +138,15 @@ class Shadows:
         if attempt is None or attempt.is_saved or self._is_forwarding_too_slow:
             return False
         method, log_share = context.parameters.takeover_method, owner.measurements.log_share
-        return may_defer_waves(method, context.costs, log_share, self._get_spare_seconds(owner))
+        return may_defer_waves(
+            method, context.get_node_costs(owner), log_share, self._get_spare_seconds(owner)
+        )
 
     def _is_live_better(self, owner: Member) -> bool:
-        costs, method = self._context.costs, self._context.parameters.takeover_method
+        costs, method = (
+            self._context.get_node_costs(owner),
+            self._context.parameters.takeover_method,
+        )
         if method == "auto" and self._is_forwarding_too_slow:
             return False
         spare_seconds = self._get_spare_seconds(owner)

@@ -11,7 +11,11 @@ from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.shadows import Shadows
 from tideover.protocol.messages import InstanceOrder, Route
 from tideover.protocol.records import Outcome
-from tideover.protocol.takeover_policy import compute_safety_margin, may_finish_late
+from tideover.protocol.takeover_policy import (
+    compute_commit_latency,
+    compute_safety_margin,
+    may_finish_late,
+)
 
 MAX_STANDBY_CRASHES = 2
 REHEARSAL_GROUP = 0
@@ -88,7 +92,9 @@ class Takeovers:
             and (
                 (has_met_spares and group not in self._map.standbys)
                 or may_finish_late(
-                    context.costs, _get_deadline(owner) - owner.noticed_at, self._get_margin(owner)
+                    context.get_node_costs(owner),
+                    _get_deadline(owner) - owner.noticed_at,
+                    self._get_margin(owner),
                 )
             )
             for group, owner in self._list_warned_owners()
@@ -215,12 +221,13 @@ class Takeovers:
         return delay is not None and since is not None and self._context.now - since >= delay
 
     def _get_margin(self, member: Member) -> float:
-        notice_seconds = member.state.notice_seconds or 0.0
-        latency_seconds = self._context.latency_seconds
-        if not self._context.has_safe_member:
+        context, notice_seconds = self._context, member.state.notice_seconds or 0.0
+        latency_seconds = compute_commit_latency(context.get_node_costs(member))
+        if not context.has_safe_member:
             latency_seconds += self._checkpoints.upload_seconds
-        rounds = self._context.first_copy_rounds
-        return compute_safety_margin(latency_seconds, rounds, notice_seconds)
+        return compute_safety_margin(
+            latency_seconds, context.first_copy_rounds, notice_seconds, context.latency_seconds
+        )
 
     def _list_warned_owners(self) -> list[tuple[int, Member]]:
         warned = {
