@@ -1,20 +1,19 @@
 """Checkpoints that were computed in place restore exactly, and the arrays in them stay usable."""
 
-import os
-
 import pytest
 
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import wait_until
 from tideover.protocol import history
 from tideover.rank.mappings import HUGE_PAGE_BYTES, allocate_huge_pages
+from tideover.system_calls import create_memory_file
 
 MODEL = gated.PROGRAMS / "rotating_model.py"
 
 
 @pytest.fixture(autouse=True)
 def require_huge_pages():
-    with open(os.memfd_create("probe")) as file:
+    with open(create_memory_file("probe")) as file:
         if not allocate_huge_pages(file.fileno(), HUGE_PAGE_BYTES):
             pytest.skip("without huge pages every capture is a copy")
 

@@ -14,6 +14,7 @@ from tideover.rank.discards import MIN_PINNED_BYTES, create_array
 from tideover.rank.mappings import map_file
 from tideover.rank.pins import Pins
 from tideover.rank.state import encode_state, find_difference, read_state
+from tideover.system_calls import create_memory_file
 
 LENGTH = MIN_PINNED_BYTES // 8 + 3
 CAPACITY = 4 * MIN_PINNED_BYTES
@@ -70,7 +71,7 @@ def test_calls_with_invalid_arguments_or_outside_a_step_are_refused():
 
 @pytest.fixture
 def link():
-    with open(os.memfd_create("piece")) as file:
+    with open(create_memory_file("piece")) as file:
         os.ftruncate(file.fileno(), CAPACITY)
         request = messages.CaptureRequest("id", CUT_STEP, False, 7, CAPACITY, has_huge_pages=True)
         buffer = map_file(file.fileno(), CAPACITY, is_populated=False)

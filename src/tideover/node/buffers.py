@@ -10,6 +10,7 @@ from collections.abc import Hashable, Iterable
 from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
 from tideover.rank.mappings import allocate_huge_pages, map_file
+from tideover.system_calls import create_memory_file
 from tideover.units import format_size
 
 # A buffer that this many captures have not used is freed.
@@ -154,7 +155,7 @@ class BufferPool:
             is_within_budget = self.memory_bytes + capacity <= self.memory_budget_bytes
             is_in_memory = may_use_memory and is_within_budget
             self.memory_bytes += capacity * is_in_memory
-        descriptor = os.memfd_create("tideover-piece") if is_in_memory else self.create_file()
+        descriptor = create_memory_file("tideover-piece") if is_in_memory else self.create_file()
         try:
             has_huge_pages = is_in_memory and allocate_huge_pages(descriptor, capacity)
             # Allocating now turns a full disk into an error here instead of a SIGBUS in a rank.

@@ -7,6 +7,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from tideover.system_calls import create_memory_file
+
 Decoded = TypeVar("Decoded")
 
 MAX_INLINE_BYTES = 32 << 10
@@ -27,7 +29,7 @@ def send_message(connection: socket.socket, message: Any, descriptors: Sequence[
     if len(data) <= MAX_INLINE_BYTES:
         socket.send_fds(connection, [data], descriptors)
         return
-    with open(os.memfd_create("tideover-message"), "wb") as file:
+    with open(create_memory_file("tideover-message"), "wb") as file:
         file.write(data)
         file.flush()
         socket.send_fds(connection, [_IN_FILE], [*descriptors, file.fileno()])

@@ -8,6 +8,7 @@ import mmap
 import os
 
 from tideover.comm.messages import SETUP_STEP
+from tideover.system_calls import create_memory_file
 
 NO_LIMIT = 1 << 62
 
@@ -43,7 +44,7 @@ class SharedWords:
 
 def create_shared_words(group_size: int) -> tuple[SharedWords, int]:
     """Return new words and the descriptor that maps them, which the caller closes."""
-    descriptor = os.memfd_create("tideover-words")
+    descriptor = create_memory_file("tideover-words")
     os.ftruncate(descriptor, _get_byte_count(group_size))
     words = SharedWords(descriptor, group_size)
     words.limit[0] = NO_LIMIT

@@ -14,6 +14,8 @@ import re
 import sys
 from collections.abc import Callable, Iterator
 
+from tideover.system_calls import create_memory_file
+
 STDOUT_DESCRIPTOR = 1
 _MARKER = b"\0\xfftideover %b %d\xff\0"
 _MARKER_PATTERN = re.compile(b"\0\xfftideover (end|abort) (-?[0-9]+)\xff\0")
@@ -84,7 +86,7 @@ class LineFollower:
     """The agent's side. `get_step` returns the step that the rank has published."""
 
     def __init__(self, get_step: Callable[[], int]) -> None:
-        self.descriptor = os.memfd_create("tideover-stdout")
+        self.descriptor = create_memory_file("tideover-stdout")
         fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
         self._get_step = get_step
         self._offset = 0

@@ -17,6 +17,7 @@ from tideover.errors import ProgramError
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.pmi import PmiConnection
 from tideover.rank.messages import RankSpecification
+from tideover.system_calls import open_process_descriptor
 
 _SEGMENT_PREFIX = "/dev/shm/mpich_"
 
@@ -142,7 +143,7 @@ class ModelProcess:
         except OSError as error:
             raise ProgramError(f"cannot run {command[0]}: {error.strerror}") from error
         self._tie_to_driver(self._process.pid)
-        process_descriptor = os.pidfd_open(self._process.pid)
+        process_descriptor = open_process_descriptor(self._process.pid)
         self._cleanup.callback(os.close, process_descriptor)
         selector = self._link.selector
         selector.register(process_descriptor, selectors.EVENT_READ, self._process.poll)

@@ -1,0 +1,27 @@
+"""Linux system calls that `os` lacks if Python was built against an old glibc, as conda's is."""
+
+import ctypes
+import os
+
+_MFD_CLOEXEC = 1
+# glibc wraps this call only from version 2.36. Its number is the same on x86-64, Arm and POWER.
+_SYS_PIDFD_OPEN = 434
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def create_memory_file(name: str) -> int:
+    """Return the close-on-exec descriptor of an empty anonymous file, as memfd_create(2) does."""
+    return _check_descriptor(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def open_process_descriptor(pid: int) -> int:
+    """Return a descriptor that becomes readable when `pid` exits, as pidfd_open(2) does."""
+    return _check_descriptor(_libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def _check_descriptor(result: int) -> int:
+    if result < 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, os.strerror(error_number))
+    return result
