@@ -1,6 +1,6 @@
 """Runs jobs of small state through checkpoints, reclaims, a squeeze and two losses, and times them.
 
-python -m benchmarks.scaling 16x1 64x1 256x1 1000x1 64x48 --output results.json
+python -m benchmarks.scaling 16x1 64x1 256x1 1000x1 64x48 --output results.jsonl
 
 Each job must pass `tideover check` and match an uninterrupted run. Layouts are NODESxRANKS.
 """
@@ -16,6 +16,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -27,7 +28,7 @@ from tests.faults.driver import FaultDriver, Workload
 from tests.faults.fault_sequence import FaultSequence
 from tideover.protocol import history
 
-POLL_SECONDS = 1.0
+POLL_SECONDS = 2.0
 CPU_SAMPLE_SECONDS = 0.05
 STEADY_COMMIT_COUNT = 5
 RECLAIM_COUNT = 3
@@ -46,7 +47,7 @@ class Period:
         return [item for item in items if self.start_time <= item.time < self.end_time]
 
 
-def run_period(sequence, name, inject_fault=lambda: None, commit_count=1):
+def run_period(sequence, name, action, commit_count=1):
     process = psutil.Process(
         next(node.pid for node in sequence.status.nodes if node.is_coordinator)
     )
@@ -58,7 +59,7 @@ def run_period(sequence, name, inject_fault=lambda: None, commit_count=1):
                 period.cpu_samples.append((time.time(), sum(process.cpu_times()[:2])))
 
     threading.Thread(target=sample_cpu_time, daemon=True).start()
-    inject_fault()
+    action()
     sequence.wait_for_commits(commit_count)
     period.end_time = time.time()
     has_ended.set()
@@ -97,6 +98,8 @@ def measure_resources(job, status):
 def run_job(job, node_count, ranks_per_node, arguments):
     probe_path = job.directory / "probes.tsv"
     search_path = [Path(__file__).with_name("site"), Path(__file__).parents[2]]
+    # Without cached bytecode, the compiler's freed memory adds 1 MB per node.
+    job.environment.pop("PYTHONDONTWRITEBYTECODE", None)
     job.environment |= {
         PATH_VARIABLE: str(probe_path),
         "PYTHONPATH": os.pathsep.join(map(str, search_path)),
@@ -118,8 +121,12 @@ def run_job(job, node_count, ranks_per_node, arguments):
     )
     sequence = FaultSequence(job, spare_count, POLL_SECONDS)
     sequence.wait_for_commits(2)
-    periods = [run_period(sequence, "steady", commit_count=STEADY_COMMIT_COUNT)]
-    result = measure_resources(job, sequence.status)
+    # Status requests would add to the coordinator's load.
+    steady_seconds = STEADY_COMMIT_COUNT * arguments.checkpoint_interval
+    periods = [
+        run_period(sequence, "checkpoint", lambda: time.sleep(steady_seconds), commit_count=0)
+    ]
+    resources = measure_resources(job, sequence.status)
     periods += [
         *(run_period(sequence, "reclaim", sequence.reclaim_node) for _ in range(RECLAIM_COUNT)),
         run_period(sequence, "squeeze", sequence.reclaim_squeezed_nodes),
@@ -130,38 +137,44 @@ def run_job(job, node_count, ranks_per_node, arguments):
     entries = sorted(job.read_events(), key=lambda entry: entry.time)
     probes = read_probes(probe_path)
     job_path = job.output_path.parent
-    return result | {
+    assert not summary["relaunch_count"], "the ranks were relaunched"
+    first_step_time = costs.select_entries(entries, history.RecoveryFinished)[0].time
+    result = {
         "node_count": node_count,
         "ranks_per_node": ranks_per_node,
-        "start_seconds": costs.select_entries(entries, history.RecoveryFinished)[0].time
-        - start_time,
+        "start_seconds": first_step_time - start_time,
         "record_bytes": max(path.stat().st_size for path in job_path.glob("log/*/*.json")),
-        "checkpoints": list(costs.list_checkpoint_costs(periods[0].select(entries), probes)),
-        "periods": [describe_period(period, entries, probes) for period in periods],
-        **{name: summary[name] for name in ("rollback_count", "relaunch_count", "takeover_count")},
+        "rollback_count": summary["rollback_count"],
+        **resources,
     }
+    samples = defaultdict(list)
+    for period in periods:
+        for figures in measure_period(period, entries, probes):
+            for name, value in figures.items():
+                samples[f"{period.name}_{name}"].append(value)
+    return result | samples
 
 
-def describe_period(period, entries, probes):
+def measure_period(period, entries, probes):
+    """Yield dictionaries of figures. A checkpoint's counts include its share of the flushes."""
     selected = period.select(entries)
-    result = {
-        "name": period.name,
-        "duration_seconds": period.end_time - period.start_time,
-        "commit_count": len(costs.select_entries(selected, history.RecordAppended, kind="commit")),
-        "entry_count": len(selected),
-        "store_request_count": sum(probe.kind != "cut" for probe in period.select(probes)),
-    }
-    if period.name != "coordinator_loss":
-        result["core_share"] = costs.compute_core_share(period.cpu_samples)
-    if period.name == "steady":
-        result["idle_core_share"] = costs.compute_idle_core_share(period.cpu_samples, selected)
+    request_count = sum(probe.kind != "cut" for probe in period.select(probes))
+    if period.name == "checkpoint":
+        yield from costs.list_checkpoint_costs(selected, probes)
+        count = len(costs.select_entries(selected, history.PhaseStarted, phase="snapshot"))
+        yield {
+            "entry_count": len(selected) // count,
+            "store_request_count": request_count // count,
+            "core_share": costs.compute_core_share(period.cpu_samples),
+            "idle_core_share": costs.compute_idle_core_share(period.cpu_samples, selected),
+        }
     elif period.name in ("reclaim", "squeeze"):
-        result |= costs.compute_takeover_costs(selected)
-        times = (period.start_time, period.end_time)
-        result["new_partner_count"] = costs.count_new_partners(entries, *times)
+        partner_count = costs.count_new_partners(entries, period.start_time, period.end_time)
+        yield costs.compute_takeover_costs(selected) | {"new_partner_count": partner_count}
     else:
-        result |= costs.compute_recovery_costs(selected, period.start_time)
-    return result
+        resumed = costs.select_entries(selected, history.Resumed)
+        resumed_time = max((entry.time for entry in resumed), default=period.start_time)
+        yield {"seconds": resumed_time - period.start_time, "store_request_count": request_count}
 
 
 def round_numbers(result):
@@ -173,7 +186,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("layouts", nargs="+", metavar="NODESxRANKS")
-    parser.add_argument("--steps", type=int, default=150, help="of 1 s; must outlast the faults")
+    parser.add_argument("--steps", type=int, default=120, help="of 1 s; must outlast the faults")
     parser.add_argument("--checkpoint-interval", type=float, default=5.0, help="in seconds")
     parser.add_argument("--all-to-all-interval", type=int, default=0, help="in steps")
     parser.add_argument("--output", type=Path, help="a file to append one JSON line per job to")

@@ -57,13 +57,12 @@ def compute_takeover_costs(entries):
         "seconds": finished[-1].time - notice_time,
         "stall_seconds": stall_seconds,
         "hold_count": len(held_times),
-        "moved_group_count": len(finished),
         "changed_node_count": len({entry.node_id for entry in changed}),
     }
 
 
 def count_new_partners(entries, start_time, end_time):
-    """Return how many groups have holders that in the newest commit at the two times differ."""
+    """Return for how many groups the newest commit's holders differ between the two times."""
     records = select_entries(entries, history.RecordAppended, kind="commit", level="memory")
     holders = defaultdict(lambda: defaultdict(set))
     for entry in select_entries(entries, history.BundleHeld):
@@ -73,17 +72,6 @@ def count_new_partners(entries, start_time, end_time):
         for time in (start_time, end_time)
     )
     return sum(before[group] != after[group] for group in after)
-
-
-def compute_recovery_costs(entries, kill_time):
-    """Return the time from the kill until the last group has resumed."""
-    finished = select_entries(entries, history.RecoveryFinished)
-    resumed = select_entries(entries, history.Resumed)
-    return {
-        "seconds": max((entry.time for entry in resumed), default=kill_time) - kill_time,
-        "kinds": [entry.kind for entry in finished],
-        "lost_node_count": len(select_entries(entries, history.NodeLost)),
-    }
 
 
 def compute_core_share(cpu_samples):

@@ -43,7 +43,7 @@ from tideover.store.throttle import TokenBucket
 STATUS_REPORT_SECONDS = 0.2
 STATUS_WRITE_SECONDS = 2.0
 # A status lists every node, so a large job builds it less often.
-STATUS_SECONDS_PER_NODE = 0.001
+STATUS_SECONDS_PER_NODE = 0.002
 MEMORY_SAMPLE_SECONDS = 2.0
 TIMER_RESOLUTION_SECONDS = 0.001
 # Larger jobs sample twice per heartbeat: any agent's wake-up can delay a step of the whole job.

@@ -50,7 +50,8 @@ def preload_modules(program: Program) -> None:
     """Import the slow libraries that the program uses, so that its ranks need not."""
     packages = list_imported_packages(program)
     importlib.import_module("numpy.random")  # Every rank seeds it, and NumPy imports it lazily.
-    find_versions(RUNTIME_PACKAGE)  # Loads the metadata parser, which every agent needs.
+    for package in (RUNTIME_PACKAGE, "numpy", *packages):
+        find_versions(package)  # Forked agents inherit the cached result.
     for package, names in FORK_SAFE_MODULES.items():
         for name in names if package in packages else ():
             with contextlib.suppress(ImportError):  # The ranks report it with a traceback.

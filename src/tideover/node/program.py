@@ -1,6 +1,7 @@
 """The user's program, and a description of it that is equal on every compatible node."""
 
 import ast
+import functools
 import os
 import pkgutil
 import shlex
@@ -115,6 +116,14 @@ def compute_file_digest(path: Path, description: str) -> str:
 
 def find_versions(package: str) -> dict[str, str]:
     """Return the versions of the distributions that install the top-level `package`."""
+    # Installing another version renames an entry of a directory in the search path.
+    paths = (os.path.abspath(entry) for entry in sys.path)
+    times = tuple((path, os.stat(path).st_mtime_ns) for path in paths if os.path.exists(path))
+    return _read_versions(package, times)
+
+
+@functools.lru_cache(maxsize=256)
+def _read_versions(package: str, search_path_times: tuple[tuple[str, int], ...]) -> dict[str, str]:
     distributions = list(metadata.distributions(name=package))[:1]
     if not distributions:  # Slow, so only for a package that is not named after its distribution.
         distributions = [item for item in metadata.distributions() if has_package(item, package)]

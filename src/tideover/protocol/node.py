@@ -203,7 +203,7 @@ class Node:
         elif self._is_welcomed:
             state = self.agent.get_state()
             has_changed = state != self._reported_state
-            if has_changed or now - self._reported_at >= parameters.heartbeat_seconds:
+            if has_changed or now - self._reported_at >= parameters.keepalive_seconds:
                 self._reported_state, self._reported_at = state, now
                 report = self.agent.create_report(state if has_changed else None, now)
                 self._output.append(Send(self._connection_id, report))

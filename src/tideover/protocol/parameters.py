@@ -6,6 +6,8 @@ import msgspec
 
 TakeoverMethod = Literal["auto", "live", "copy"]
 
+KEEPALIVE_SECONDS_PER_NODE = 0.001
+
 
 class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """Job-wide protocol settings. An interval of None is chosen automatically.
@@ -30,6 +32,14 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     def heartbeat_seconds(self) -> float:
         """The period of heartbeats, and the delay before a failed operation is retried."""
         return min(0.5, self.failure_timeout_seconds / 6)
+
+    @property
+    def keepalive_seconds(self) -> float:
+        """The period of pings, and of reports without a change. Large jobs send fewer."""
+        seconds = min(
+            KEEPALIVE_SECONDS_PER_NODE * self.group_count, self.failure_timeout_seconds / 5
+        )
+        return max(self.heartbeat_seconds, seconds)
 
     @property
     def reconnection_seconds(self) -> float:

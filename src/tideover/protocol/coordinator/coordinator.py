@@ -212,7 +212,7 @@ class Coordinator:
         for member in list(context.members.by_node.values()):
             if member.is_closed or member.heard_at < silent_since:
                 self._remove_if_lost(member)
-        if now - self._pinged_at >= context.parameters.heartbeat_seconds:
+        if now - self._pinged_at >= context.parameters.keepalive_seconds:
             self._pinged_at = now
             ping = Ping(context.is_store_unreachable)
             context.output += [Send(key, ping) for key in context.members.by_connection]
