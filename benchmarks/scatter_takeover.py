@@ -105,7 +105,7 @@ def measure_run(job, options, method, byte_count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("sizes", nargs="*", default=["1MB", "256MB"])
+    parser.add_argument("sizes", nargs="*", default=["1MB", "128MB"])
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--ranks-per-node", type=int, default=2)
     parser.add_argument("--methods", nargs="+", default=["local", "Scatter", "scatter"])

@@ -222,9 +222,9 @@ class Comm(NonblockingCalls, Handle):
             self.Free()
 
     def _check_subgroup(self, group: Group) -> Members:
-        if strangers := set(group.members).difference(self._members):
+        if foreign_ranks := set(group.members).difference(self._members):
             raise ProgramError(
-                f"The group has world rank {min(strangers)}, which is not in the communicator."
+                f"The group has world rank {min(foreign_ranks)}, which is not in the communicator."
             )
         return group.members
 
