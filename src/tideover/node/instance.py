@@ -149,11 +149,14 @@ class Instance:
         calls = [
             f"rank {rank.rank}: {rank.blocked_call}" for rank in self.ranks if rank.blocked_call
         ]
+        can_run = not (self.world and self.world.has_ended)
         return Progress(
             instance_id=self.instance_id,
             step=min(rank.words[STEP] for rank in self.ranks),
             busy_ranks=tuple(
-                rank.rank for rank in self.ranks if rank.is_busy or self._is_overdue(rank)
+                rank.rank
+                for rank in self.ranks
+                if (rank.is_busy and can_run) or self._is_overdue(rank)
             ),
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             in_flight_balance=sum(rank.words[IN_FLIGHT_BALANCE] for rank in self.ranks),

@@ -41,6 +41,11 @@ class MpiWorld:
         self._failed_world_id: str | None = None
         self._failed_step = self._failure_count = 0
 
+    @property
+    def has_ended(self) -> bool:
+        """Whether the model waits, in whatever call, for ranks that a recovery has to replace."""
+        return self._generation is not None and self._world_id is None
+
     def join(self, plan: Plan) -> None:
         """Tell the held ranks their world, before they go on."""
         if plan.routes != self._routes:
