@@ -38,7 +38,10 @@ BLOCKED_REPORT_SECONDS = 1.0
 POLL_SECONDS = 0.01
 _DIRECT_POLL_COUNT = 128
 _OPEN_RECEIVE_INTERVAL = 8  # In direct polls.
-_PREDICATE_INTERVAL_SECONDS = 0.05
+# Messages wake a rank at a step boundary, so its timer is only a fallback. It backs off, since
+# thousands of held ranks that wake often would starve the agents of a crowded machine.
+_MIN_PREDICATE_INTERVAL_SECONDS = 0.05
+_MAX_PREDICATE_INTERVAL_SECONDS = 1.0
 _MAX_EVENT_COUNT = 32
 
 _END_OF_STEP_SIGNATURE = create_signature("end of step")
@@ -210,8 +213,10 @@ class Endpoint:
 
     def wait_until(self, predicate: Callable[[], object]) -> None:
         """Move bytes and serve the host until `predicate()` is true."""
+        start_time = time.monotonic()
         while not predicate():
-            self._sleep(_PREDICATE_INTERVAL_SECONDS)
+            timeout = max((time.monotonic() - start_time) / 4, _MIN_PREDICATE_INTERVAL_SECONDS)
+            self._sleep(min(timeout, _MAX_PREDICATE_INTERVAL_SECONDS))
 
     def start_recording(self, write: Callable[[Payload], None]) -> None:
         """Pass the log to `write`, which must consume or copy its argument before it returns."""
