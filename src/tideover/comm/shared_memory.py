@@ -6,6 +6,7 @@ import platform
 import threading
 
 from tideover.alignment import round_up
+from tideover.system_calls import create_memory_file
 
 # x86 keeps stores in order and loads in order. Other processors need a fence for that.
 IS_WEAKLY_ORDERED = platform.machine() != "x86_64"
@@ -76,7 +77,7 @@ class GroupChannels:
 
     @classmethod
     def create(cls, group_size: int) -> "GroupChannels":
-        memory_descriptor = os.memfd_create("tideover-channels")
+        memory_descriptor = create_memory_file("tideover-channels")
         os.ftruncate(memory_descriptor, ChannelLayout(group_size).total_size)
         doorbells = [os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC) for _ in range(group_size)]
         return cls([memory_descriptor, *doorbells])
