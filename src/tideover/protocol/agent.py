@@ -43,6 +43,7 @@ class AgentState:
         self._is_stop_requested = self._is_draining = False
         self._error: str | None = None
         self._interrupted_step = 0
+        self._stopped_run_index: int | None = None
 
     def handle(self, event: events.Event, now: float) -> None:
         """Apply an event from the ranks, the cache or the user."""
@@ -77,6 +78,8 @@ class AgentState:
         """Accept a directive, with the plan that preceded it if there is a new one."""
         self.directive, self._ballot = directive, ballot
         self._interrupted_step = max(self._interrupted_step, directive.interrupted_step)
+        if directive.stopped_run_index is not None:
+            self._is_stop_requested, self._stopped_run_index = False, directive.stopped_run_index
         if plan is not None:
             self.plan = plan
             self._owned_groups = [
@@ -118,6 +121,7 @@ class AgentState:
             is_store_unreachable=self.store_probe.is_unreachable,
             is_draining=self._is_draining,
             interrupted_step=self._interrupted_step,
+            stopped_run_index=self._stopped_run_index,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:

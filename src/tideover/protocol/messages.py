@@ -138,6 +138,7 @@ class Directive(Message, frozen=True):
         is_dismissed: Nothing depends on this departing node any more.
         spare_group_bytes: For a spare, the size of the bundle that it may have to load; else 0.
         interrupted_step: The highest of all nodes' `NodeState.interrupted_step`.
+        stopped_run_index: The current `Record.run_index`, if the user has asked to stop the job.
         spilled: Bundles that only wait for their flush, and are the first to leave the memory.
         released: Bundles of a retained checkpoint that the store has and nothing else needs.
         log_position: The coordinator's last record, unless that has the output commit. A node that
@@ -157,6 +158,7 @@ class Directive(Message, frozen=True):
     outcome: Outcome | None = None
     spare_group_bytes: int = 0
     interrupted_step: int = 0
+    stopped_run_index: int | None = None
     spilled: tuple[BundleKey, ...] = ()
     released: tuple[BundleKey, ...] = ()
     log_position: LogPosition | None = None
@@ -269,11 +271,14 @@ class NodeState(Value, frozen=True):
         corrupt_in_store: Bundles whose copy in the store failed verification.
         unusable_ids: Checkpoints that refer to output data of which no valid copy is left.
         notice_seconds: The length of the notice that this node received.
+        is_stop_requested: This node took a stop request that no directive has confirmed yet.
         error: A failure on this node that must stop the job.
         is_store_unreachable: Another holder should do this node's uploads and publications.
         is_draining: The user asked this node to leave as soon as the job can do without it.
         interrupted_step: The highest step at which a rollback interrupted a rank of any node.
             Every node repeats it, so that it outlives takeovers and coordinators.
+        stopped_run_index: The last one that a directive had. Every node repeats it likewise. It
+            names the run, so that a node that was paused meanwhile does not stop the next one.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -289,6 +294,7 @@ class NodeState(Value, frozen=True):
     is_store_unreachable: bool = False
     is_draining: bool = False
     interrupted_step: int = 0
+    stopped_run_index: int | None = None
 
 
 class Report(Message, frozen=True):

@@ -85,6 +85,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             here so that the next coordinator can finish its flush.
         output: The output directories as they were when every rank had exited.
         observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
+        run_index: How often the job was resumed after an outcome.
     """
 
     index: int
@@ -99,6 +100,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     outcome: Outcome | None = None
     observed_seconds: float = 0.0
     sudden_loss_count: int = 0
+    run_index: int = 0
 
     @property
     def ballot(self) -> Ballot:
@@ -122,7 +124,8 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def with_leader(self, leader: Leader) -> "Record":
         """Return the next record, which names `leader`."""
-        return replace(self._create_next("leader"), leader=leader, outcome=None)
+        record = replace(self._create_next("leader"), leader=leader, outcome=None)
+        return replace(record, run_index=self.run_index + 1) if self.outcome else record
 
     def with_commit(self, commit: Commit) -> "Record":
         """Return the next record, which adds `commit` and retires what it supersedes."""

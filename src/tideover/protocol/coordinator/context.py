@@ -25,6 +25,7 @@ class Context:
         has_safe_member: Otherwise only the store can save a checkpoint.
         first_copy_rounds: How many bundles of warned nodes one safe node has to receive.
         interrupted_step: The highest step at which a rollback interrupted a rank.
+        is_stop_requested: A node has reported a request to stop this run.
         outcome: How the job is going to end, once that is decided.
         surveyed_since: When the last completed survey of all heartbeats was issued.
         woke_at: When this process last continued after a suspension.
@@ -45,6 +46,7 @@ class Context:
         self.has_safe_member = True
         self.first_copy_rounds = 1
         self.interrupted_step = 0
+        self.is_stop_requested = False
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count
         self.surveyed_since = -math.inf
@@ -154,6 +156,8 @@ class Context:
     def note_node_state(self, state: NodeState) -> None:
         """Remember the part of a node's state that outlives the node."""
         self.interrupted_step = max(self.interrupted_step, state.interrupted_step)
+        if state.is_stop_requested or state.stopped_run_index == self.log.tail.run_index:
+            self.is_stop_requested = True
         self._stored.update(state.stored)
         self._corrupt_in_store.update(state.corrupt_in_store)
         self.unusable_ids.update(state.unusable_ids)

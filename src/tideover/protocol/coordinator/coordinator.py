@@ -387,7 +387,7 @@ class Coordinator:
             is_standby_ready
             or takeovers.must_pause()
             or takeovers.relaunch_reason
-            or self._is_stop_requested()
+            or context.is_stop_requested
         ):
             # An attempt that is still being copied is worth finishing, unless it is stuck or late.
             overdue_seconds = 2 * context.latency_seconds + context.parameters.heartbeat_seconds
@@ -432,7 +432,8 @@ class Coordinator:
     def _check_stop_request(self) -> None:
         """Stop once the hold is captured, or at once if no rank has unsaved work."""
         is_stepping = self._map.header.state == "running" and not self._recovery.is_returning
-        if self._is_stop_requested() and (not is_stepping or self._checkpoints.get_captured_hold()):
+        is_captured = not is_stepping or self._checkpoints.get_captured_hold()
+        if self._context.is_stop_requested and is_captured:
             self._context.end_job(Outcome("stopped"))
 
     def _record_outcome(self) -> None:
@@ -500,10 +501,6 @@ class Coordinator:
 
     def _is_supervising(self) -> bool:
         return self._has_adopted and self._context.outcome is None and not self._has_ended
-
-    def _is_stop_requested(self) -> bool:
-        members = self._context.members.by_node.values()
-        return any(member.state.is_stop_requested for member in members)
 
     def _get_job_state(self) -> JobState:
         context, state = self._context, self._map.header.state
