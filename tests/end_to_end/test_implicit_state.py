@@ -73,6 +73,17 @@ def test_unseeded_set_up_draws_the_same_values_in_every_process_of_a_rank(job):
     assert len(set(values)) == len(values), "ranks and jobs must draw different numbers"
 
 
+def test_replacement_does_not_overwrite_a_scratch_file_with_a_random_name(job):
+    program = gated.PROGRAMS / "scratch_model.py"
+    gated.start_gated(job, 2, 1, program)
+    source = gated.find_node(gated.wait_for_progress(job, is_committed=False), 1)
+    gated.reclaim(job, source)
+
+    summary = gated.finish_and_compare(job, 2, program)
+    assert (summary["relaunch_count"], summary["recomputed_step_count"]) == (1, 0)
+    assert "Name scratch files with the tempfile module" in job.launcher.stderr
+
+
 @pytest.mark.parametrize("fault", ["reclaim", "kill", "resume"])
 def test_clock_value_outside_the_state_stops_the_job(job, fault):
     options = ["--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, UNSEEDED_MODEL, "clock"]

@@ -11,6 +11,7 @@ import numpy as np
 # JSON, because some generators have 128-bit integers.
 _encoder = msgspec.json.Encoder(enc_hook=np.ndarray.tolist)
 _original_seed = random.seed
+_entropy = random.Random(0)
 
 
 def _seed(a: Any = None, version: int = 2) -> None:
@@ -26,9 +27,9 @@ def seed_default_generators(seed: str, rank: int) -> None:
 
     Set-up runs again in each replacement, and may leave what it draws outside the state.
     """
-    entropy = random.Random(f"{seed} {rank}")
+    _entropy.seed(f"{seed} {rank}")
     # `SeedSequence` calls this when it has no seed, as in `default_rng()`.
-    vars(np.random.bit_generator)["randbits"] = entropy.getrandbits
+    vars(np.random.bit_generator)["randbits"] = _entropy.getrandbits
     os.register_at_fork(after_in_child=use_system_entropy)
     random.seed()
     np.random.seed()
@@ -37,6 +38,11 @@ def seed_default_generators(seed: str, rank: int) -> None:
 def use_system_entropy() -> None:
     """Seed the generators that are created from now on as NumPy does."""
     vars(np.random.bit_generator)["randbits"] = secrets.randbits
+
+
+def get_generator_states() -> object:
+    """Return a value that changes when the program draws a number or a missing seed."""
+    return _entropy.getstate(), save_global_generators()
 
 
 def save_global_generators() -> bytes:

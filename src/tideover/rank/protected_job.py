@@ -20,6 +20,7 @@ from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.pins import Pins
+from tideover.rank.scratch_files import ScratchFiles
 from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import NO_LIMIT, WAVE_COUNT
 from tideover.rank.state_format import Array
@@ -42,6 +43,7 @@ class ProtectedJob(Job):
     """A rank's job under `tideover run` or `tideover agent`. `limit` is the group's shared word."""
 
     _bootstrap_log: BootstrapLog
+    _scratch_files: ScratchFiles
 
     def __init__(self, link: AgentLink, stepper: Stepper, limit: memoryview) -> None:
         super().__init__(install_mpi4py(link.endpoint), stepper.output.path)
@@ -62,6 +64,9 @@ class ProtectedJob(Job):
         """Prepare for the program's first line."""
         link = self._link
         self._bootstrap_log = BootstrapLog(self._specification, log_descriptor, link.endpoint)
+        self._scratch_files = ScratchFiles(
+            self._specification.output_directory, self._bootstrap_log.scratch_paths, self.fail
+        )
         if self._specification.replay_bytes is None:
             link.wait_until(lambda: link.is_attached)
         link.endpoint.begin_step(SETUP_STEP)
@@ -146,7 +151,7 @@ class ProtectedJob(Job):
             )
 
     def _finish_setup(self, step_count: int | None) -> None:
-        self._bootstrap_log.close()
+        self._bootstrap_log.close(self._scratch_files.close())
         piece = self._stepper.create_piece(self._specification.launch_id)
         self._link.is_held = True
         piece_bytes = piece.byte_count + self._pins.padding_bytes
