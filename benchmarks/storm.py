@@ -12,13 +12,18 @@ All cases must give the same digest. Options after `--` go to `tideover run`.
 """
 
 import argparse
+import contextlib
 import math
 import os
 import statistics
+import sys
+import threading
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from benchmarks import accounting
 from benchmarks.runs import check_digest, run_under_tideover
@@ -91,8 +96,8 @@ def format_latencies(seconds):
 
 def print_appends(run, spans, subject):
     latencies = {True: [], False: []}
-    for time, seconds in list_appends(run):
-        latencies[any(start <= time < end for start, end in spans)].append(seconds)
+    for append_time, seconds in list_appends(run):
+        latencies[any(start <= append_time < end for start, end in spans)].append(seconds)
     print(f"  appends during {subject}: {format_latencies(latencies[True])}")
     print(f"  other appends: {format_latencies(latencies[False])}")
 
@@ -190,6 +195,20 @@ def create_trace(case, options, store_seconds, interval_seconds):
     return {"failure_domain_count": 4, "boot_delays_s": [MEDIAN_BOOT_SECONDS], "events": events}
 
 
+def move_file_server(cores):
+    """Give each file server that this process's runs start `cores`, like a machine of its own."""
+    while True:
+        with contextlib.suppress(psutil.Error, OSError):
+            own_id = os.getpid()
+            for launcher_id in Path(f"/proc/{own_id}/task/{own_id}/children").read_text().split():
+                path = Path(f"/proc/{launcher_id}/task/{launcher_id}/children")
+                for process in map(psutil.Process, map(int, path.read_text().split())):
+                    if "tideover.cluster.store_process" in process.cmdline():
+                        for thread in process.threads():
+                            os.sched_setaffinity(thread.id, cores)
+        time.sleep(0.5)
+
+
 def parse_options():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -210,6 +229,7 @@ def parse_options():
         action="store_true",
         help="pace the flush, but write to the directory, so that no server competes for the cores",
     )
+    add("--server-cores", type=int, default=4, help="reserved for the file server")
     add("run_options", nargs="*")
     return parser.parse_args()
 
@@ -227,6 +247,11 @@ def main():
     store_options = ["--store-bandwidth", f"{store_rate:.0f}B/s"]
     if options.no_file_server:
         store_options = ["--flush-bandwidth", f"{0.9 * store_rate:.0f}B/s"]
+    elif options.server_cores:
+        cores = sorted(os.sched_getaffinity(0))
+        server_cores = cores[: options.server_cores]
+        threading.Thread(target=move_file_server, args=[server_cores], daemon=True).start()
+        os.sched_setaffinity(0, cores[options.server_cores :])
     run_options = [
         *("--time-scale", scale, "--spares", options.reclaims + 1),
         *("--link-bandwidth", f"{lab.link_bytes_per_second:.0f}B/s"),
@@ -257,6 +282,7 @@ def main():
         )
         print(f"{case}: {run.wall_seconds:.0f} s, digest {run.digest}, {counts}")
         printers[case](run, node_count, store_seconds)
+        sys.stdout.flush()
 
 
 if __name__ == "__main__":

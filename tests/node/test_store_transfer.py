@@ -86,6 +86,15 @@ def test_download_without_progress_fails_so_that_a_peer_can_be_tried(tmp_path):
         asyncio.run(run())
 
 
+def test_paced_upload_of_small_pieces_ends_after_their_time(tmp_path):
+    async def run():
+        await Upload(context, await capture_bundle(context.cache), bucket).run()
+        assert bucket.get_backlog_seconds() == 0
+
+    context, bucket = create_context(tmp_path), TokenBucket(sum(map(len, PIECES)) / 0.3)
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize(("budget_bundle_count", "is_spilled"), [(4, True), (6, False)])
 def test_pinned_bundle_spills_before_a_capture_does(tmp_path, budget_bundle_count, is_spilled):
     async def run():

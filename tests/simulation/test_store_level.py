@@ -76,6 +76,18 @@ def test_elected_coordinator_continues_the_flush(seed, kind):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_delegation_keeps_the_uploads_of_the_newest_commit_running(seed):
+    settings = {
+        "checkpoint_interval_seconds": 20.0,
+        "store_interval_seconds": 21.0,
+        "flush_bytes_per_second": 1e7,
+    }
+    fault = create_flush_fault(1, "reclaim", "coordinator", 40.0)
+    world = run_with_faults(seed, [fault], settings=settings, setup_seconds=4.0)
+    check_first_flush_finishes(world, GROUP_COUNT + 1)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_flush_outlasts_the_reclaim_of_both_holders(seed):
     fault = create_flush_fault(5, "reclaim", "node_and_replica", 4.0)
     world = run_with_faults(seed, [fault], forbidden_counts=LOSS_COUNTS)
@@ -108,7 +120,7 @@ def test_retired_bundle_is_pinned_only_until_its_upload(seed):
     )
     delays = [time - upload_times[index // 2] for index, time in enumerate(release_times)]
     assert len(delays) == 2 * GROUP_COUNT
-    assert 0 < min(delays) <= max(delays) < 1
+    assert 0 <= min(delays) <= max(delays) < 1
 
 
 @pytest.mark.parametrize("spare_count", [0, 2])

@@ -113,3 +113,12 @@ def test_small_transfers_neither_exceed_the_limit_nor_starve_bulk_transfers(cloc
     run_tasks(clock, tasks, 20)
     assert sum(byte_counts) == pytest.approx(20 * 10e6, rel=0.01)
     assert sum(byte_counts[8:]) > 0.3 * sum(byte_counts)
+
+
+@pytest.mark.parametrize(("bytes_per_second", "expected_seconds"), [(400, 2), (50, 16), (None, 0)])
+def test_rescaling_applies_to_the_backlog(clock, bytes_per_second, expected_seconds):
+    bucket = TokenBucket(100, burst_seconds=0)
+    bucket.reserve(1000)
+    clock.sleep(2)
+    bucket.rescale(bytes_per_second)
+    assert bucket.get_backlog_seconds() == pytest.approx(expected_seconds)

@@ -240,7 +240,7 @@ class Agent:
             case instructions.CancelUpload():
                 transfers.cancel_upload(instruction.key)
             case instructions.SetUploadRate():
-                transfers.flush_bucket.bytes_per_second = instruction.bytes_per_second
+                transfers.flush_bucket.rescale(instruction.bytes_per_second)
             case instructions.ReleaseBundle():
                 context.cache.release(instruction.key)
             case instructions.SpillBundle():

@@ -17,6 +17,8 @@ from tideover.store.throttle import TokenBucket
 STREAM_COUNT = 4
 # Without a known bandwidth, an upload sleeps for this share of the time that it spends writing.
 UNPACED_IDLE_SHARE = 0.1
+# How soon a waiting upload notices a higher rate or its cancellation.
+PACING_POLL_SECONDS = 0.25
 
 
 class TransferCancelledError(Exception):
@@ -99,6 +101,13 @@ class Upload:
                 await call_store(self._upload_piece, index, entries[index].digest)
 
         await gather_all(map(upload_share, split_indices(bundle.byte_counts, STREAM_COUNT)))
+        # The next node's upload starts after this one, so the last parts' time must pass too.
+        end_time = time.monotonic() + self._flush_bucket.get_backlog_seconds()
+        while (
+            seconds := min(end_time - time.monotonic(), self._flush_bucket.get_backlog_seconds())
+        ) > 0:
+            await asyncio.sleep(min(seconds, PACING_POLL_SECONDS))
+            self._check_cancellation()
         await call_store(self._write_index, entries)
 
     def _upload_piece(self, index: int, digest: str) -> None:

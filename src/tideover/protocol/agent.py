@@ -127,7 +127,8 @@ class AgentState:
     def create_report(self, state: NodeState | None, now: float) -> Report:
         """Return a report with the latest sample."""
         seconds_to_deadline = None if self.deadline is None else self.deadline - now
-        return Report(state, self._sample.progress, self._sample.measurements, seconds_to_deadline)
+        sample, uploading = self._sample, tuple(sorted(self.cache.uploading))
+        return Report(state, sample.progress, sample.measurements, seconds_to_deadline, uploading)
 
     def _end_notice(self) -> None:
         self.deadline = self._notice_seconds = None

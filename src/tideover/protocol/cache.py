@@ -25,7 +25,7 @@ class CacheState:
         self._retry_seconds = retry_seconds
         self._fetching: dict[BundleKey, Source | None] = {}
         self._failed_at: dict[tuple[BundleKey, Source | None], float] = {}
-        self._uploading: set[BundleKey] = set()
+        self.uploading: set[BundleKey] = set()
         self._spilled: set[BundleKey] = set()
         self._upload_rate: float | None = None
         self._published_early: set[BundleKey] = set()
@@ -33,7 +33,7 @@ class CacheState:
     @property
     def is_writing_to_store(self) -> bool:
         """Whether an upload or a publication is under way."""
-        return bool(self._uploading or self.publishing)
+        return bool(self.uploading or self.publishing)
 
     def expect(self, key: BundleKey) -> None:
         """Note that this node's ranks are about to produce the bundle."""
@@ -77,8 +77,8 @@ class CacheState:
                         self._output.append(history.BundleUnusable(*key, cause="store"))
                 elif event.cause == "unreachable" and source is not None:
                     return LinkFailure(source.node_id)
-            case events.UploadDone() if key in self._uploading:
-                self._uploading.remove(key)
+            case events.UploadDone() if key in self.uploading:
+                self.uploading.remove(key)
                 self.stored.add(key)
                 self._output.append(
                     history.BundleStored(
@@ -115,20 +115,21 @@ class CacheState:
         for order in directive.fetches:
             self._fetch(order, now)
 
-        for key in sorted(self._uploading.difference(directive.uploads)):
+        for key in sorted(self.uploading.difference(directive.uploads)):
             self._cancel_upload(key)
-        if directive.uploads and directive.upload_bytes_per_second != self._upload_rate:
+        is_writing = directive.uploads or directive.final_publications
+        if is_writing and directive.upload_bytes_per_second != self._upload_rate:
             self._upload_rate = directive.upload_bytes_per_second
             self._output.append(instructions.SetUploadRate(self._upload_rate))
         for key in directive.uploads:
-            if self.digests.get(key) and key not in self._uploading and key not in self.stored:
-                self._uploading.add(key)
+            if self.digests.get(key) and key not in self.uploading and key not in self.stored:
+                self.uploading.add(key)
                 self._output += [history.UploadStarted(*key), instructions.StartUpload(key)]
 
         for key in directive.released:
             self.release(key)
         for key in directive.spilled:
-            if self.digests.get(key) and key not in self._spilled and key not in self._uploading:
+            if self.digests.get(key) and key not in self._spilled and key not in self.uploading:
                 self._spilled.add(key)
                 self._output.append(instructions.SpillBundle(key))
 
@@ -179,8 +180,8 @@ class CacheState:
             self._output.append(instructions.CancelFetch(key))
 
     def _cancel_upload(self, key: BundleKey) -> None:
-        if key in self._uploading:
-            self._uploading.remove(key)
+        if key in self.uploading:
+            self.uploading.remove(key)
             self._output.append(instructions.CancelUpload(key))
 
     def _report_problem(self, message: str) -> None:

@@ -298,12 +298,16 @@ class NodeState(Value, frozen=True):
 
 
 class Report(Message, frozen=True):
-    """An agent's state and heartbeat. `state` is None if it has not changed."""
+    """An agent's state and heartbeat. `state` is None if it has not changed.
+
+    `uploading` is a sample, from which a new coordinator learns which uploads to keep.
+    """
 
     state: NodeState | None
     progress: tuple[Progress, ...]
     measurements: Measurements
     seconds_to_deadline: float | None
+    uploading: tuple[BundleKey, ...] = ()
 
 
 class Hello(Message, frozen=True):

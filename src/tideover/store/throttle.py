@@ -54,6 +54,15 @@ class TokenBucket:
             self._schedule_end_time = start_time + byte_count / bytes_per_second
             return max(0.0, self._schedule_end_time - now)
 
+    def rescale(self, bytes_per_second: float | None) -> None:
+        """Set the limit, and apply it to the bytes that are already reserved too."""
+        with self._lock:
+            backlog_bytes = self.get_backlog_seconds() * (self._bytes_per_second or 0)
+            self.bytes_per_second = bytes_per_second
+            if backlog_bytes:
+                seconds = backlog_bytes / (bytes_per_second or math.inf)
+                self._schedule_end_time = time.monotonic() + seconds
+
     def get_backlog_seconds(self) -> float:
         """Return the time until all reservations have ended."""
         return max(0.0, self._schedule_end_time - time.monotonic())

@@ -120,14 +120,17 @@ class Directives:
     ) -> Directive:
         context, transfers, node_id = self._context, self._transfers, member.node_id
         uploads = tuple(transfers.uploads.get(node_id, ()))
+        publications = tuple(transfers.publications.get(node_id, ()))
         pinned = [key for key, _ in member.state.bundles if key[0] == pinned_id]
         directive = replace(
             self._common,
             instances=orders,
             fetches=tuple(transfers.fetches.get(node_id, {}).values()),
             uploads=uploads,
-            upload_bytes_per_second=transfers.get_upload_rate() if uploads else None,
-            final_publications=tuple(transfers.publications.get(node_id, ())),
+            upload_bytes_per_second=transfers.get_upload_rate()
+            if uploads or publications
+            else None,
+            final_publications=publications,
             spilled=tuple([key for key in pinned if not context.is_stored(key)]),
             released=tuple(filter(context.is_stored, pinned)),
         )

@@ -66,11 +66,15 @@ class Flush:
             self.remaining = self._find_remaining(log.flush)
             if self._must_abandon(log.flush, is_last=is_last):
                 self._set_commit(None)
-        if log.flush is None and newest is not None and not log.pending:
+        # A new coordinator's own record must not delay it, or the running uploads are cancelled.
+        is_newest_settled = log.pending is None or log.pending.kind == "leader"
+        if log.flush is None and newest is not None and is_newest_settled:
             is_due = is_urgent or is_last or context.now - self.started_at >= self.get_interval()
             # No record names a flush before a newer commit retires its checkpoint.
             is_begun = self._is_first_round and any(
-                context.is_stored((newest.checkpoint_id, group)) for group in context.groups
+                key[0] == newest.checkpoint_id
+                for member in context.members.by_node.values()
+                for key in (*member.uploading, *member.state.stored)
             )
             self._is_first_round = False
             if (is_due or is_begun) and self.is_behind():

@@ -37,6 +37,7 @@ class Member:
     instances: dict[str, InstanceReport] = field(default_factory=dict)
     progress: dict[str, Progress] = field(default_factory=dict)
     measurements: Measurements = field(default_factory=Measurements)
+    uploading: tuple[BundleKey, ...] = ()
     deadline: float | None = None
     noticed_at: float = 0.0
     urgent_notice_at: float | None = None
@@ -83,7 +84,7 @@ class Members:
 
     def update(self, member: Member, report: Report, now: float) -> None:
         """Apply a report."""
-        member.heard_at = now
+        member.heard_at, member.uploading = now, report.uploading
         member.progress = {progress.instance_id: progress for progress in report.progress}
         member.measurements = report.measurements
         if report.seconds_to_deadline is None:

@@ -12,6 +12,8 @@ from tideover.protocol.placement import assign_partners
 
 # A flush is staggered: only this many bundles are uploaded at a time.
 MAX_BACKGROUND_UPLOADS = 16
+# The slowest node sets the step time, so a known bandwidth is spread over more nodes.
+MAX_PACED_UPLOADS = 64
 # Further first copies wait, so that some finish early and nodes that join can take the others.
 MAX_FIRST_COPIES_PER_NODE = 2
 
@@ -171,10 +173,13 @@ class Transfers:
         remaining.sort(
             key=lambda item: (
                 ("upload", item[0]) not in self._previous_workers,
+                not any(item[0] in member.uploading for member in item[1]),
                 sum(member.is_safe for member in item[1]),
             )
         )
-        for key, holders in remaining[: 0 if self._has_urgent_upload else MAX_BACKGROUND_UPLOADS]:
+        is_paced = context.parameters.flush_bytes_per_second is not None
+        limit = MAX_PACED_UPLOADS if is_paced else MAX_BACKGROUND_UPLOADS
+        for key, holders in remaining[: 0 if self._has_urgent_upload else limit]:
             self._assign_worker("upload", key, holders, self.uploads)
 
     def publish(self, key: BundleKey, digest: str) -> None:
@@ -183,9 +188,10 @@ class Transfers:
         self._assign_worker("publish", key, holders, self.publications)
 
     def get_upload_rate(self) -> float | None:
-        """Return each uploading node's share of the flush bandwidth."""
+        """Return each uploading or publishing node's share of the flush bandwidth."""
         total = self._context.parameters.flush_bytes_per_second
-        return total / len(self.uploads) if total and self.uploads else None
+        node_count = max(len(self.uploads), len(self.publications))
+        return total / node_count if total and node_count else None
 
     def _assign_worker(
         self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
@@ -198,6 +204,7 @@ class Transfers:
             key=lambda member: (
                 member.state.is_store_unreachable,
                 member.node_id != previous_id,
+                key not in member.uploading,
                 not member.is_safe,
                 member is not owner,
             ),
