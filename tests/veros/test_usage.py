@@ -47,13 +47,23 @@ def run_python(job, *arguments, launcher=(), exit_code=0):
     return result
 
 
-def test_the_documented_code_runs(job):
+def test_the_documented_code_runs_and_its_job_can_be_extended(job):
     blocks = re.findall(r"```\w+\n(.*?)```", DOCUMENT.read_text(), re.DOTALL)
     script, command, reader = blocks
     (job.directory / "ocean.py").write_text(script)
     run_python(job, "-m", *shlex.split(command))
     sizes = run_python(job, "-c", reader).stdout
     assert "'Time': 1, 'zt': 15, 'yt': 42, 'xt': 30" in sizes
+
+    (job.directory / "ocean.py").write_text(script.replace("10 * 86400", "10.5 * 86400"))
+    options = ["--nodes", 2, "--ranks-per-node", 2, "--spares", 0, "--restart-from", "ocean"]
+    (job.directory / "tideover-store").rename(job.store_path)
+    job.start(*options, "ocean.py")
+    job.finish()
+    assert (job.output_path / "acc_0021.restart.h5").is_file()
+    assert "Writing snapshot" not in job.launcher.stdout
+    paths = [job.store_path / name / "output" / "acc.snapshot.nc" for name in ("ocean", "job")]
+    assert paths[0].read_bytes() == paths[1].read_bytes()
 
 
 def test_the_example_runs_under_mpiexec_and_keeps_an_earlier_runs_files(job):
