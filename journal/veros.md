@@ -55,7 +55,44 @@ steps change would then give a wrong result in silence, so it is an error until 
 
 ## Step time
 
-STEPTIME
+The first measurement alternated whole runs with default options, on 2 x 2 ranks and 8 cores. It missed
+the target of 1.05:
+
+| Case | Ratios of the mean step |
+|---|---|
+| ACC with output, 300 steps, before the fix of `shape` | 0.95, 1.09, 1.09 |
+| ACC without output, 300 steps | 0.95, 1.13, 1.15 |
+| ACC refined 4 times, 60 steps | 1.12, 1.21, 1.34 |
+
+A step makes about 100 calls with a median of 0.03 to 0.07 ms under either transport, so message cost
+could not explain a gap that grew with the grid. The guesses:
+
+| Guess | Finding |
+|---|---|
+| More page faults in a forked rank | Wrong: under 1,400 a step in both |
+| Slower arithmetic in a rank | Wrong: one rank beside plain Python gave 1.11, 0.82 and 0.90 |
+| A rank sleeps after 10 ms, and MPICH never does | At most a small part; see below |
+| The machine | A rank's CPU time for the same step varied from 330 to 740 ms on the shared machine, and from 240 to 360 ms on a quiet one |
+
+Six rounds of 17 timed steps on the refined grid, without output, on the quiet machine:
+
+| Variant | Mean step in ms (range) | Mean step less the busiest rank's CPU time |
+|---|---|---|
+| MPICH | 324 (289 to 352) | 17 |
+| Defaults: the first upload and the rehearsal fall into these steps | 369 (342 to 407) | 54 |
+| No spare | 353 (315 to 395) | 24 |
+| No spare, and a waiting rank never sleeps | 337 (288 to 370) | 18 |
+
+Never sleeping may gain 2%, but the last column's single values overlap (10 to 33, against 9 to 34), and
+switching the policy every two steps within one run showed nothing (649 against 651 ms). The transport
+was left as it is. The rehearsal ended at step 9 in the run that was traced, so it does not explain all of the
+first table; the rest was not isolated from the drift.
+
+To cancel the drift, the benchmark can keep both jobs alive and alternate them every few steps. That
+would hide an effect that needs many consecutive steps to build up, and it has no spare.
+[The manual](../docs/veros.md#step-time) has those figures. On 4 cores of the shared machine the three cases with
+2 x 2 ranks gave 1.00 to 1.03, 1.01 to 1.05, and 1.03 to 1.06. Against plain Veros with parallel HDF5, the
+fairest peer for output, ACC gave 1.00, 1.02 and 1.05 there.
 
 ## Start-up
 
