@@ -6,6 +6,7 @@ from tests.simulation.invariants import Invariants
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, generate_scenario
 from tests.simulation.test_scenarios import SEED_COUNT, list_counts, run_seeds, select_entries
+from tests.simulation.world import World
 from tideover.protocol import history
 
 RARE_CHECKPOINTS = {
@@ -112,6 +113,28 @@ def test_requested_checkpoint_includes_undone_steps_after_every_survivor_has_mov
         [(_, step)] = world._injector.saves
         assert len(list_dismissed_ids(world)) == 3
         assert max(load.interrupted_step or 0 for load in loads) <= step < 220
+
+
+def list_unpaused_hosts(world):
+    return [host for host in world.get_live_hosts() if not host.pause_count]
+
+
+@pytest.mark.parametrize("selector", ["coordinator", "node-1"])
+@pytest.mark.parametrize("kind", ["kill", "silent_kill", "drain"])
+def test_stop_request_outlives_the_node_that_took_it(selector, kind):
+    faults = (Fault(4, "stop", selector), Fault(4.1, kind, selector))
+    for world in run_seeds(*faults, upload_seconds=2.0, step_count=60):
+        assert [record.kind for record in world.store.records].count("stop") == 1
+
+
+@pytest.mark.parametrize("selector", ["coordinator", "node-1"])
+def test_node_that_was_paused_during_a_stop_does_not_stop_the_next_run(selector, monkeypatch):
+    # The user resumes the job without waiting for the paused node.
+    monkeypatch.setattr(World, "list_awaited_hosts", list_unpaused_hosts)
+    faults = (Fault(4, "stop", selector), Fault(4.1, "pause", selector, duration=25))
+    for world in run_seeds(*faults, step_count=120):
+        assert [record.kind for record in world.store.records].count("stop") == 1
+        assert world.store.records[-1].run_index == 1
 
 
 def test_new_coordinator_reports_state_sizes_and_copies_in_the_store(monkeypatch):

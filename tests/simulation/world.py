@@ -69,6 +69,10 @@ class World(Scheduler):
     def get_live_hosts(self):
         return [host for host in self.hosts.values() if host.is_alive]
 
+    def list_awaited_hosts(self):
+        """Return the hosts that must exit before the user resumes a stopped job."""
+        return self.get_live_hosts()
+
     def kill(self, host, is_silent):
         if host.is_alive:
             host.terminate(is_silent)
@@ -86,7 +90,7 @@ class World(Scheduler):
         live_hosts = self.get_live_hosts()
         tail = self.store.records[-1]
         if tail.outcome and tail.index > self._start_index:
-            if live_hosts or self._booting_count:
+            if self.list_awaited_hosts() or self._booting_count:
                 return
             self._start_index = tail.index
         usable_count = sum(not host.is_warned for host in live_hosts) + self._booting_count

@@ -56,6 +56,7 @@ class Directives:
             committed_id=tail.newest_commit.checkpoint_id if tail.newest_commit else None,
             may_return=may_return,
             interrupted_step=context.interrupted_step,
+            stopped_run_index=tail.run_index if context.is_stop_requested else None,
             log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
         )
         pinned_id = context.log.get_pinned_id()
@@ -136,8 +137,7 @@ class Directives:
         )
         if orders:
             return directive
-        # A stop request would leave with its node.
-        is_needed = node_id in transfers.needed_ids or member.state.is_stop_requested
+        is_needed = node_id in transfers.needed_ids
         is_stepping = self._map.header.state == "running" and self._checkpoints.hold is None
         newest = context.log.tail.newest_commit
         group_bytes = newest.largest_group_bytes if newest and is_stepping else 0
