@@ -62,6 +62,18 @@ def test_twice_extended_run_equals_an_uninterrupted_run(job, source_path):
     assert read_files(job.output_path) == run_reference(job.directory / "reference", seed, 14)
 
 
+def test_agent_leaves_on_a_notice_during_the_import(job, source_path):
+    options = ["--nodes", 1, "--ranks-per-node", 4, "--restart-from", "source", MODEL, 8]
+    server = serve_store(job, "--bandwidth", "2kB/s")  # The import would take minutes.
+    agent = job.start_agent("--store", server, *options)
+    wait_until(lambda: "importing step" in agent.stderr, "the import")
+    agent.process.terminate()
+
+    assert agent.wait() == 75
+    assert "exits: the node has a reclaim notice" in agent.stderr
+    assert CommitLog(job.store).read(1) is None
+
+
 def test_changed_program_continues_but_never_starts_over(job, source_path):
     options = ["--nodes", 1, "--ranks-per-node", 4, "--spares", 0, "--restart-from", "source"]
     assert job.start(*options, MODEL, STORED_STEP_COUNT - 1).wait() == 1
@@ -69,12 +81,13 @@ def test_changed_program_continues_but_never_starts_over(job, source_path):
         job.launcher.stderr
     )
 
-    assert job.start(*options, "--fresh", MODEL, 8, 7).wait() == 1
+    assert job.start(*options, MODEL, 8, 7).wait() == 1
     assert "state['history'] (<f8 (8,)) is new" in job.launcher.stderr
 
     # The multiplier changes step 0 too, which must not count as a divergence.
-    job.start(*options, "--fresh", MODEL, 8, 5)
+    job.start(*options, MODEL, 8, 5)
     job.finish()
+    assert "importing" not in job.launcher.stderr
     expected_log = (source_path / "output" / "rank_0.log").read_text().splitlines()[:-1]
     log = (job.output_path / "rank_0.log").read_text().splitlines()
     assert (log[:-3], [line.split()[0] for line in log[-3:]]) == (expected_log, ["6", "7", "end"])

@@ -5,6 +5,7 @@ import shutil
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,8 +19,12 @@ from tideover.cli.options import JobOptions
 from tideover.cli.run import create_cluster_settings
 from tideover.cluster.preparation import discard_idle_job, prepare_job
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.node.registration import register_job
 from tideover.node.restart import import_origin
+from tideover.node.store_access import StoreAccess
 from tideover.output.manifest import OutputSection
+from tideover.protocol.instructions import Survey
+from tideover.protocol.records import Leader, Outcome
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
 from tideover.store.directory import DirectoryStore
@@ -200,3 +205,32 @@ def test_incomplete_import_never_becomes_a_start_from_step_0(store_path, monkeyp
     interrupt_import(monkeypatch, replace(settings, is_fresh=True))
     discard_idle_job(plain_settings.node)
     assert prepare_job(plain_settings)[1].job.origin is None
+
+
+def test_program_may_change_only_while_the_job_is_idle_and_has_saved_no_step():
+    store, tail = prepare_job(create_settings())
+    log = CommitLog(store)
+    original = log.read_job()
+    corrected = replace(original, identity={**original.identity, "arguments": "20"})
+
+    def assert_refused(proposed):
+        with pytest.raises(ConfigurationError, match="different program"):
+            register_job(store, proposed)
+
+    assert_refused(corrected)  # Agents may be starting.
+    log.append(tail.with_outcome(Outcome("failed")))
+    assert_refused(replace(corrected, origin=None))
+    assert_refused(replace(corrected, group_count=2, group_size=2))
+    assert register_job(store, corrected) == register_job(store, corrected) == corrected
+
+    # An agent that registered the original program earlier must not join the next run.
+    access = StoreAccess(Mock(store=store, job_id=original.job_id), original.identity)
+    with pytest.raises(ConfigurationError, match="different program"):
+        access._read(Survey("election", ()))
+
+    tail = log.append(log.read_tail().with_leader(Leader((1, 0), "node-0", "127.0.0.1:1")))
+    assert_refused(original)
+    tail = log.append(tail.with_commit(replace(tail.newest_commit, checkpoint_id="1-0-1", step=7)))
+    log.append(tail.with_outcome(Outcome("stopped")))
+    assert_refused(original)
+    assert register_job(store, corrected) == corrected

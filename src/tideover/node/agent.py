@@ -102,7 +102,7 @@ class Agent:
         )
         self._ranks = RankSupervisor(context, fork_server, self._reporter.print_lines)
         self._control = ControlConnections(network, context.tasks, self._submit)
-        self._store_access = StoreAccess(context)
+        self._store_access = StoreAccess(context, job.identity)
         self._transfers = Transfers(context)
         self._publications = Publications(
             context,

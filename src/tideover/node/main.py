@@ -46,6 +46,10 @@ EXIT_RUN_ENDED = 3  # The job had stopped or failed under this node's run id bef
 EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without this node.
 
 
+class EarlyNoticeError(Exception):
+    """SIGTERM arrived while the node was importing a checkpoint or waiting for the store."""
+
+
 def preload_modules(program: Program) -> None:
     """Import the slow libraries that the program uses, so that its ranks need not."""
     packages = list_imported_packages(program)
@@ -89,6 +93,9 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
             outcome, may_release, departure_reason = uvloop.run(
                 _serve(settings, job, store, fork_connection, supervisor, provisioner)
             )
+    except EarlyNoticeError:
+        print_message(f"{settings.node_id} exits: the node has a reclaim notice")
+        return EXIT_NOT_FINISHED
     except TideoverError as error:
         if supervisor is None:
             raise
@@ -149,6 +156,12 @@ def _grow_descriptor_table(size: int) -> None:
         os.close(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, size - 1))
 
 
+def _check_notice() -> None:
+    """A node that has not joined holds nothing that the job needs, so it may leave at once."""
+    if signal.SIGTERM in signal.sigpending():
+        raise EarlyNoticeError
+
+
 def _join_job(
     settings: NodeSettings, *, is_supervised: bool
 ) -> tuple[Store, JobDescription, NodeSettings, Outcome | None]:
@@ -165,7 +178,9 @@ def _join_job(
             )
             job = register_job(store, add_origin(proposed, settings, store))
             lease_seconds = settings.parameters.failure_timeout_seconds
-            step = import_origin(settings, store, job, lease_seconds=lease_seconds)
+            step = import_origin(
+                settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice
+            )
             settings, outcome = replace(settings, seed=job.seed, imported_step=step), None
             if is_supervised:
                 return store, job, settings, outcome
@@ -185,4 +200,6 @@ def _join_job(
             if not has_reported:
                 print_message(f"waiting for the store: {error}")
             has_reported = True
+            if not is_supervised:
+                _check_notice()
             time.sleep(settings.parameters.heartbeat_seconds)

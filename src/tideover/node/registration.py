@@ -4,6 +4,8 @@ import contextlib
 import secrets
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.node.cpu_features import LEVEL_KEY
 from tideover.node.preflight import check_address
@@ -36,6 +38,8 @@ def describe_job(settings: NodeSettings) -> JobDescription:
 def register_job(store: Store, proposed: JobDescription) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
+    A job from `--restart-from` that has ended before it saved a step takes the proposed program.
+
     Raises:
         ConfigurationError: The job has another origin, program, rank layout or CPU features,
             its prefix holds files that are not a job's, or the store cannot be used.
@@ -58,7 +62,10 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
             "the job exists in the store, and was not started with this --restart-from; nothing "
             "was changed. Choose another --job, or discard its state with --fresh."
         )
-    differences = describe_differences(job.identity, proposed.identity)
+    tail = log.read_tail() if job.origin else None
+    identity = tail.identity if tail and tail.identity else job.identity
+    is_correctable = proposed.origin is not None and tail is not None and _is_unstarted(log, tail)
+    differences = [] if is_correctable else describe_differences(identity, proposed.identity)
     if job.group_count != proposed.group_count:
         differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
     if job.group_size != proposed.group_size:
@@ -73,7 +80,18 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
             "--fresh. A new --job can continue from its checkpoint with --restart-from."
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    return job
+    if tail and identity != proposed.identity:
+        log.append(tail.with_identity(proposed.identity))
+        return register_job(store, proposed)  # Another node's record may have taken the slot.
+    return replace(job, identity=identity)
+
+
+def _is_unstarted(log: CommitLog, tail: Record) -> bool:
+    """Return whether the job has stopped or failed with only its imported checkpoint."""
+    if tail.kind != "stop" or tail.revoked or tail.output:
+        return False
+    imported = log.read(1)
+    return imported is not None and imported.commits == tail.commits
 
 
 def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:

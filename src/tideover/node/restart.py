@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -51,7 +52,12 @@ def add_origin(
 
 @refuse_rejected_requests()
 def import_origin(
-    settings: NodeSettings, store: Store, job: JobDescription, *, lease_seconds: float
+    settings: NodeSettings,
+    store: Store,
+    job: JobDescription,
+    *,
+    lease_seconds: float,
+    check_interruption: Callable[[], None] = lambda: None,
 ) -> int:
     """Complete the import of a job that has an origin. Return the job's first step."""
     origin, log = job.origin, CommitLog(store)
@@ -69,7 +75,9 @@ def import_origin(
                     f"{group_count * job.group_size} of {checkpoint.job.rank_count} ranks copied"
                 )
 
-        CheckpointImport(checkpoint, store, job, lease_seconds, report_progress).run()
+        CheckpointImport(
+            checkpoint, store, job, lease_seconds, report_progress, check_interruption
+        ).run()
 
     if log.read(1) is None:
         try:

@@ -21,9 +21,10 @@ STALE_HEARTBEAT_TIMEOUTS = 10
 class StoreAccess:
     """Runs small store requests in threads. Of each kind of overwrite, only the latest runs."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, identity: dict[str, str]) -> None:
         self.log = CommitLog(context.store)
         self._context = context
+        self._identity = identity
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._next_writes: dict[str, Callable[[], None] | None] = {}
         self._seen_heartbeats: dict[str, tuple[int, float]] = {}
@@ -76,6 +77,9 @@ class StoreAccess:
         tail = self.log.read_tail()
         if tail is None:
             raise ConfigurationError("the job was deleted from the store")
+        # A node finds its coordinator, or the slot to campaign for, only through a survey.
+        if tail.identity not in (None, self._identity):
+            raise ConfigurationError("the job was started again with a different program")
         return events.Surveyed(survey.survey_id, tail, found, tuple(stored))
 
     def _delete_stale_heartbeats(self) -> None:

@@ -86,6 +86,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         output: The output directories as they were when every rank had exited.
         observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
         run_index: How often the job was resumed after an outcome.
+        identity: Replaces that of record 0, if the program was corrected before it saved a step.
     """
 
     index: int
@@ -101,6 +102,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     observed_seconds: float = 0.0
     sudden_loss_count: int = 0
     run_index: int = 0
+    identity: dict[str, str] | None = None
 
     @property
     def ballot(self) -> Ballot:
@@ -162,6 +164,10 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         """Return the next record, which tells every node to exit."""
         kind: RecordKind = "finish" if outcome.state == "finished" else "stop"
         return replace(self._create_next(kind), outcome=outcome)
+
+    def with_identity(self, identity: dict[str, str]) -> "Record":
+        """Return the next record, which keeps this one's outcome and names another program."""
+        return replace(self._create_next("stop"), identity=identity)
 
     def _create_next(self, kind: RecordKind, checkpoint_id: str | None = None) -> "Record":
         return replace(self, index=self.index + 1, kind=kind, checkpoint_id=checkpoint_id, job=None)

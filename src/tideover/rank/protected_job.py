@@ -138,7 +138,7 @@ class ProtectedJob(Job):
             raise ProgramError(
                 f"step_count is {step_count}, but the checkpoint from --restart-from is at step "
                 f"{imported_step}. step_count includes the steps of the source job: raise it, and "
-                "start again with --fresh"
+                "run the command again"
             )
 
     def _check_imported_step(self) -> None:

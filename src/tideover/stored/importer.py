@@ -49,6 +49,7 @@ class CheckpointImport:
         lease_seconds: A group is taken over when its lease has not changed for this long. 0 is
             for the only process that imports.
         report_progress: Receives the number of groups that are complete.
+        check_interruption: Called often, in any thread. Its exception ends the import.
     """
 
     def __init__(
@@ -58,12 +59,14 @@ class CheckpointImport:
         job: JobDescription,
         lease_seconds: float,
         report_progress: Callable[[int], None],
+        check_interruption: Callable[[], None],
     ) -> None:
         self._source = source
         self._store = store
         self._job = job
         self._lease_seconds = lease_seconds
         self._report_progress = report_progress
+        self._check_interruption = check_interruption
         self._checkpoints = CheckpointStore(store, job.job_id)
         # Below every coordinator's ids, and different for each checkpoint of a running source.
         counter = xxhash.xxh3_64_intdigest(source.commit.checkpoint_id.encode()) >> 16
@@ -98,6 +101,7 @@ class CheckpointImport:
         key, value = self._get_lease_key(task), secrets.token_hex().encode()
         held_value, renewed_at = self._store.create(key, value), time.monotonic()
         while not is_done():
+            self._check_interruption()
             if held_value == value:
                 return True
             current_value = self._store.get(key)
@@ -216,5 +220,6 @@ class CheckpointImport:
         )
 
     def _check_cancellation(self, byte_count: int = 0) -> None:
+        self._check_interruption()
         if self._is_cancelled.is_set():
             raise CancelledImportError
