@@ -17,6 +17,7 @@ from tideover.node.settings import ProvisioningSettings
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.status import JobStatus, NodeStatus
 from tideover.store.location import open_store
+from tideover.store.rank_logs import RankLogReader
 
 PARAMETERS = Parameters(group_count=2, group_size=1)
 PROVISIONING = ProvisioningSettings(
@@ -180,6 +181,15 @@ def test_two_coordinators_request_each_machine_once(tmp_path):
     names = (tmp_path / "requests").read_text().split()
     assert len(names) == 2
     assert sorted(names) == sorted(LedgerStore(store, "id").read()[1].machines)
+
+
+def test_failure_of_the_final_release_is_logged(tmp_path, monkeypatch):
+    monkeypatch.setattr("tideover.node.provisioning.provisioner.FINAL_RELEASE_ATTEMPT_COUNT", 1)
+    store = open_store(str(tmp_path), "job", create=True)
+    provisioning = replace(PROVISIONING, release_command=("false",))
+    Provisioner(provisioning, SETTINGS, store, "id")._release({"m0"})
+    [marker] = RankLogReader(store, "id", (), 0.0).read_new_records()
+    assert marker.text == "--release-command failed for m0: exit code 1"
 
 
 def test_command_gets_variables_but_no_token(monkeypatch, capfd):

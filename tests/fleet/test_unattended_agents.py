@@ -99,7 +99,7 @@ def test_only_a_new_run_id_resumes_a_stopped_job(job):
     gated.assert_no_step_repeated(job, 1)
 
 
-def test_status_says_why_a_job_does_not_start(job):
+def test_status_and_logs_say_why_a_job_does_not_start(job):
     commands = ["--request-command", "false", "--release-command", "true"]
     job.start_agent(*commands, "--nodes", 3, "--failure-timeout", "1s", gated.VARIED_MODEL)
 
@@ -110,6 +110,13 @@ def test_status_says_why_a_job_does_not_start(job):
 
     job.wait_for_status(lambda status: status.last_problem)
     wait_until(has_reasons, "the node count and the failed request")
+
+    def has_logged_failure():
+        command = job.start_command("logs")
+        assert command.wait() == 0
+        return "[tideover] --request-command failed" in command.stdout
+
+    wait_until(has_logged_failure, "the failed request in the logs")
 
 
 def test_late_node_does_not_repeat_a_failed_job(job):

@@ -41,11 +41,13 @@ class LogRecorder:
         self._add(ErrorText(time.time(), text.rank, text.text))
 
     def handle_entry(self, entry: history.AnyEntry) -> None:
-        """Mark a rollback or the end of the job."""
+        """Mark a rollback, a provisioning failure or the end of the job."""
         text = None
         match entry:
             case history.RecoveryFinished() if entry.kind != "pause":
                 text = describe_entry(entry)
+            case history.Problem(is_provisioning=True):
+                text = entry.message
             case history.JobEnded(outcome):
                 text = ": ".join(filter(None, [f"the job {outcome.state}", outcome.message]))
         if text:

@@ -1,6 +1,7 @@
 """Applies the provisioning policy on the coordinator, and releases all machines at the end."""
 
 import asyncio
+import contextlib
 import secrets
 import sys
 import time
@@ -19,6 +20,7 @@ from tideover.protocol.status import JobStatus
 from tideover.store import heartbeats
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
+from tideover.store.rank_logs import Marker, RankLogWriter
 
 MAX_CONCURRENT_COMMANDS = 32
 FINAL_RELEASE_ATTEMPT_COUNT = 3
@@ -35,6 +37,7 @@ class Provisioner:
     ) -> None:
         self._provisioning, self._settings, self._store = provisioning, settings, store
         self._policy = Policy(provisioning, settings.parameters)
+        self._logs = RankLogWriter(store, job_id)
         self._ledger_store = LedgerStore(store, job_id)
         self._current: tuple[int, Ledger] | None = None
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS)
@@ -76,14 +79,14 @@ class Provisioner:
         for result in results:
             del self._commands[result.name]
             if result.error:
-                context.record(history.Problem(message=result.error))
+                context.record(history.Problem(result.error, is_provisioning=True))
         for name, machine in ledger.machines.items():
             if name not in previous.machines:
                 self._start_command("fallback" if machine.is_fallback else "request", name)
             elif machine.state == "releasing" and machine.since <= now:
                 if self._policy.is_overdue(previous.machines[name], now):
                     message = f"{name} did not join within --boot-timeout, and is released"
-                    context.record(history.Problem(message=message))
+                    context.record(history.Problem(message, is_provisioning=True))
                 if name not in self._commands:
                     self._start_command("release", name)
 
@@ -104,6 +107,8 @@ class Provisioner:
     def _release(self, names: set[str]) -> None:
         with ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS) as executor:
             results = list(executor.map(self._release_with_retries, names))
+        with contextlib.suppress(StoreError):  # The failures are on standard error too.
+            self._logs.flush()
         released = {result.name for result in results if not result.error}
         while released:
             version, ledger = self._ledger_store.read()
@@ -118,6 +123,7 @@ class Provisioner:
             if not result.error:
                 break
             print(f"tideover: {result.error}", file=sys.stderr)
+            self._logs.add(Marker(time.time(), result.error))
         return result
 
     def _list_cut_off_names(self, ledger: Ledger) -> set[str]:
