@@ -4,6 +4,8 @@ import pytest
 
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import Command, wait_until
+from tideover.analysis.event_index import EventIndex
+from tideover.analysis.report.nodes import list_nodes
 
 ARGUMENTS = [
     *("--nodes", 2),
@@ -13,8 +15,8 @@ ARGUMENTS = [
 ]
 
 
-def serve_store(job):
-    arguments = ["store", "serve", job.store_path, "--listen", "127.0.0.1:0"]
+def serve_store(job, *options):
+    arguments = ["store", "serve", job.store_path, "--listen", "127.0.0.1:0", *options]
     server = Command(job.directory, "server", arguments, job.environment)
     job.commands.append(server)
     wait_until(lambda: server.stdout.endswith("\n"), "the server's URL")
@@ -62,6 +64,7 @@ def test_agent_with_a_wrong_token_or_program_is_refused(job):
     job.check_history()
     gated.assert_stencil_result(job, 2, "".join(agent.stdout for agent in agents))
     gated.assert_no_step_repeated(job, 2)
+    assert len(list_nodes(EventIndex(job.read_events()))) == 2
 
 
 def test_new_agents_resume_after_the_loss_of_every_node(job):

@@ -15,7 +15,9 @@ from tideover.protocol.history import (
     NodeExited,
     NodeJoined,
     NodeLost,
+    NodeStarted,
     NoticeReceived,
+    Problem,
 )
 
 
@@ -28,7 +30,7 @@ class Lifetime(NamedTuple):
 
 
 def estimate_lifetimes(index: EventIndex) -> dict[str, Lifetime]:
-    """Return the lifetime of each node that started or joined, by node id."""
+    """Return the lifetime of each node that took part in the job, by node id."""
     joins = group_by(index.select(NodeJoined), lambda entry: entry.member_id)
     losses = group_by(index.select(NodeLost), lambda entry: entry.member_id)
     election_times = [entry.time for entry in index.select(CoordinatorStarted)]
@@ -37,7 +39,11 @@ def estimate_lifetimes(index: EventIndex) -> dict[str, Lifetime]:
         item.node_id: item.time + item.notice_seconds for item in index.select(NoticeReceived)
     }
     starts = {node_id: entries[0].time for node_id, entries in joins.items()}
-    starts |= {node_id: start for node_id, (start, _) in index.lifetimes.items()}
+    # A refused agent records only its start and problems. A member's join can be missing.
+    member_ids = joins.keys() | {
+        entry.node_id for entry in index.entries if type(entry) not in (NodeStarted, Problem)
+    }
+    starts |= {key: start for key, (start, _) in index.lifetimes.items() if key in member_ids}
     lifetimes = {}
     for node_id, start in starts.items():
         if node_id in index.end_times:
