@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 from typer.testing import CliRunner
@@ -74,6 +75,8 @@ def test_ranks_that_do_not_use_pmi_are_refused(job):
     ("arguments", "expected"),
     [
         (["/bin/true"], "run it with --exec"),
+        ([sys.executable, "model.py"], "omit python"),
+        (["mpiexec", "-n", "2", "python", "model.py"], "omit mpiexec"),
         (["--restart-hook", "true", "model.py"], "--restart-hook needs --exec"),
         (["--exec", "missing"], "missing was not found"),
         (["--exec", "notes"], "notes is not an executable file"),

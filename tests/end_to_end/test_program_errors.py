@@ -75,6 +75,15 @@ FAULTY_STEPS = {
 FAULTY_PROGRAMS = {
     "no job.run": ("", ["without calling job.run"]),
     "exception in set-up": ("import absent_module", ["in set-up", "absent_module"]),
+    "open file outside the output directory": (
+        "log = open('run.log', 'w'); job.run(lambda state, step: None, state, 2)",
+        ["in set-up", "'run.log' is open for writing outside job.output_directory"],
+    ),
+    "steps append to a file that set-up creates outside the output directory": (
+        "open('energy.csv', 'w').close(); "
+        "job.run(lambda state, step: open('energy.csv', 'a').close(), state, 2)",
+        ["in step 0", "set-up creates 'energy.csv' outside job.output_directory"],
+    ),
     "exit after job.run": (
         "job.run(lambda state, step: None, state, 2); sys.exit(3 * rank)",
         ["rank 1", "after job.run", "sys.exit(3)"],
@@ -227,6 +236,35 @@ def test_program_edited_while_it_runs_is_never_mixed_in(job, fault):
     job.finish()
     assert job.launcher.stdout.split() == [str(2 * gated.read_step_count(job))] * 2
     assert min(entry.step for entry in job.read_events(history.Loaded)) >= status.committed_step
+
+
+def test_parameter_file_edited_while_it_runs_is_never_mixed_in(job):
+    source = """
+    from gate import run_until_gate
+    increment = comm.bcast(int(np.loadtxt("increment.txt")) if rank == 0 else None)
+    def advance(state, step):
+        state["total"] += comm.allreduce(increment)
+    run_until_gate(job, advance, state)
+    print(state["total"])
+    """
+    path = job.directory / "increment.txt"
+    path.write_text("1")
+    arguments = [*gated.FREQUENT_CHECKPOINTS, write_program(job, source)]
+    gated.start_gated(job, 2, 1, "--spares", 0, *arguments)
+    status = gated.wait_for_progress(job, spare_count=0)
+
+    path.write_text("2")
+    gated.kill(gated.find_node(status, 0))
+    expected = ["'increment.txt', which the set-up of rank 0 reads, has changed"]
+    assert_failure(job, expected)
+    gated.start_gated(job, 2, 1, "--spares", 0, *arguments)
+    assert_failure(job, expected)
+
+    path.write_text("1")
+    gated.open_gate(job)
+    gated.start_gated(job, 2, 1, "--spares", 0, *arguments)
+    job.finish()
+    assert job.launcher.stdout.split() == [str(2 * gated.read_step_count(job))] * 2
 
 
 def test_state_that_does_not_fit_is_refused_with_the_numbers(job):

@@ -7,6 +7,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import xarray
+
 from tests.end_to_end.harness import TIMEOUT_SECONDS, Command, read_files
 from tideover.cli.options import JobOptions
 from tideover.cli.verify import create_runner
@@ -28,7 +30,7 @@ def apply_diff(source, diff):
     return source
 
 
-RING, OSCILLATORS = (
+RING, OSCILLATORS, HISTORY = (
     (source, apply_diff(source, diff))
     for source, diff in zip(list_blocks("python"), list_blocks("diff"), strict=True)
 )
@@ -46,7 +48,7 @@ def count_changed_lines(before, after):
 
 def run_mpiexec(directory, source, *arguments):
     """Return the output files and the printed text of two ranks."""
-    directory.mkdir()
+    (directory / "output").mkdir(parents=True)
     (directory / "program.py").write_text(source)
     mpiexec = Path(sys.executable).with_name("mpiexec")
     process = subprocess.run(
@@ -72,6 +74,7 @@ def test_ports_change_at_most_ten_lines():
     assert f"## 2. The port: {count_changed_lines(*RING)} changed lines" in GUIDE
     assert count_changed_lines(*RING) <= 10
     assert count_changed_lines(*OSCILLATORS) <= 10
+    assert count_changed_lines(*HISTORY) <= 10
 
 
 def test_ported_ring_equals_the_original_and_can_be_extended(job):
@@ -109,3 +112,17 @@ def test_ported_class_equals_the_original_through_faults(job, monkeypatch):
     record = create_runner(options, job.directory, IgnoredNames(())).run_with_faults(step_count)
     assert (len(record.faults), record.schedule_problem, record.is_truncated) == (3, None, False)
     assert record.lines == {(0, step_count): [expected.strip().encode()]}
+
+
+def test_ported_history_file_equals_the_original_and_is_safe(job):
+    before, after = HISTORY
+    (job.directory / "history.py").write_text(after)
+    run_mpiexec(job.directory / "before", before)
+    run_mpiexec(job.directory / "after", after)
+    expected, actual = (
+        xarray.load_dataset(job.directory / name / "output/history.nc")
+        for name in ("before", "after")
+    )
+    assert expected["u"].shape == (20, 16)
+    assert actual.identical(expected)
+    assert run_tideover(job, "verify", "history.py").startswith("SAFE: in each of 40 steps")

@@ -30,7 +30,13 @@ def check_script_options(options: JobOptions) -> None:
     }
     if names := [name for name, value in values.items() if value is not None]:
         raise ConfigurationError(f"{names[0]} needs --exec")
-    target = options.command[0]
+    target, *arguments = options.command
+    name = os.path.basename(target)
+    if not options.is_module and (name in _LAUNCHERS or is_python_command(target, arguments)):
+        raise ConfigurationError(
+            f"omit {name}: give tideover the script itself, and set the number of ranks with "
+            "--nodes and --ranks-per-node"
+        )
     if not options.is_module and _read_start(target).startswith(_ELF_MAGIC):
         raise ConfigurationError(f"{target} is a compiled program; run it with --exec {target}")
 

@@ -39,6 +39,27 @@ def get_descriptor(stream: Any) -> int | None:
         return None
 
 
+def list_writable_files(prefix: str) -> list[WritableFile]:
+    """Return this process's writable descriptors whose path has `prefix`, which is removed."""
+    files = []
+    for name in os.listdir("/proc/self/fd"):
+        try:
+            target = os.readlink(f"/proc/self/fd/{name}")
+            if not target.startswith(prefix):
+                continue
+            flags = fcntl.fcntl(int(name), fcntl.F_GETFL)
+            status = os.fstat(int(name))
+        except OSError:  # Closed since the listing, like the listing's own descriptor.
+            continue
+        if flags & os.O_ACCMODE != os.O_RDONLY:
+            is_deleted = status.st_nlink == 0
+            path = target.removeprefix(prefix)
+            path = path.removesuffix(" (deleted)") if is_deleted else path
+            is_append = bool(flags & os.O_APPEND)
+            files.append(WritableFile(int(name), status.st_ino, path, is_append, is_deleted))
+    return files
+
+
 class OpenFileTracker:
     """Tracks the writable descriptors below `root`, which must contain no symbolic link."""
 
@@ -52,7 +73,7 @@ class OpenFileTracker:
 
     def flush_files(self) -> list[WritableFile]:
         """Flush the Python and C buffers of the writable files, and return those files."""
-        files = self._list_writable_files()
+        files = list_writable_files(self._prefix)
         if not files:
             return files
         streams = [reference() for reference in self._streams]
@@ -86,32 +107,14 @@ class OpenFileTracker:
             elif not file.is_append or file.descriptor in self._compressed_descriptors:
                 raise ProgramError(
                     f"output file {file.path!r} is open for writing at a step boundary; close it "
-                    "within the step (only an uncompressed log in append mode may stay open)"
+                    "before job.run or within the step, and open it again for each write. Only "
+                    "an uncompressed log that was opened in mode 'a' may stay open"
                 )
         if path := self._find_writable_mapping():
             raise ProgramError(
                 f"output file {path!r} has a shared writable memory mapping at a step boundary; "
                 "unmap it within the step"
             )
-
-    def _list_writable_files(self) -> list[WritableFile]:
-        files = []
-        for name in os.listdir("/proc/self/fd"):
-            try:
-                target = os.readlink(f"/proc/self/fd/{name}")
-                if not target.startswith(self._prefix):
-                    continue
-                flags = fcntl.fcntl(int(name), fcntl.F_GETFL)
-                status = os.fstat(int(name))
-            except OSError:  # Closed since the listing, like the listing's own descriptor.
-                continue
-            if flags & os.O_ACCMODE != os.O_RDONLY:
-                is_deleted = status.st_nlink == 0
-                path = target.removeprefix(self._prefix)
-                path = path.removesuffix(" (deleted)") if is_deleted else path
-                is_append = bool(flags & os.O_APPEND)
-                files.append(WritableFile(int(name), status.st_ino, path, is_append, is_deleted))
-        return files
 
     def _find_streams(self, files: list[WritableFile]) -> list[Any]:
         descriptors = {file.descriptor for file in files}

@@ -58,7 +58,8 @@ class Job:
         """Call `advance(state, step)` for steps 0 to `step_count - 1`, or until `until(state)`.
 
         Every rank calls this once, and all must end at the same step. `until` is evaluated before
-        each step and must not communicate. On return `state` is final and committed.
+        each step and must not communicate. `advance` changes `state` in place. On return `state`
+        is final and committed.
         """
         if self._has_run:
             raise ProgramError("job.run was called twice; call it once, with all steps")
@@ -79,7 +80,7 @@ class Job:
         def advance_and_verify(state: State, step: int) -> None:
             self._running_step = step
             try:
-                advance(state, step)
+                _check_step_result(advance(state, step), state)
                 self._overwrite_check.verify()
             finally:
                 self._running_step = None
@@ -101,6 +102,23 @@ class Job:
         while not is_ended(step):
             advance(state, step)
             step += 1
+
+
+def _check_step_result(result: object, state: object) -> None:
+    """Refuse a step in the functional style, whose results would be dropped."""
+    if result is None or result is state:
+        return
+    if isinstance(result, dict) and isinstance(state, dict):
+        is_new_state = result.keys() >= state.keys() and any(
+            result[key] is not value for key, value in state.items()
+        )
+    else:
+        is_new_state = type(result) is type(state)
+    if is_new_state:
+        raise ProgramError(
+            "advance returned a new state, but job.run does not use its return value. Change "
+            "state in place, for example with state.update(...)"
+        )
 
 
 _current_job: Job | None = None

@@ -21,6 +21,7 @@ from tideover.rank.global_generators import seed_default_generators
 from tideover.rank.job import set_current_job
 from tideover.rank.messages import RankSpecification
 from tideover.rank.protected_job import ProtectedJob
+from tideover.rank.setup_files import SetupFiles
 from tideover.rank.shared_words import SharedWords
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.stepper import Stepper
@@ -48,7 +49,9 @@ def run_rank(
     rank_words = words.ranks[specification.rank % specification.group_size]
     marker = StepMarker(stdout_descriptor)
     link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output, marker)
-    stepper = Stepper(specification, link, output, marker)
+    script_directories = [] if is_module else [os.path.dirname(target)]
+    setup_files = SetupFiles([*script_directories, *arguments], output.path)
+    stepper = Stepper(specification, link, output, marker, setup_files)
     job = _get_job_class()(link, stepper, words.limit)
     set_current_job(job)
     atexit.register(_flush_sends, link)
@@ -57,9 +60,13 @@ def run_rank(
     atexit.register(_release_globals, main_module)
     try:
         job.start_setup(log_descriptor)
+        setup_files.start_recording()
         _run_program(main_module, target, is_module, arguments)
         if not job.has_returned:
-            raise ProgramError("the program ended without calling job.run")
+            raise ProgramError(
+                "the program ended without calling job.run. Every rank must pass the body of its "
+                "time loop to tideover.init().run(advance, state, step_count); see docs/porting.md"
+            )
     except BaseException as error:
         job.fail(error)
     # Finalise the interpreter here, so that open files are flushed as at any exit. Returning

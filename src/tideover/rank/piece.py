@@ -27,10 +27,14 @@ class PieceLabel(msgspec.Struct, frozen=True):
 
 
 class FirstStep(msgspec.Struct, frozen=True):
-    """Digests of the state and messages that a process's step 0 had, and of the state it left."""
+    """Digests of the state and messages that a process's step 0 had, and of the state it left.
+
+    `file_digests` has the files that its set-up read; see `setup_files`.
+    """
 
     input_digest: str
     result_digest: str
+    file_digests: dict[str, str] = {}
 
 
 class PieceHeader(msgspec.Struct, frozen=True):

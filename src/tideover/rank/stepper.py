@@ -22,6 +22,7 @@ from tideover.rank.global_generators import (
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
+from tideover.rank.setup_files import SetupFiles
 from tideover.rank.shared_words import LOG_BYTES, STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state import (
@@ -49,11 +50,13 @@ class Stepper:
         link: AgentLink,
         output: OutputDirectory,
         marker: StepMarker,
+        setup_files: SetupFiles,
     ) -> None:
         self.step = SETUP_STEP
         self.specification = specification
         self.output = output
         self.marker = marker
+        self._setup_files = setup_files
         self._link = link
         self._endpoint = link.endpoint
         self._words = link.words
@@ -66,6 +69,7 @@ class Stepper:
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
         self._advance, self._state = advance, state
+        self._setup_files.finish_setup()
         self._end_step()
         record_origins(state, self._origins)
 
@@ -85,7 +89,9 @@ class Stepper:
         record_origins(self._state, self._origins)
         self._signatures = encode_signatures(self._origins)
         if log.hasher is not None:
-            self._first_step = FirstStep(log.hasher.hexdigest(), self.compute_digest())
+            self._first_step = FirstStep(
+                log.hasher.hexdigest(), self.compute_digest(), self._setup_files.input_digests
+            )
 
     def run_step(self) -> None:
         """Run one step. A load request ends it early, and the state is then invalid."""
@@ -160,9 +166,19 @@ class Stepper:
 
     def _compare_first_step(self, original: FirstStep | None) -> None:
         own = self._first_step
-        if not self.specification.is_divergence_fatal:
+        if not (own and original and self.specification.is_divergence_fatal):
             return
-        if own and original and own.input_digest == original.input_digest and own != original:
+        for name, digest in own.file_digests.items():
+            if original.file_digests.get(name, digest) != digest:
+                raise DivergenceError(
+                    f"{name!r}, which the set-up of rank {self.specification.rank} reads, has "
+                    "changed since the job started. Undo the change to resume the job, discard "
+                    "the job with --fresh, or continue in a new --job with --restart-from"
+                )
+        if (
+            own.input_digest == original.input_digest
+            and own.result_digest != original.result_digest
+        ):
             raise DivergenceError(
                 f"rank {self.specification.rank} computed a different state in step 0 when another "
                 "process repeated it from the same state and messages. Either the step uses a "

@@ -65,7 +65,10 @@ class RestorePoint:
         size = context.parameters.group_size
         lost_part = "its output files"
         if missing_groups:
-            ranges = [f"{group * size}-{(group + 1) * size - 1}" for group in missing_groups]
+            ranges = [
+                f"{group * size}-{(group + 1) * size - 1}" if size > 1 else str(group)
+                for group in missing_groups
+            ]
             lost_part = f"ranks {', '.join(ranges[:8])}{', ...' if ranges[8:] else ''}"
         fallback = record.newest_commit
         context.report_problem(
