@@ -7,10 +7,16 @@ from tideover.protocol import events, history
 LOSSLESS_KINDS = ("drain", "cancelled_drain", "save_request", "capacity_outage", "store_outage")
 
 
+def _has_left(host):
+    return not host.is_alive or host.machine.agent.directive.is_dismissed
+
+
 class FaultInjector:
     """`quiet_time` is when the last fault that has fired so far ends.
 
     `saves` has the time and the step of each fulfilled request for a checkpoint.
+    `are_spares_drained` is set if a job's only node is reclaimed during a store outage, when no
+    new node can join, and every spare has left after a drain. That reclaim may cost steps.
     """
 
     def __init__(self, world):
@@ -21,6 +27,9 @@ class FaultInjector:
         self._coordinator_id = None
         self.quiet_time = 0.0
         self.saves = []
+        self.are_spares_drained = False
+        self._drained_hosts = []
+        self._joined_ids = set()
         for fault in world.scenario.faults:
             if fault.time < 0:
                 world.call_later(1 + fault.time, self._arm, fault)
@@ -29,6 +38,8 @@ class FaultInjector:
         world = self._world
         if isinstance(entry, history.CoordinatorStarted):
             self._coordinator_id = entry.node_id
+        elif isinstance(entry, history.NodeJoined):
+            self._joined_ids.add(entry.member_id)
         elif isinstance(entry, history.Resumed) and not self._is_started:
             self._is_started = True
             for fault in world.scenario.faults:
@@ -89,6 +100,9 @@ class FaultInjector:
         self._inject_false_notice(hosts, duration)
         for host in hosts:
             self._world.call_later(duration, self._world.kill, host, self._world.draw_bool())
+        if self._world.store.outage_count and any(map(_has_left, self._drained_hosts)):
+            others = (self._world.hosts[node_id] for node_id in self._joined_ids)
+            self.are_spares_drained |= all(_has_left(host) for host in others if host not in hosts)
 
     def _inject_false_notice(self, hosts, duration):
         for host in hosts:
@@ -236,6 +250,7 @@ class FaultInjector:
             host.run(host.deliver, events.StopRequested())
 
     def _inject_drain(self, hosts, duration):
+        self._drained_hosts += hosts
         for host in hosts:
             host.is_warned = True
             host.run(host.deliver, events.DrainRequested())

@@ -160,13 +160,8 @@ def generate_scenario(seed):
         outage = Fault(0, "capacity_outage", duration=generator.choice([0, 8, 60]))
         return replace(scenario, faults=(outage, *operations), forbidden_counts=LOSS_COUNTS)
     if scenario.forbidden_counts and scenario.faults[0].kind == "store_outage":
-        # Without the store only a ready spare prevents a loss, and drains use spares up. With
-        # one group, a wide drain can remove every spare before the reclaim.
-        if scenario.group_count == 1:
-            operations = tuple(
-                replace(item, selector="random") if item.selector in WIDE_SELECTORS else item
-                for item in operations
-            )
+        # Without the store only a ready spare prevents a loss, and drains use spares up. A wide
+        # one can still take them all: see `FaultInjector.are_spares_drained`.
         drain_count = sum(item.kind != "save_request" for item in operations)
         spare_count = scenario.spare_count + drain_count * scenario.group_count
         scenario = replace(scenario, spare_count=spare_count)

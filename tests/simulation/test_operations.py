@@ -69,6 +69,21 @@ def test_drain_of_the_coordinator_does_not_turn_a_pause_into_a_rollback():
     run_scenario(generate_scenario(25864))
 
 
+@pytest.mark.parametrize(("selector", "is_exempt"), [("all", True), ("coordinator", False)])
+def test_reclaim_in_a_store_outage_costs_steps_only_if_drains_took_every_spare(selector, is_exempt):
+    for world in run_seeds(
+        Fault(0, "capacity_outage", duration=40),
+        Fault(1, "drain", selector),
+        Fault(8, "store_outage", duration=15),
+        Fault(9, "reclaim", "coordinator", 12),
+        group_count=1,
+        spare_count=2,
+        step_count=80,
+        forbidden_counts=LOSS_COUNTS,
+    ):
+        assert world.are_spares_drained == is_exempt
+
+
 def test_drain_does_not_wait_for_ever_for_a_slow_shadow():
     for world in run_seeds(
         Fault(8, "drain", "follower"),

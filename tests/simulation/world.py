@@ -38,6 +38,10 @@ class World(Scheduler):
         self._injector = FaultInjector(self)
         self._start_cluster()
 
+    @property
+    def are_spares_drained(self):
+        return self._injector.are_spares_drained
+
     def run(self):
         """Run until the job has finished and every agent has exited."""
         run_seconds = 3 * self.scenario.step_count * self.scenario.step_seconds
