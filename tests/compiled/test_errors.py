@@ -61,6 +61,17 @@ def test_model_whose_restart_loses_data_is_refused(job, hook, expected):
     assert expected in launcher.stderr
 
 
+def test_filter_between_the_model_and_its_marker_is_refused(job):
+    *options, executable = builds.C_MODEL.build(job.directory, has_client=False)
+    script = job.directory / "model"
+    script.write_text(f"#!/bin/sh\n{executable} 2 5 | cat\n")
+    script.chmod(0o755)
+
+    message = run_failing_job(job, *options, script)
+
+    assert "standard output is redirected to pipe" in message
+
+
 def test_ranks_that_do_not_use_pmi_are_refused(job):
     script = job.directory / "model"
     script.write_text("#!/bin/sh\necho step 1\n")

@@ -3,7 +3,7 @@
 ! Every rank calls the same procedures with the same steps, from one thread. Without tideover they
 ! do nothing. rank/compiled/client_channel.py describes the messages.
 module tideover
-  use, intrinsic :: iso_c_binding, only: c_char, c_int, c_size_t
+  use, intrinsic :: iso_c_binding, only: c_char, c_int, c_null_ptr, c_ptr, c_size_t
   use, intrinsic :: iso_fortran_env, only: int32, int64, output_unit
   implicit none
   private
@@ -27,6 +27,10 @@ module tideover
       integer(c_int), value :: descriptor
       character(kind=c_char), intent(out) :: bytes(*)
       integer(c_size_t), value :: byte_count
+    end function
+    integer(c_int) function flush_c_streams(stream) bind(c, name="fflush")
+      import
+      type(c_ptr), value :: stream
     end function
   end interface
 
@@ -54,11 +58,12 @@ contains
     begin_checkpoint_64 = call_driver(trim(request), directory)
   end function
 
-  ! Call when the restart files are complete. Flushes the units of the files that are open for writing.
+  ! Call when the restart files are complete. Flushes the open files' units, and all stdio streams.
   subroutine tideover_end_checkpoint()
     character(4096) :: path
     integer :: unit
     logical :: is_opened
+    if (flush_c_streams(c_null_ptr) /= 0) error stop "tideover: fflush failed at a checkpoint"
     do while (call_driver("end", path))
       inquire (file=trim(path), opened=is_opened, number=unit)
       if (is_opened) flush (unit)

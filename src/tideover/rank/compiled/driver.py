@@ -25,7 +25,7 @@ from tideover.rank import messages
 from tideover.rank.agent_link import Rollback
 from tideover.rank.compiled.client_channel import ClientModel
 from tideover.rank.compiled.environment import create_model_environment
-from tideover.rank.compiled.history_files import FileTail, check_tails, read_tails
+from tideover.rank.compiled.history_files import FileTail, HistoryMonitor
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.marker_pipe import MarkerModel
 from tideover.rank.compiled.memory_directory import mount_memory_directory
@@ -88,7 +88,7 @@ class Driver:
         self._model: ModelProcess | None = None
         self._step = 0
         self._is_beginning, self._is_final, self._is_written = True, False, True
-        self._tails: tuple[FileTail, ...] = ()
+        self._history = self._create_history_monitor(())
         self._passed_limit = NO_LIMIT
         self._write_seconds = 0.0
         if specification.replay_bytes is None:
@@ -177,6 +177,9 @@ class Driver:
         self._check_step(boundary, is_first)
         if is_first:
             self._check_history_files()
+        if self._is_beginning and not self._settings.shared_directory:
+            # The first checkpoint then already shows which files grow.
+            self._record_history_files(boundary.step)
         self._marker.end_step(step)
         self._words[STEP] = self._step = boundary.step
         self._is_beginning, self._is_final, self._is_written = False, boundary.is_final, False
@@ -233,8 +236,21 @@ class Driver:
         self._run_directory.finish()
 
     def _check_history_files(self) -> None:
-        if self._specification.is_divergence_fatal:
-            check_tails(self._link.output.path, self._tails)
+        self._history.check_restart(self._link.output.path)
+
+    def _record_history_files(self, step: int) -> None:
+        root = self._link.output.path
+        open_paths = self._model.list_writable_files([root]) if self._model else ()
+        self._history.record_tails(
+            root, open_paths, self._run_directory.list_unpublished_paths(step)
+        )
+
+    def _create_history_monitor(self, tails: Sequence[FileTail]) -> HistoryMonitor:
+        return HistoryMonitor(
+            tails,
+            is_shared=self._settings.shared_directory is not None,
+            is_fatal=self._specification.is_divergence_fatal,
+        )
 
     def _release_or_launch(self) -> ModelProcess:
         link, model = self._link, self._model
@@ -272,10 +288,7 @@ class Driver:
                     "see --restart-directory and --work-directory"
                 )
         self._run_directory.synchronize(f"written-{self._step}")
-        root = self._link.output.path
-        self._tails = read_tails(
-            root, self._model.list_writable_files([root]) if self._model else ()
-        )
+        self._record_history_files(self._step)
         self._is_written, self._write_seconds = True, time.monotonic() - start_time
 
     def _capture(self, request: messages.CaptureRequest, buffer: memoryview) -> None:
@@ -312,9 +325,8 @@ class Driver:
         specification, root = self._specification, self._restart_directory
         run_files, output = self._run_directory.snapshot(self._step, self._is_beginning)
         files = (*describe_files("restart", root, list_tree(root)), *run_files)
-        restart_paths = {file.path for file in run_files}
-        self._tails = tuple(tail for tail in self._tails if tail.path not in restart_paths)
-        index = RestartIndex(self._is_beginning, self._is_final, files, self._tails)
+        tails = tuple(self._history.tails.values())
+        index = RestartIndex(self._is_beginning, self._is_final, files, tails)
         return PieceWriter(
             PieceLabel(specification.job_id, checkpoint_id, specification.rank),
             self._step,
@@ -345,7 +357,7 @@ class Driver:
             return
         index = extract_files(piece.state, self._get_roots())
         self._is_beginning, self._is_final = index.is_beginning, index.is_final
-        self._tails = index.tails
+        self._history = self._create_history_monitor(index.tails)
         self._words[STEP] = self._step = piece.header.step
         self._marker.restore_partial_line(piece.header.partial_line)
         link.send(messages.Loaded(self._step, interrupted_step))

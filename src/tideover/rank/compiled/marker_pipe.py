@@ -87,7 +87,19 @@ class MarkerModel(ModelProcess):
 
     def _adopt_mpi_process(self, pid: int) -> None:
         super()._adopt_mpi_process(pid)
+        self._check_output_is_direct(pid)
         signal_on_activity(self._pipe, pid, signal.SIGSTOP)
+
+    def _check_output_is_direct(self, pid: int) -> None:
+        """Through a filter, a marker would arrive when the model has already gone on."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            path = f"/proc/{pid}/fd/{STDOUT_DESCRIPTOR}"
+            if not os.path.samestat(os.stat(path), os.fstat(self._pipe)):
+                raise ProgramError(
+                    f"the model's standard output is redirected to {os.readlink(path)}, so the "
+                    "model cannot be stopped at its --restart-marker; remove the redirection or "
+                    "the filter, such as `| tee`. `tideover logs` keeps the printed lines"
+                )
 
     def _read_lines(self) -> None:
         if self.mpi_pid is not None:

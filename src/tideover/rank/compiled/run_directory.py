@@ -37,6 +37,7 @@ class RunDirectory:
         self._settings = settings
         self._link = link
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
+        self._linked_input_versions: dict[Path, tuple[int, int]] = {}
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         """Add the inputs and run the hook. Return the model's working directory."""
@@ -46,10 +47,12 @@ class RunDirectory:
         for path in map(Path, self._settings.input_files):
             if path.name in saved_paths:
                 continue
-            if path.stat().st_size <= MAX_COPIED_INPUT_BYTES:
+            is_restart_file = _matches_any(path.name, self._list_patterns(restart_step or 0))
+            if is_restart_file or path.stat().st_size <= MAX_COPIED_INPUT_BYTES:
                 shutil.copy(path, root)
             else:
                 (root / path.name).symlink_to(path)
+                self._linked_input_versions.setdefault(path, _read_version(path))
         if restart_step is not None and self._settings.restart_hook:
             self._run_hook(restart_step, environment)
         self._temporary_signatures = {
@@ -70,13 +73,13 @@ class RunDirectory:
         """Divide the files into restart state, which includes symbolic links, and output."""
         output = self._link.output
         tree = list_tree(output.path)
-        patterns = [fill_placeholders(item, step, self._rank) for item in self._list_patterns()]
+        patterns = self._list_patterns(step)
+        self._check_linked_inputs()
         temporary_paths = set(self._iterate_temporary_paths(tree))
         matching_paths = {
             path
             for path, status in tree.items()
-            if not stat.S_ISDIR(status.st_mode)
-            and any(fnmatch.fnmatchcase(path, pattern) for pattern in patterns)
+            if not stat.S_ISDIR(status.st_mode) and _matches_any(path, patterns)
         }
         if patterns and not (matching_paths or is_beginning or self._rank):
             raise ProgramError(
@@ -92,6 +95,12 @@ class RunDirectory:
         files = list(describe_files("run", output.path, restart_tree))
         return files, output.snapshot(temporary_paths | restart_tree.keys())
 
+    def list_unpublished_paths(self, step: int) -> set[str]:
+        """Return the temporary files and the restart files."""
+        tree, patterns = list_tree(self._link.output.path), self._list_patterns(step)
+        restart_paths = {path for path in tree if _matches_any(path, patterns)}
+        return restart_paths.union(self._iterate_temporary_paths(tree))
+
     def finish(self) -> None:
         """Leave only what is to be published, after the model has exited."""
         root = self._link.output.path
@@ -100,9 +109,22 @@ class RunDirectory:
             if stat.S_ISLNK(status.st_mode):
                 (root / path).unlink()
 
-    def _list_patterns(self) -> list[str]:
+    def _check_linked_inputs(self) -> None:
+        """A piece holds only the link, so a rollback could not undo a write through it."""
+        for path, version in self._linked_input_versions.items():
+            if _read_version(path) != version:
+                raise ProgramError(
+                    f"--input {path} was modified while the job ran. If the model writes to it, "
+                    f"add --restart-files {path.name} so that the model gets a copy"
+                )
+
+    def _list_patterns(self, step: int) -> list[str]:
         """A pattern that matches a directory covers the files below it."""
-        return [item + suffix for item in self._settings.restart_patterns for suffix in ("", "/*")]
+        return [
+            fill_placeholders(item, step, self._rank) + suffix
+            for item in self._settings.restart_patterns
+            for suffix in ("", "/*")
+        ]
 
     def _iterate_temporary_paths(self, tree: dict[str, os.stat_result]) -> Iterator[str]:
         for path, signature in self._temporary_signatures.items():
@@ -186,6 +208,15 @@ class SharedRunDirectory(RunDirectory):
             shutil.move(self._link.output.path, self._local_path)
             with contextlib.suppress(OSError):
                 self._parent.rmdir()
+
+
+def _matches_any(path: str, patterns: list[str]) -> bool:
+    return any(fnmatch.fnmatchcase(path, pattern) for pattern in patterns)
+
+
+def _read_version(path: Path) -> tuple[int, int]:
+    status = path.stat()
+    return status.st_size, status.st_mtime_ns
 
 
 def _get_signature(status: os.stat_result) -> tuple[int, ...]:

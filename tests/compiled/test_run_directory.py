@@ -1,0 +1,78 @@
+"""History files that a restart recreates, and inputs that the model overwrites."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tideover.errors import ProgramError
+from tideover.output.directory import OutputDirectory
+from tideover.rank.compiled.history_files import HistoryMonitor
+from tideover.rank.compiled.run_directory import MAX_COPIED_INPUT_BYTES, RunDirectory
+from tideover.rank.compiled.settings import ModelSettings
+
+
+def restart_with_text(path, checkpoint_texts, restarted_text, *, is_open=False):
+    """Return the monitor of a model that had each text at a checkpoint, and is then restarted."""
+    monitor = HistoryMonitor(is_shared=False, is_fatal=True)
+    for text in checkpoint_texts:
+        path.write_text(text)
+        monitor.record_tails(path.parent, [path] * is_open, ())
+    monitor = HistoryMonitor(monitor.tails.values(), is_shared=False, is_fatal=True)
+    path.write_text(restarted_text)
+    monitor.check_restart(path.parent)
+    return monitor
+
+
+@pytest.mark.parametrize(("texts", "is_open"), [(["1", "1 2", "1 2"], False), (["1"], True)])
+def test_recreated_history_file_is_refused_with_the_checkpoint_intact(tmp_path, texts, is_open):
+    with pytest.raises(ProgramError, match=r"overwrote 'history'.*checkpoint is intact"):
+        restart_with_text(tmp_path / "history", texts, "3", is_open=is_open)
+
+
+def test_recreated_file_of_unknown_use_is_refused_when_it_grows(tmp_path):
+    monitor = restart_with_text(tmp_path / "history", ["1"], "2")
+    (tmp_path / "history").write_text("2 3")
+
+    with pytest.raises(ProgramError, match="first records are lost"):
+        monitor.record_tails(tmp_path, (), ())
+
+
+@pytest.mark.parametrize(
+    ("texts", "is_open", "expected"),
+    [
+        (["1", "1 2", "1 2 3", "1 2 3 4"], True, "appended"),
+        (["9", "10", "11", "112"], True, "rewritten"),
+        (["9", "10", "210"], False, "rewritten"),
+        (["started at 0", "started at 20", "started at 20"], False, "recreated"),
+    ],
+)
+def test_restart_that_loses_no_record_is_accepted(tmp_path, texts, is_open, expected):
+    monitor = restart_with_text(tmp_path / "file", texts[:-2], texts[-2], is_open=is_open)
+    (tmp_path / "file").write_text(texts[-1])
+
+    monitor.record_tails(tmp_path, (), ())
+
+    assert monitor.tails["file"].write_pattern == expected
+
+
+def overwrite_large_input(directory, restart_patterns):
+    (directory / "state.3").write_bytes(bytes(MAX_COPIED_INPUT_BYTES + 1))
+    settings = ModelSettings(
+        input_files=(str(directory / "state.3"),), restart_patterns=restart_patterns
+    )
+    link = SimpleNamespace(output=OutputDirectory(directory / "run"))
+    run_directory = RunDirectory(SimpleNamespace(rank=3), settings, link)
+    (run_directory.prepare_launch(None, {}) / "state.3").write_text("step 10")
+    return run_directory.snapshot(10, is_beginning=False)[0]
+
+
+def test_large_input_that_is_a_restart_file_is_copied_and_saved(tmp_path):
+    (file,) = overwrite_large_input(tmp_path, ("state.{rank}",))
+
+    assert (file.path, file.size) == ("state.3", len("step 10"))
+    assert (tmp_path / "state.3").read_bytes() == bytes(MAX_COPIED_INPUT_BYTES + 1)
+
+
+def test_write_through_the_link_to_an_input_is_refused(tmp_path):
+    with pytest.raises(ProgramError, match=r"add --restart-files state\.3"):
+        overwrite_large_input(tmp_path, ())
