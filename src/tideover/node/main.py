@@ -39,6 +39,8 @@ FORK_SAFE_MODULES = {
     "scipy": ("scipy",),
     "veros": ("scipy.ndimage", "scipy.sparse.linalg"),
 }
+# Most agents or ranks would import these after the fork, each into memory of its own.
+SHARED_MODULES = ("argparse", "encodings.idna", "numpy.random")
 DESCRIPTOR_TABLE_SIZE = 16384
 
 EXIT_FAILED = 1
@@ -53,7 +55,8 @@ class EarlyNoticeError(Exception):
 def preload_modules(program: Program) -> None:
     """Import the slow libraries that the program uses, so that its ranks need not."""
     packages = list_imported_packages(program)
-    importlib.import_module("numpy.random")  # Every rank seeds it, and NumPy imports it lazily.
+    for name in SHARED_MODULES:
+        importlib.import_module(name)
     for package in (RUNTIME_PACKAGE, "numpy", *packages):
         find_versions(package)  # Forked agents inherit the cached result.
     for package, names in FORK_SAFE_MODULES.items():
