@@ -134,6 +134,7 @@ class Instance:
                     self._is_muted = False
                 if instruction.generation != self._attached_generation:
                     self._attach(instruction.generation)
+                self.links.reconnect()
                 if self.world:
                     self.world.join(self.links.plan)
                 self.captures.is_held = False

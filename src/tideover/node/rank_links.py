@@ -36,6 +36,7 @@ class RankLinks:
         self._sockets: dict[int, list[socket.socket]] = defaultdict(list)
         # The (rank, peer rank) pairs that have a connection, or will get one without a request.
         self._pairs: set[tuple[int, int]] = set()
+        self._stale_pairs: set[tuple[int, int]] = set()
         self._route_change_count = 0
 
     def attach(self, generation: Epoch, channel_descriptors: list[int]) -> None:
@@ -52,12 +53,10 @@ class RankLinks:
                 connection.close()
         self._sockets.clear()
         self._pairs.clear()
+        self._stale_pairs.clear()
 
     def apply_plan(self, plan: Plan) -> None:
-        """Replace the connections to the groups that moved. The ranks hold while that happens.
-
-        Left to the ranks, they would be opened one communication round after the other.
-        """
+        """Close the connections to the groups that moved. The ranks hold while that happens."""
         previous, self.plan = self.plan, plan
         if self.generation != plan.header.generation:
             self.detach()
@@ -70,8 +69,16 @@ class RankLinks:
                     connection.close()
             stale = {pair for pair in self._pairs if pair[1] // self._group_size in moved_groups}
             self._pairs -= stale
-            for rank, peer_rank in stale:
-                self.connect(self._ranks[rank % self._group_size], peer_rank)
+            self._stale_pairs |= stale
+
+    def reconnect(self) -> None:
+        """Replace the closed connections when the hold ends; a new instance accepts none before.
+
+        Left to the ranks, they would be opened one communication round after the other.
+        """
+        while self._stale_pairs:
+            rank, peer_rank = self._stale_pairs.pop()
+            self.connect(self._ranks[rank % self._group_size], peer_rank)
 
     def is_expected(self, request: RankRequest) -> bool:
         """Return whether the request fits this instance's generation and routes."""
