@@ -67,7 +67,9 @@ def create_figure(results):
         axes.spines[["top", "right"]].set_visible(False)
         if series_list[0][0]:
             axes.legend(loc="upper left", frameon=False, fontsize="small")
-    figure.supxlabel("Nodes of one rank on one machine; median and range", fontsize="medium")
+    figure.supxlabel(
+        "Nodes of one rank on one machine (logarithmic axis); median and range", fontsize="medium"
+    )
     return figure
 
 
