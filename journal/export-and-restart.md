@@ -77,3 +77,14 @@ derives from the source checkpoint's, so copies of two checkpoints never mix, an
 All agents start at once, and 64 whole copies would cost 64 times the traffic, so they lease groups. The first version
 waited after it lost the race for a free lease; a test with three threads showed one of them idle beside a free group.
 It now takes another. A lease has no role in correctness, because every copy of a group has the same bytes.
+
+## A corrected command after the import
+
+Only the program knows `step_count`, so a value below the imported step shows after the import, and the corrected
+arguments were then refused as another program.
+
+| Option | Verdict |
+|---|---|
+| Discard the job and import again | Rejected: it repeats the copy, several agents would delete each other's work, and the source may be gone. |
+| Overwrite record 0 | Rejected: an agent that has registered the old program could still join. |
+| Append a record with the new identity | Chosen. The slot orders concurrent corrections, and an agent with another identity exits at its next survey, before it can join or campaign. |

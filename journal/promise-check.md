@@ -285,3 +285,27 @@ node reports back, and the coordinator enforces it instead of the client.
 |---|---|
 | Lossless store outages drain only single nodes | Justified by seeds 1002720 and 1016060, which drained every spare, but weaker for 61 other scenarios. It now applies only to jobs of one group. |
 | The checker of P4 and P5 tolerates clock offsets | Justified by seed 1095767, and marginally weaker: of 87 single reclaims in 1,200 seeds, 84 are still examined at the default tolerance of 0.1 s. |
+
+## Cases that were closed later
+
+**Case 13 could give a wrong result.** It was kept because `FileExistsError` is a clear error, but a program that
+overwrites its randomly named scratch file gets none. A standby's step 0 then writes to the file that the running
+original is using, and by default a spare rehearses in every job. A fixed name has the same effect.
+
+| Option | Verdict |
+|---|---|
+| System entropy for `random` again | Rejected: it brings case 2 back. |
+| A `TMPDIR` for each instance | Rejected: it misses the working directory and shared file systems. |
+| Refuse every overwrite outside the output directory in a replacement | Rejected: a parameter dump or a library's cache would cost P5. |
+| List the original's scratch files in the bootstrap log, and treat an overwrite of one as a mismatch | Chosen. The takeover becomes a hold and a relaunch, which repeats no step, and the message names `tempfile`. |
+
+An audit hook sees only Python's `open` calls. A file with a fixed name that set-up writes and only a later step reads is
+not listed either. `tideover verify` refuses both, since it refuses every write outside the output directory and `TMPDIR`.
+
+**Case 19.** Copying a stop request to every node had been rejected, because a paused node would wake and stop the next
+run. The node that took the request could already do that, which the simulator showed. Records now count the job's runs,
+and the request that the nodes repeat names its run.
+
+**Wide drains in lossless store outages** are back for jobs of one group. A run may lose steps only if every spare had left
+when the reclaim came. Of 361 such scenarios (one group below seed 400,000, any size below 12,000), 5 are exempt, and each of
+them does repeat steps. Exempting any job with fewer nodes than groups also covered two that lose nothing.
