@@ -86,6 +86,19 @@ def test_download_without_progress_fails_so_that_a_peer_can_be_tried(tmp_path):
         asyncio.run(run())
 
 
+def test_upload_without_a_rate_probes_the_store_and_leaves_no_probe(tmp_path, monkeypatch):
+    async def run():
+        return await upload_and_fetch(context, await capture_bundle(context.cache))
+
+    for module in ("node.store_transfer", "store.upload_window"):
+        monkeypatch.setattr(f"tideover.{module}.PART_SIZE", PART_BYTES)
+    context = create_context(tmp_path)
+    context.store.put = put = Mock(wraps=context.store.put)
+    assert asyncio.run(run()) == PIECES
+    assert any(call.args[0].endswith(".probe") for call in put.call_args_list)
+    assert not any(key.endswith(".probe") for key in context.store.list_keys(""))
+
+
 def test_paced_upload_of_small_pieces_ends_after_their_time(tmp_path):
     async def run():
         await Upload(context, await capture_bundle(context.cache), bucket).run()

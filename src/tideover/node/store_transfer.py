@@ -13,10 +13,9 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.s3_settings import PART_SIZE
 from tideover.store.throttle import TokenBucket
+from tideover.store.upload_window import UploadWindow
 
 STREAM_COUNT = 4
-# Without a known bandwidth, an upload sleeps for this share of the time that it spends writing.
-UNPACED_IDLE_SHARE = 0.1
 # How soon a waiting upload notices a higher rate or its cancellation.
 PACING_POLL_SECONDS = 0.25
 
@@ -78,13 +77,17 @@ class StoreFetch:
 
 
 class Upload:
-    """Uploads one pinned bundle, retrying each piece until the store takes it."""
+    """Uploads one pinned bundle, retrying each piece until the store takes it.
+
+    It follows the rate of `flush_bucket`, or without one the store's latency.
+    """
 
     def __init__(self, context: NodeContext, bundle: Bundle, flush_bucket: TokenBucket) -> None:
         self._context = context
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._bundle = bundle
         self._flush_bucket = flush_bucket
+        self._window = UploadWindow(lambda: self._checkpoints.write_probe(bundle.key))
         self._is_cancelled = False
 
     def cancel(self) -> None:
@@ -112,28 +115,29 @@ class Upload:
 
     def _upload_piece(self, index: int, digest: str) -> None:
         view = self._bundle.get_view(index)
-        offset, resumed_at = 0, time.monotonic()
+        offset = 0
 
         def pace(byte_count: int) -> None:
             """Wait for the start of a whole part's time, since a client sends only whole parts."""
-            nonlocal offset, resumed_at
+            nonlocal offset
             self._check_cancellation()
-            delay_seconds = self._context.outbound.reserve(byte_count)
-            if (rate := self._flush_bucket.bytes_per_second) is None:
-                idle_seconds = UNPACED_IDLE_SHARE * (time.monotonic() - resumed_at)
-                delay_seconds = max(delay_seconds, idle_seconds)
-            elif offset % PART_SIZE == 0:
+            start_seconds = 0.0
+            if offset % PART_SIZE == 0:
                 part_bytes = min(PART_SIZE, len(view) - offset)
-                start_seconds = self._flush_bucket.reserve(part_bytes) - part_bytes / rate
-                delay_seconds = max(delay_seconds, start_seconds)
-            time.sleep(delay_seconds)
-            offset, resumed_at = offset + byte_count, time.monotonic()
+                if (rate := self._flush_bucket.bytes_per_second) is None:
+                    self._window.admit(part_bytes)
+                else:
+                    start_seconds = self._flush_bucket.reserve(part_bytes) - part_bytes / rate
+            time.sleep(max(start_seconds, self._context.outbound.reserve(byte_count)))
+            offset += byte_count
 
         self._check_cancellation()
         self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)
 
     def _write_index(self, entries: list[PieceEntry]) -> None:
         self._check_cancellation()
+        if self._window.has_probed:
+            self._checkpoints.delete_probe(self._bundle.key)
         self._checkpoints.write_index(self._bundle.key, entries)
 
     def _check_cancellation(self) -> None:

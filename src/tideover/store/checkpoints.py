@@ -62,6 +62,14 @@ class CheckpointStore:
         """Mark a bundle as complete, after all of its pieces were uploaded."""
         self._store.put(self._get_index_key(key), msgspec.json.encode(entries))
 
+    def write_probe(self, key: BundleKey) -> None:
+        """Make a small write, whose latency shows how busy the store is."""
+        self._store.put(self._get_probe_key(key), b"0")
+
+    def delete_probe(self, key: BundleKey) -> None:
+        """Invert `write_probe`. One that an upload leaves is deleted with its checkpoint."""
+        self._store.delete(self._get_probe_key(key))
+
     def read_index(self, key: BundleKey) -> list[PieceEntry]:
         """Return a bundle's pieces. Raise `CorruptDataError` if the index is missing or invalid."""
         index_key = self._get_index_key(key)
@@ -150,6 +158,9 @@ class CheckpointStore:
 
     def _get_piece_key(self, key: BundleKey, index: int) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}-{index}.piece"
+
+    def _get_probe_key(self, key: BundleKey) -> str:
+        return f"{self._prefix}/{key[0]}/{key[1]}.probe"
 
     def _get_index_key(self, key: BundleKey) -> str:
         return f"{self._prefix}/{key[0]}/index/{key[1]}.json"
