@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from tests.compiled import builds
+from tests.end_to_end.test_operations import run_command
 from tideover import client
 
 
@@ -47,3 +48,21 @@ def test_job_finishes_if_the_library_shuts_its_pmi_socket_down(job):
     launcher = job.start("--nodes", 1, "--spares", 0, "--exec", sys.executable, "model.py")
 
     assert (launcher.wait(), launcher.stdout) == (0, "5\n")
+
+
+def test_finished_job_can_be_cleaned(job):
+    (job.directory / "model.py").write_text(
+        "from pathlib import Path\n"
+        "from tideover import client\n"
+        "client.get_restart_directory()\n"
+        "Path('history').write_bytes(bytes(range(256)) * 8192)\n"
+        "(client.begin_checkpoint(1, True) / 'restart').write_bytes(bytes([255]) * 1000)\n"
+        "client.end_checkpoint()\n"
+    )
+    assert job.start("--nodes", 1, "--spares", 0, "--exec", sys.executable, "model.py").wait() == 0
+    assert job.store.list_keys("chunks")
+
+    run_command(job, "clean")
+
+    assert not job.store.list_keys("chunks")
+    assert job.store.get("output/history") == bytes(range(256)) * 8192

@@ -11,6 +11,7 @@ from tideover.output.manifest import OutputSection
 from tideover.output.publisher import compute_version
 from tideover.output.receipts import ReceiptLog
 from tideover.protocol.records import JobDescription
+from tideover.rank.compiled.settings import EXECUTABLE_KEY
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.rank.state_format import DATA_START, compute_encoded_size
 from tideover.store.base import Store
@@ -22,6 +23,8 @@ def find_needed_chunks(store: Store, job: JobDescription, checkpoint_id: str) ->
 
     The job's receipts must be intact. The pieces' states are not downloaded.
     """
+    if EXECUTABLE_KEY in job.identity:  # It cannot be extended, and its pieces have no state.
+        return set()
     checkpoints, digests = CheckpointStore(store, job.job_id), set[str]()
 
     def add_group(key: tuple[str, int]) -> None:
