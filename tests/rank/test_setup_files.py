@@ -60,3 +60,22 @@ def test_harmless_open_files_are_allowed(setup_files):
     ):
         setup_files.finish_setup()
     assert setup_files.input_digests == {}
+
+
+def test_only_a_regular_file_that_setup_truncates_may_not_be_updated(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    os.mkfifo("pipe")
+    special_names = [os.devnull, "/dev/stderr", "pipe"]
+    setup_files = SetupFiles([f"--log={name}" for name in special_names], tmp_path / "output")
+    hooks = []
+    monkeypatch.setattr(sys, "addaudithook", hooks.append)
+    setup_files.start_recording()
+    (handle_event,) = hooks
+    for name in [*special_names, "log"]:
+        handle_event("open", (name, "w", os.O_WRONLY | os.O_TRUNC))
+    setup_files.finish_setup()
+
+    for name in special_names:
+        handle_event("open", (name, "a", os.O_WRONLY | os.O_APPEND))
+    with pytest.raises(ProgramError, match="set-up creates 'log'"):
+        handle_event("open", ("log", "a", os.O_WRONLY | os.O_APPEND))

@@ -14,6 +14,7 @@ import msgspec
 import xxhash
 
 from tideover.errors import ConfigurationError
+from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.node.executable import describe_settings, is_python_command, list_libraries
 from tideover.rank.compiled.settings import EXECUTABLE_KEY, ModelSettings
 
@@ -277,7 +278,7 @@ def get_import_roots(spec: machinery.ModuleSpec) -> list[str]:
 def is_installed(spec: machinery.ModuleSpec) -> bool:
     """Return whether a top-level module was installed. An editable installation counts as local."""
     return all(
-        os.path.basename(root) in ("site-packages", "dist-packages")
+        os.path.basename(root) in INSTALLATION_DIRECTORY_NAMES
         or any(has_package(item, spec.name) for item in list_wheel_distributions(root))
         for root in get_import_roots(spec)
     )

@@ -11,12 +11,12 @@ from typing import Any
 import xxhash
 
 from tideover.errors import ProgramError
+from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES, list_cache_directories
 from tideover.output.open_files import list_writable_files
 
 # Every rank hashes what it opens, even if it reads only a slice.
 MAX_INPUT_BYTES = 16 << 20
-_LIBRARY_DIRECTORY_NAMES = ("__pycache__", "site-packages", "dist-packages")
-_CACHE_VARIABLES = ("XDG_CACHE_HOME", "NUMBA_CACHE_DIR")
+_LIBRARY_DIRECTORY_NAMES = INSTALLATION_DIRECTORY_NAMES | {"__pycache__"}
 
 
 class SetupFiles:
@@ -32,10 +32,9 @@ class SetupFiles:
         names = (argument.rpartition("=")[2] for argument in arguments)
         roots = {self._working_directory, *(Path(os.path.abspath(name)) for name in names)}
         self._roots = roots - {Path("/"), Path(tempfile.gettempdir())}
-        caches = filter(None, map(os.environ.get, _CACHE_VARIABLES))
         self._excluded_directories = [
             *(output_directory, output_directory.resolve()),
-            *(Path(os.path.abspath(name)) for name in caches),
+            *list_cache_directories(),
             *(Path(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)),
         ]
         self._opened_names: set[str] = set()
@@ -84,7 +83,9 @@ class SetupFiles:
     def _record_open(self, name: str, flags: int) -> None:
         path = Path(os.path.abspath(name))
         user_name = self._get_user_name(path)
-        if user_name is None:
+        # A device has no content to erase, and neither has /dev/stdout if it leads to a file.
+        is_device = path.is_relative_to("/dev") and not path.is_relative_to("/dev/shm")
+        if user_name is None or is_device or (path.exists() and not path.is_file()):
             return
         is_first_open = user_name not in self._opened_names
         self._opened_names.add(user_name)
@@ -92,7 +93,7 @@ class SetupFiles:
             self.input_digests.pop(user_name, None)
             if flags & os.O_TRUNC:
                 self._truncated_names.add(user_name)
-        elif is_first_open and path.is_file() and path.stat().st_size <= MAX_INPUT_BYTES:
+        elif is_first_open and path.stat().st_size <= MAX_INPUT_BYTES:
             self.input_digests[user_name] = xxhash.xxh3_128_hexdigest(path.read_bytes())
 
     def _get_user_name(self, path: Path) -> str | None:

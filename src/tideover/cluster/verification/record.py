@@ -10,7 +10,7 @@ from tideover.rank.verification.messages import Observation
 
 
 class Position(NamedTuple):
-    """A rank's place in the program. Set-up is step -1, and None is the code after `job.run`."""
+    """A rank's position in the program. Set-up is step -1, and None is the code after `job.run`."""
 
     rank: int
     step: int | None

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 from tideover.cluster.verification.record import IgnoredNames
+from tideover.library_directories import list_cache_directories
 
 # The last two are refused, and only the last is reported.
 Category = Literal["output", "temporary", "allowed", "ignored", "outside"]
@@ -20,7 +21,7 @@ class WritePolicy:
         cache_directories = [
             *filter(Path.is_dir, Path.home().glob(".*")),
             *(Path.home() / name for name in (".cache", ".config")),
-            *map(Path, filter(None, map(os.environ.get, ("XDG_CACHE_HOME", "NUMBA_CACHE_DIR")))),
+            *list_cache_directories(),
         ]
         self._cache_directories = [
             directory

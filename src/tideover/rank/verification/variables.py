@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
+from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.rank.state_swaps import (
     MAX_ITEM_COUNT,
     MAX_VARIABLE_COUNT,
@@ -90,7 +91,7 @@ def _is_installed(module_name: str) -> bool:
     if module_name.partition(".")[0] in ("__main__", main_package):
         return False
     path = getattr(sys.modules.get(module_name), "__file__", None)
-    return path is None or bool({"site-packages", "dist-packages"} & set(path.split(os.sep)))
+    return path is None or not INSTALLATION_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
 
 
 def _describe_value(value: Any) -> str | None:
