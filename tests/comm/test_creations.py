@@ -11,10 +11,10 @@ from tideover.errors import ProgramError
 class Process:
     """`advance(world, variables, step)` keeps its communicators outside the state."""
 
-    def __init__(self, advance, launch_id="launch"):
+    def __init__(self, advance, launch_id="launch", job_id="job"):
         self.world, self.variables = create_serial_world(), {}
         self.endpoint = self.world._endpoint
-        self.advance, self.launch_id, self.step = advance, launch_id, 0
+        self.advance, self.launch_id, self.job_id, self.step = advance, launch_id, job_id, 0
         self.run_to(1)
 
     def run_to(self, end_step):
@@ -31,11 +31,11 @@ class Process:
 
     def save(self, step):
         self.run_to(step)
-        return step, self.endpoint.creations.save("job", self.launch_id)
+        return step, self.endpoint.creations.save(self.job_id, self.launch_id)
 
     def restore(self, piece):
         self.step, table = piece
-        self.endpoint.creations.begin_restore(table, "job")
+        self.endpoint.creations.begin_restore(table, self.job_id)
         self.endpoint.creations.finish_restore(self.launch_id, self.step)
         return self
 
@@ -123,17 +123,66 @@ def test_communicator_from_another_step_than_the_restored_one_cannot_be_used():
     assert replacement.restore(early_piece).run_to(7) == [0, 0]
 
 
-def test_restore_undoes_and_repeats_free():
+def free_setup_objects(world, variables, step):
+    if step == 0:
+        for name in ("kept", "freed"):
+            variables[name] = [
+                world.Dup(),
+                mpi.INT.Create_vector(2, 1, 2).Commit(),
+                world.group.Incl([0]),
+                world.Barrier_init(),
+            ]
+    elif step <= 5:
+        variables["freed"][-1].Start()
+        variables["freed"][-1].Wait()
+    if step == 5:
+        for item in variables["freed"]:
+            item.Free()
+
+
+@pytest.mark.parametrize("job_id", ["job", "job with --restart-from"])
+def test_restore_undoes_and_repeats_free(job_id):
+    source = Process(free_setup_objects)
+    early_piece, piece = source.save(3), source.save(8)
+    process = Process(free_setup_objects, job_id=job_id)
+    for restored_piece, is_valid in [(early_piece, True), (piece, False), (early_piece, True)]:
+        variables = process.restore(restored_piece).variables
+        assert all(variables["kept"])
+        assert [bool(item) for item in variables["freed"]] == [is_valid] * 4
+        if is_valid:
+            assert variables["freed"][0].allgather(1) == [1]
+        process.run_to(8)
+
+
+def test_imported_piece_frees_nothing_in_a_changed_setup():
+    def advance(world, variables, step):
+        free_setup_objects(world, variables, step)
+        variables.setdefault("added", world.Dup())
+
+    piece = Process(free_setup_objects).save(8)
+    assert all(Process(advance, job_id="new job").restore(piece).variables["freed"])
+
+
+def test_rollback_to_an_imported_piece_before_the_cache_requires_a_relaunch():
+    piece = Process(use_cache).save(10)
+    survivor = Process(use_cache, job_id="new job").restore(piece)
+    assert survivor.run_to(12) == [1, 0]
+    with pytest.raises(RelaunchRequiredError, match="step 10 created"):
+        survivor.restore(piece)
+
+
+def test_restore_gives_persistent_requests_their_activity_after_step_0():
     def advance(world, variables, step):
         if step == 0:
-            variables["comm"] = world.Dup()
-        elif step == 5:
-            variables["comm"].Free()
+            variables["sends"] = [world.Send_init(b"", mpi.PROC_NULL) for _ in range(2)]
+            variables["sends"][0].Start()
 
     survivor = Process(advance)
-    early_piece, piece = survivor.save(3), survivor.save(8)
-    assert survivor.restore(early_piece).variables["comm"].allgather(1) == [1]
-    assert Process(advance).restore(piece).variables["comm"] == mpi.COMM_NULL
+    piece, sends = survivor.save(3), survivor.variables["sends"]
+    sends[0].Wait()
+    sends[1].Start()
+    survivor.restore(piece)
+    assert mpi.Request.Waitsome(sends) == [0]
 
 
 @pytest.mark.parametrize(("period", "expected_step"), [(1, 53), (10, 60)])

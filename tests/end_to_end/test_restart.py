@@ -62,6 +62,28 @@ def test_twice_extended_run_equals_an_uninterrupted_run(job, source_path):
     assert read_files(job.output_path) == run_reference(job.directory / "reference", seed, 14)
 
 
+def test_file_edited_before_the_first_own_checkpoint_is_never_mixed_in(job, source_path):
+    script = job.directory / "model.py"
+    script.write_text(
+        MODEL.read_text().replace("forcing = ", "forcing = int(open('bias').read()) + ")
+    )
+    (job.directory / "bias").write_text("0")
+    (job.directory / "block-8").touch()
+    options = ["--spares", 0, "--checkpoint-interval", "3m", "--restart-from", "source"]
+    job.start(*LAYOUT, *options, script, 10)
+    status = job.wait_for_status(lambda status: status.state == "running" and status.step == 8)
+    wait_until(
+        lambda: len([*job.store_path.glob(f"{JOB_NAME}/checkpoints/*/*/index/*")]) == 4,
+        "the upload of the bootstrap logs",
+    )
+
+    (job.directory / "bias").write_text("1")
+    gated.kill(next(node for node in status.nodes if node.ranks and not node.is_coordinator))
+    (job.directory / "block-8").unlink()
+    assert job.launcher.wait() == 1
+    assert "'bias', which the set-up of rank" in job.launcher.stderr
+
+
 def test_agent_leaves_on_a_notice_during_the_import(job, source_path):
     options = ["--nodes", 1, "--ranks-per-node", 4, "--restart-from", "source", MODEL, 8]
     server = serve_store(job, "--bandwidth", "2kB/s")  # The import would take minutes.

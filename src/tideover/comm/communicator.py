@@ -305,6 +305,8 @@ class Comm(NonblockingCalls, Handle):
         self.name, self._extents, self._periods = state["name"], state["dims"], state["periods"]
         self._is_freed = not state["context"]
         if self._is_freed:
+            if self._creation and self._owner.creations.find_restored(self._creation.context):
+                self._creation = None  # Otherwise `finish_restore` would bind it again.
             self._unbind()
             return
         endpoint = COMM_WORLD._owner

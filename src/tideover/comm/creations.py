@@ -16,8 +16,10 @@ from typing import Protocol
 from weakref import WeakValueDictionary
 
 import msgspec
+import xxhash
 
 from tideover.comm.members import EncodedMembers
+from tideover.comm.setup_objects import ObjectKey, SetupObjects
 from tideover.errors import ProgramError
 
 _ADVICE = "Keep it in the state, or create it in set-up"
@@ -95,13 +97,20 @@ class TrackedComm(Protocol):
 
 
 class _Table(msgspec.Struct):
-    """`site_counts` has the number of calls ever made at each site."""
+    """What a piece records.
+
+    Attributes:
+        site_counts: The number of calls ever made at each site.
+        setup_digest: Equal in programs whose set-up and step 0 create as many MPI objects.
+    """
 
     job_id: str
     launch_id: str
     site_counts: dict[str, int]
     live: list[Creation]
     freed_contexts: list[int]
+    freed_object_keys: list[ObjectKey] = []
+    setup_digest: int = 0
 
 
 class CreationRegistry:
@@ -113,6 +122,9 @@ class CreationRegistry:
         self._watched_comms: WeakValueDictionary[int, TrackedComm] = WeakValueDictionary()
         self._has_step_work = False
         self._site_counts: Counter[str] = Counter()
+        self._setup_objects = SetupObjects()
+        self._setup_digest = 0
+        self._setup_table = b""  # The encoded table after step 0.
         self._table: _Table | None = None  # Set during a restore.
         # The following describe the last restore. A recurring site has made a communicator that
         # no longer exists, so it does not just fill a cache.
@@ -156,6 +168,8 @@ class CreationRegistry:
 
     def end_step(self, step: int) -> str | None:
         """Prepare to see the next step's uses. Describe a communicator that `step` has lacked."""
+        if step == 0:
+            self._finish_setup()
         if not self._has_step_work:
             return None
         self._watch_uses(step)
@@ -178,13 +192,26 @@ class CreationRegistry:
         live = [*self._list_creations(is_freed=False), *self._missing.values()]
         self._describe_outside(live)
         freed_contexts = [creation.context for creation in self._list_creations(is_freed=True)]
-        table = _Table(job_id, launch_id, self._site_counts, live, freed_contexts)
+        table = _Table(
+            job_id=job_id,
+            launch_id=launch_id,
+            site_counts=self._site_counts,
+            live=live,
+            freed_contexts=freed_contexts,
+            freed_object_keys=self._setup_objects.list_freed_keys(),
+            setup_digest=self._setup_digest,
+        )
         return msgspec.msgpack.encode(table)
 
     def begin_restore(self, saved: bytes, job_id: str) -> None:
-        """Call this before the state is restored. Another job's set-up may differ from this one."""
+        """Call this before the state is restored."""
         table = msgspec.msgpack.decode(saved, type=_Table) if saved else None
-        self._table = table if table is not None and table.job_id == job_id else None
+        if not self._setup_table:
+            return  # A job of no steps has nothing to restore.
+        if table is None or table.job_id != job_id:
+            table = self._convert_imported_table(table)
+        self._table = table
+        self._setup_objects.restore(set(table.freed_object_keys))
 
     def find_restored(self, context: int) -> Creation | None:
         live = self._table.live if self._table else []
@@ -235,6 +262,22 @@ class CreationRegistry:
         self._describe_outside(table.live)
         self._watch_uses(step - 1)
         self._has_step_work = True
+
+    def _finish_setup(self) -> None:
+        self._setup_objects.finish_setup()
+        counts = (self._site_counts.total(), self._setup_objects.counts)
+        self._setup_digest = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(counts))
+        self._setup_table = self.save("", "")
+
+    def _convert_imported_table(self, imported: _Table | None) -> _Table:
+        """Return the table for another job's piece. Its later creations exist only in the state."""
+        table = msgspec.msgpack.decode(self._setup_table, type=_Table)
+        if imported is not None and imported.setup_digest == self._setup_digest:
+            table.freed_object_keys = imported.freed_object_keys
+            freed_contexts = set(imported.freed_contexts)
+            table.live = [item for item in table.live if item.context not in freed_contexts]
+            table.freed_contexts += freed_contexts
+        return table
 
     def _watch_uses(self, ended_step: int) -> None:
         for key, comm in list(self._watched_comms.items()):

@@ -7,7 +7,7 @@ from typing import Any, Self
 import numpy as np
 
 from tideover.alignment import round_up
-from tideover.comm.handles import Handle
+from tideover.comm.handles import LocalHandle
 from tideover.comm.layouts import (
     EMPTY_LAYOUT,
     ByteOffsets,
@@ -17,6 +17,7 @@ from tideover.comm.layouts import (
     create_run,
 )
 from tideover.comm.messages import ELEMENT_TYPE_NAMES
+from tideover.comm.setup_objects import record_setup_object
 from tideover.comm.unsupported import DATATYPE_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
 
@@ -28,7 +29,7 @@ RAW_KIND, PAIR_KIND, MIXED_KIND = "V", "P", "M"
 _UINT8 = np.dtype(np.uint8)
 
 
-class Datatype(Handle):
+class Datatype(LocalHandle):
     """The positions and the element type of the bytes of one item of a buffer.
 
     Attributes:
@@ -45,6 +46,7 @@ class Datatype(Handle):
         self._set_layout(EMPTY_LAYOUT, 0, 0)
         if datatype is not None:
             vars(self).update(vars(datatype), _predefined_name=None)
+            record_setup_object(self)
 
     def _set_elements(self, dtype: np.dtype[Any], kind: str, alignment: int) -> None:
         self.dtype, self.kind, self._alignment = dtype, kind, alignment
@@ -67,9 +69,6 @@ class Datatype(Handle):
 
     def __repr__(self) -> str:
         return self.name or f"a derived datatype with size={self.size} and extent={self.extent}"
-
-    def __bool__(self) -> bool:
-        return not self._is_null
 
     def __eq__(self, other: object) -> bool:
         return self is other or (isinstance(other, Datatype) and not self and not other)
@@ -127,7 +126,6 @@ class Datatype(Handle):
         return self
 
     def Free(self) -> None:
-        """The datatype stays usable, since a rollback may return to a step before this call."""
         if self.is_predefined:
             raise ProgramError(f"The predefined datatype {self!r} cannot be freed.")
         self._is_null = True
@@ -248,6 +246,7 @@ class Datatype(Handle):
     def _derive(self, layout: Layout, lb: int, ub: int) -> "Datatype":
         datatype = object.__new__(Datatype)
         vars(datatype).update(vars(self), name="", _predefined_name=None, _is_null=False)
+        record_setup_object(datatype)
         return datatype._set_layout(layout, lb, ub)
 
     def _save_value(self) -> dict[str, Any]:

@@ -143,6 +143,12 @@ class Endpoint:
         """Forget every message, receive, connection and counter, and the current step."""
         for task in self.suspended_tasks:
             task.cancel()
+        # The program may still hold their requests, and wait for them.
+        for receive in self.open_receives:
+            receive.is_complete = True
+        for send_link in self._send_links.values():
+            for send in send_link.queue:
+                send.is_complete = True
         for link in list(self._socket_links.values()):
             self._close_connection(link)
         for ring_link in self._ring_links:

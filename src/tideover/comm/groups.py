@@ -3,9 +3,10 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from tideover.comm.handles import Handle
+from tideover.comm.handles import LocalHandle
 from tideover.comm.members import Members, create_members, decode_members, encode_members
 from tideover.comm.messages import PROC_NULL, UNDEFINED
+from tideover.comm.setup_objects import record_setup_object
 from tideover.comm.unsupported import GROUP_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
 
@@ -15,7 +16,7 @@ IDENT, CONGRUENT, SIMILAR, UNEQUAL = range(4)
 RankRanges = Sequence[tuple[int, int, int]]
 
 
-class Group(Handle):
+class Group(LocalHandle):
     """An ordered set of world ranks."""
 
     def __init__(self, group: "Group | None" = None) -> None:
@@ -25,6 +26,7 @@ class Group(Handle):
         self._is_null = True
         if group is not None:
             vars(self).update(vars(group), _predefined_name=None)
+            record_setup_object(self)
 
     @classmethod
     def from_members(cls, members: Sequence[int], world_rank: int) -> "Group":
@@ -32,10 +34,8 @@ class Group(Handle):
         group = Group()
         group.members, group._world_rank = create_members(members), world_rank
         group._is_null = False
+        record_setup_object(group)
         return group
-
-    def __bool__(self) -> bool:
-        return not self._is_null
 
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, Group) or self._is_null != other._is_null:
@@ -105,7 +105,6 @@ class Group(Handle):
         return self.Excl(_expand_ranges(ranks))
 
     def Free(self) -> None:
-        """The group stays usable, since a rollback may return to a step before this call."""
         if self._predefined_name is None:
             self._is_null = True
 

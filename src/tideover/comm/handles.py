@@ -41,3 +41,18 @@ class Handle:
 
     def _load_value(self, state: dict[str, Any]) -> None:
         raise NotImplementedError
+
+
+class LocalHandle(Handle):
+    """A datatype or a group. `Free` only makes it null, since it holds no resources."""
+
+    _is_null: bool
+
+    def __bool__(self) -> bool:
+        return not self._is_null
+
+    def _save_setup_status(self) -> None:
+        pass
+
+    def _restore_setup_status(self, status: None, is_freed: bool) -> None:
+        self._is_null = is_freed

@@ -17,6 +17,7 @@ from tideover.comm.messages import (
     Send,
     create_signature,
 )
+from tideover.comm.setup_objects import record_setup_object
 from tideover.comm.tasks import Task
 from tideover.comm.unsupported import (
     HANDLE_ALTERNATIVES,
@@ -139,13 +140,18 @@ class Request:
     def wait(self, status: Status | None = None) -> Any:
         comm, operation = self._comm, self._operation
         self._comm = self._operation = None
-        if comm is not None and type(operation) is Receive:
+        # A rollback removes the receives and tasks that it ends from the endpoint's sets.
+        if (
+            comm is not None
+            and type(operation) is Receive
+            and operation in comm._owner.open_receives
+        ):
             comm._owner.open_receives.discard(operation)
             comm._finish_receive(operation, self._tag, status)
             return None if self._convert is None else self._convert(operation)
         if comm is not None and type(operation) is Send:
             comm._owner.wait(operation)
-        elif comm is not None and type(operation) is Task:
+        elif comm is not None and type(operation) is Task and operation in comm._owner.open_tasks:
             comm._owner.open_tasks.discard(operation)
             comm._owner.wait(operation)
             if (finish := operation.finish) is not None:
@@ -185,6 +191,7 @@ class Request:
 
     def Cancel(self) -> None:
         """Withdraw a receive that no message has matched. Any other operation completes."""
+        self._discard_abandoned_operation()
         if self._comm is None or type(self._operation) is not Receive:
             return
         endpoint = self._comm._owner
@@ -207,6 +214,11 @@ class Request:
         self._comm = self._operation = None
 
     free = Free
+
+    def _discard_abandoned_operation(self) -> None:
+        """Become inactive if a rollback has ended the receive or the collective."""
+        if type(self._operation) in (Receive, Task) and not self._is_open():
+            self._comm = self._operation = None
 
     def _is_open(self) -> bool:
         """Return whether the operation must be completed. A rollback ends that."""
@@ -285,11 +297,12 @@ add_unsupported_methods(Request, REQUEST_ALTERNATIVES)
 class Prequest(Request):
     """A persistent request. `start` begins one operation."""
 
-    __slots__ = ("_start",)
+    __slots__ = ("__weakref__", "_setup_start", "_start")
 
     def __init__(self, start: Callable[[], Request] | None = None) -> None:
         super().__init__()
         self._start = start
+        record_setup_object(self)
 
     def __bool__(self) -> bool:
         return self._start is not None
@@ -313,6 +326,15 @@ class Prequest(Request):
         self._start = None
 
     free = Free
+
+    def _save_setup_status(self) -> "PointToPoint | None":
+        """Only a standard send can be active at a step boundary, and it is complete there."""
+        self._setup_start = self._start
+        return self._comm
+
+    def _restore_setup_status(self, status: "PointToPoint | None", is_freed: bool) -> None:
+        self._comm, self._start = (None, None) if is_freed else (status, self._setup_start)
+        self._operation = None
 
 
 class Message:
@@ -382,6 +404,8 @@ def _find_complete(requests: Sequence[Request], call_name: str) -> list[int] | N
 
     The outcome depends on timing, so it is logged.
     """
+    for request in requests:
+        request._discard_abandoned_operation()
     comm = next((request._comm for request in requests if request._comm is not None), None)
     if comm is None:
         return []

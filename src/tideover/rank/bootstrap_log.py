@@ -1,12 +1,11 @@
 """The log of what a rank receives in set-up and step 0, which lets a replacement run them alone.
 
-It has a label, the entries, the scratch files' paths as MessagePack, and the size of those paths.
+It has a label, the entries, a `FileSummary` as MessagePack, and the size of that summary.
 """
 
 import mmap
 import os
 import struct
-from collections.abc import Sequence
 
 import msgspec
 import xxhash
@@ -19,7 +18,14 @@ from tideover.store.digests import compute_piece_digest
 
 # Larger messages are fields, not paths.
 MAX_SEARCHED_BYTES = 1 << 20
-_PATHS_SIZE = struct.Struct("<Q")
+_SUMMARY_SIZE = struct.Struct("<Q")
+
+
+class FileSummary(msgspec.Struct, frozen=True):
+    """The files that a process used in set-up. See `ScratchFiles` and `SetupFiles`."""
+
+    scratch_paths: list[bytes] = []
+    input_digests: dict[str, str] = {}
 
 
 class LogReader:
@@ -41,14 +47,14 @@ class BootstrapLog:
 
     Attributes:
         hasher: If set, it is updated with the log's bytes as they are written or read.
-        scratch_paths: In a replay, the scratch files of the process that recorded the log.
+        original_files: In a replay, the files of the process that recorded the log.
     """
 
     def __init__(
         self, specification: RankSpecification, descriptor: int, endpoint: Endpoint
     ) -> None:
         self.hasher: xxhash.xxh3_128 | None = None
-        self.scratch_paths: list[bytes] = []
+        self.original_files = FileSummary()
         self._endpoint = endpoint
         self._job_id = specification.job_id
         self._file = None
@@ -63,18 +69,18 @@ class BootstrapLog:
         digest = compute_piece_digest(log)
         if digest != specification.replay_digest or log[: len(label)] != label:
             raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
-        paths_end = len(log) - _PATHS_SIZE.size
-        paths_start = paths_end - _PATHS_SIZE.unpack(log[paths_end:])[0]
-        self.scratch_paths = msgspec.msgpack.decode(log[paths_start:paths_end], type=list[bytes])
-        self._reader = LogReader(log[len(label) : paths_start])
+        end = len(log) - _SUMMARY_SIZE.size
+        start = end - _SUMMARY_SIZE.unpack(log[end:])[0]
+        self.original_files = msgspec.msgpack.decode(log[start:end], type=FileSummary)
+        self._reader = LogReader(log[len(label) : start])
         endpoint.start_replay(self._read_into)
 
-    def close(self, scratch_paths: Sequence[bytes] = ()) -> None:
-        """End the replay, or the recording with `scratch_paths`."""
+    def close(self, files: FileSummary | None = None) -> None:
+        """End the replay, or the recording with `files`."""
         if self._file is not None:
             self._endpoint.stop_recording()
-            paths = msgspec.msgpack.encode(scratch_paths)
-            self._file.write(paths + _PATHS_SIZE.pack(len(paths)))
+            summary = msgspec.msgpack.encode(files or FileSummary())
+            self._file.write(summary + _SUMMARY_SIZE.pack(len(summary)))
             self._file.close()
             return
         self._endpoint.stop_replay()

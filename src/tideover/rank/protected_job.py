@@ -15,7 +15,7 @@ from tideover.comm.shared_memory import fence_memory
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.bootstrap_log import BootstrapLog
+from tideover.rank.bootstrap_log import BootstrapLog, FileSummary
 from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
@@ -64,8 +64,9 @@ class ProtectedJob(Job):
         """Prepare for the program's first line."""
         link = self._link
         self._bootstrap_log = BootstrapLog(self._specification, log_descriptor, link.endpoint)
+        scratch_paths = self._bootstrap_log.original_files.scratch_paths
         self._scratch_files = ScratchFiles(
-            self._specification.output_directory, self._bootstrap_log.scratch_paths, self.fail
+            self._specification.output_directory, scratch_paths, self.fail
         )
         if self._specification.replay_bytes is None:
             link.wait_until(lambda: link.is_attached)
@@ -151,7 +152,8 @@ class ProtectedJob(Job):
             )
 
     def _finish_setup(self, step_count: int | None) -> None:
-        self._bootstrap_log.close(self._scratch_files.close())
+        input_digests = self._stepper.setup_files.input_digests
+        self._bootstrap_log.close(FileSummary(self._scratch_files.close(), input_digests))
         piece = self._stepper.create_piece(self._specification.launch_id)
         self._link.is_held = True
         piece_bytes = piece.byte_count + self._pins.padding_bytes

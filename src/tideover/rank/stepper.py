@@ -56,7 +56,7 @@ class Stepper:
         self.specification = specification
         self.output = output
         self.marker = marker
-        self._setup_files = setup_files
+        self.setup_files = setup_files
         self._link = link
         self._endpoint = link.endpoint
         self._words = link.words
@@ -64,12 +64,13 @@ class Stepper:
         self._state: Any = None
         self._origins = StateOrigins()
         self._first_step: FirstStep | None = None
+        self._logged_file_digests: dict[str, str] = {}
         self._signatures = b""
 
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
         self._advance, self._state = advance, state
-        self._setup_files.finish_setup()
+        self.setup_files.finish_setup()
         self._end_step()
         record_origins(state, self._origins)
 
@@ -79,6 +80,7 @@ class Stepper:
 
     def run_first_step(self, log: BootstrapLog) -> None:
         """Run step 0, which every process runs before it loads a piece."""
+        self._logged_file_digests = log.original_files.input_digests
         swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
         # A state beyond the memory is about to be refused, which must not wait for its digest.
         if self.encode_state().byte_count < psutil.virtual_memory().total:
@@ -90,7 +92,7 @@ class Stepper:
         self._signatures = encode_signatures(self._origins)
         if log.hasher is not None:
             self._first_step = FirstStep(
-                log.hasher.hexdigest(), self.compute_digest(), self._setup_files.input_digests
+                log.hasher.hexdigest(), self.compute_digest(), self.setup_files.input_digests
             )
 
     def run_step(self) -> None:
@@ -150,6 +152,7 @@ class Stepper:
 
     def restore(self, piece: PieceReader) -> None:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
+        self._compare_input_files(piece.header.first_step)
         self._compare_first_step(piece.header.first_step)
         self.marker.abort_step(self.step)
         restore_output(self.specification, self._link, OutputSection(piece.output))
@@ -164,17 +167,23 @@ class Stepper:
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
 
-    def _compare_first_step(self, original: FirstStep | None) -> None:
-        own = self._first_step
-        if not (own and original and self.specification.is_divergence_fatal):
+    def _compare_input_files(self, original: FirstStep | None) -> None:
+        """An imported piece has no `original`, so the bootstrap log's digests count too."""
+        if not self.specification.is_divergence_fatal:
             return
-        for name, digest in own.file_digests.items():
-            if original.file_digests.get(name, digest) != digest:
+        original_digests = self._logged_file_digests | (original.file_digests if original else {})
+        for name, digest in self.setup_files.input_digests.items():
+            if original_digests.get(name, digest) != digest:
                 raise DivergenceError(
                     f"{name!r}, which the set-up of rank {self.specification.rank} reads, has "
                     "changed since the job started. Undo the change to resume the job, discard "
                     "the job with --fresh, or continue in a new --job with --restart-from"
                 )
+
+    def _compare_first_step(self, original: FirstStep | None) -> None:
+        own = self._first_step
+        if not (own and original and self.specification.is_divergence_fatal):
+            return
         if (
             own.input_digest == original.input_digest
             and own.result_digest != original.result_digest
