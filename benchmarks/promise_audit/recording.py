@@ -18,7 +18,7 @@ class Recording:
     """One job. `records` are the ranks' reports, and `faults` the signals that were sent."""
 
     def __init__(
-        self, directory: Path, options: list[str], seed: int, step_count: int, step_seconds: float
+        self, directory: Path, options: list[str], program: list[str], step_seconds: float
     ) -> None:
         directory.mkdir(parents=True)
         self.directory = directory
@@ -27,6 +27,7 @@ class Recording:
         self.statuses: list[dict] = []
         self.faults: list[dict] = []
         self.launch_count = 0
+        self.is_finished = threading.Event()
         records = self.records
 
         class Handler(socketserver.StreamRequestHandler):
@@ -46,7 +47,6 @@ class Recording:
             "AUDIT_STEP_SECONDS": str(step_seconds),
         }
         self._location = ["--store", str(directory / "store"), "--job", "audit"]
-        program = [str(Path(__file__).with_name("workload.py")), str(seed), str(step_count)]
         self._arguments = [*COMMAND, "run", *self._location, *options, *program]
         self._deadline = time.monotonic() + TIMEOUT_SECONDS
         threading.Thread(target=self._server.serve_forever, daemon=True).start()
@@ -63,14 +63,15 @@ class Recording:
                 self._arguments, env=self._environment, stdout=stdout, stderr=stderr
             )
 
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess:
+        """Run an operating command on the job."""
+        command = [*COMMAND, *arguments, *self._location]
+        return subprocess.run(command, env=self._environment, capture_output=True, text=True)
+
     def wait_until(self, predicate: Callable[[dict], bool]) -> dict | None:
         """Poll the status until `predicate` holds. Return None on exit or on the timeout."""
         while self.launcher.poll() is None and time.monotonic() < self._deadline:
-            result = subprocess.run(
-                [*COMMAND, "status", "--json", *self._location],
-                env=self._environment,
-                capture_output=True,
-            )
+            result = self.run_command("status", "--json")
             if result.returncode == 0:
                 status = json.loads(result.stdout) | {"time": time.time()}
                 self.statuses.append(status)
@@ -84,6 +85,7 @@ class Recording:
         self.wait_until(lambda _: False)
         self.launcher.kill()
         self.launcher.wait()
+        self.is_finished.set()
         self._server.shutdown()
         self.records.sort(key=lambda record: record["time"])
         for name in ("records", "statuses", "faults"):
