@@ -138,7 +138,7 @@ def advance(state, step):
     replace_objects(state, step)
     state["total"] = total.item()
     if rank % 3 == 0:
-        print(step, compute_digest(field[:200]), file=log)
+        print(step, compute_digest(field[:200]), file=log, flush=True)
     send_record(
         step,
         kind="end",

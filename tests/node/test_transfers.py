@@ -2,7 +2,8 @@ import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
 from tideover.node import transfers
-from tideover.protocol import history
+from tideover.protocol import events, history
+from tideover.protocol.cache import CacheState
 from tideover.store.checkpoints import compute_bundle_digest
 
 
@@ -23,3 +24,13 @@ def test_upload_that_finishes_after_its_cancellation_is_recorded(monkeypatch):
     context.record.assert_called_once_with(
         history.BundleStored(*key, digest=compute_bundle_digest(key, []))
     )
+
+
+def test_upload_whose_event_follows_its_cancellation_is_recorded():
+    key, output = ("1-0-1", 0), []
+    cache = CacheState(output=output, retry_seconds=1)
+
+    cache.handle(events.UploadDone(key, "digest"), now=0)
+
+    assert output == [history.BundleStored(*key, digest="digest")]
+    assert not cache.stored

@@ -349,7 +349,7 @@ class Host:
 
     def _start_upload(self, order):
         bundle = self.cache[order.key]
-        write, event = self.world.store.put_bundle, events.UploadDone(order.key)
+        write, event = self.world.store.put_bundle, events.UploadDone(order.key, bundle.digest)
         delay = None
         if not self._uses_store_bandwidth(order.key):
             delay = self.world.draw(self.world.scenario.upload_seconds)

@@ -116,7 +116,8 @@ class Transfers:
             event: events.Event
             try:
                 await upload.run()
-                event = events.UploadDone(bundle.key)
+                digest = compute_bundle_digest(bundle.key, bundle.entries.result())
+                event = events.UploadDone(bundle.key, digest)
             except TransferCancelledError:
                 return
             except CorruptDataError:
@@ -126,5 +127,4 @@ class Transfers:
             self._context.submit(event)
         elif isinstance(event, events.UploadDone):
             # The cancellation came too late, and a coordinator may find the bundle in the store.
-            digest = compute_bundle_digest(bundle.key, bundle.entries.result())
-            self._context.record(history.BundleStored(*bundle.key, digest=digest))
+            self._context.record(history.BundleStored(*bundle.key, digest=event.digest))

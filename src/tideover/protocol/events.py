@@ -170,7 +170,7 @@ class FetchFailed(BundleEvent, frozen=True):
 
 
 class UploadDone(BundleEvent, frozen=True):
-    pass
+    digest: str
 
 
 class PublishDone(BundleEvent, frozen=True):
