@@ -63,7 +63,7 @@ class Inputs(msgspec.Struct, frozen=True, kw_only=True):
     wave_seconds: float
     switch_seconds: float
     restore_seconds: float
-    flush_slowdown: float = 0.036
+    flush_slowdown: float = 0.01
     wait_share: float = 0.1
     log_share: float = 0.0125
     communication_overhead: float = 0.0
