@@ -17,6 +17,8 @@ ZERO_COPY_PAUSE_SECONDS = 0.0015
 REPLICATION_COPIES = {False: 1.5, True: 2.1}  # By `is_zero_copy`.
 DIGEST_COPIES = 0.5
 CONTROL_SECONDS = 0.05
+# The growth of a takeover's stall in docs/scaling.md.
+CONTROL_SECONDS_PER_NODE = 0.00056
 
 
 class Inputs(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,16 +74,17 @@ class Inputs(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def compute_default_costs(
-    state_bytes: int, ranks_per_node: int, *, is_zero_copy: bool
+    node_count: int, state_bytes: int, ranks_per_node: int, *, is_zero_copy: bool
 ) -> dict[str, float]:
-    """Return the fields of `Inputs` that grow with the state."""
+    """Return the fields of `Inputs` that grow with the state or the fleet."""
+    control_seconds = CONTROL_SECONDS + node_count * CONTROL_SECONDS_PER_NODE
     copy_seconds = state_bytes / NODE_COPY_BYTES_PER_SECOND
     return {
         "pause_seconds": ZERO_COPY_PAUSE_SECONDS + (0.0 if is_zero_copy else copy_seconds),
         "replication_seconds": REPLICATION_COPIES[is_zero_copy] * copy_seconds,
         "wave_seconds": state_bytes / ranks_per_node / RANK_COPY_BYTES_PER_SECOND,
-        "switch_seconds": CONTROL_SECONDS + DIGEST_COPIES * copy_seconds,
-        "restore_seconds": CONTROL_SECONDS + (1 + DIGEST_COPIES) * copy_seconds,
+        "switch_seconds": control_seconds + DIGEST_COPIES * copy_seconds,
+        "restore_seconds": control_seconds + (1 + DIGEST_COPIES) * copy_seconds,
     }
 
 
@@ -98,7 +101,10 @@ def combine_inputs(
     values = {**base, **options}
     costs, base_costs = (
         compute_default_costs(
-            item["state_bytes"], item["ranks_per_node"], is_zero_copy=is_zero_copy
+            item["node_count"],
+            item["state_bytes"],
+            item["ranks_per_node"],
+            is_zero_copy=is_zero_copy,
         )
         for item in (values, base)
     )
