@@ -75,8 +75,44 @@ The 32 reader threads are a loss on tmpfs, where they contend for the interprete
 14 s against 5 to 8 s with one thread. They stay for remote stores: at 30 ms per request, one thread
 would need 45 minutes for 89,858 objects (projected).
 
-Open: `check`, and a launcher that resumes a job, still hold every entry. Each agent with `--summary`
-reads the whole log when the job ends.
+## Bounded memory for `check`
+
+`check` held every entry and every record: 3.0 GB and 232 s for half a day of 1,000 nodes. It was also
+quadratic, since each reclaim scanned all releases and resumptions.
+
+| Option | Result |
+|---|---|
+| Merge the writers' streams by time, and check in one pass | Not built. It must decide when no more entries about a checkpoint will come, which weakens the checks for exactly the histories that are wrong. It also uses one core. |
+| A columnar engine | Not built. Every check would exist twice, since the simulator checks lists. |
+| Partitions by checkpoint | Not built. The order of an instance's loads and resumptions spans checkpoints. |
+| Partitions by writer | Not built. Under `tideover run` one writer has all entries. |
+| Partitions by group | Chosen. Bundles and instances each belong to one group. |
+
+Processes read shares of the segments and records, and append them by group to temporary files. They
+then check about 16 MiB of the log at a time. The checks across groups use the condensed log, which now also
+drops the capture and resumption of an instance that only held for another group's takeover. Those were
+most of the report's 3.4 GB. The report uses the same processes.
+
+The old and the new checker ran on 480 simulated scenarios, each complete, truncated and with 12 random
+edits: 6,720 histories, of which 1,293 have a violation. One verdict differed, with a violation of P5 that only the new one
+reports, for an edited hold. 960 of them also went through the temporary files, with
+3 kB partitions, and gave identical findings. The 480 summaries and 160 pages were identical too.
+
+`python -m benchmarks.event_log`, 1,000 nodes, a directory store, a shared machine. Measured.
+The old commands use one core and the new ones four.
+
+| Job | Command | Before | After |
+|---|---|---|---|
+| Half a day, 0.8 GB | `report` | 19.2 s; 0.41 GB | 9.6 and 9.4 s; 0.48 GB |
+| | `check` | 232 s; 3.0 GB | 21.0 and 19.8 s; 0.71 GB |
+| Five days, 8.1 GB | `report` | 248 s; 3.4 GB, on the earlier history above | 80 and 71 s; 1.2 GB |
+| | `check` | hours; 30 GB (projected) | 283 s, beside other work, and 213 s; 1.6 GB |
+
+On one core the half day takes 19 s and 57 s. So the report's time gains only from the processes, and
+`check` gains a factor of 4 by itself. The profile is flat. Partitions of 2 or 4 MiB, and 4 reader threads
+instead of 32, changed nothing.
+
+Open: a launcher that resumes a job, `plan --job` and each agent with `--summary` read the whole log in one process.
 
 ## What the screenshots and real runs corrected
 

@@ -1,0 +1,66 @@
+# Flushes and restores that outlast reclaims
+
+## Problem
+
+The store needs 4,000 s for the 40 TB of 1,000 nodes, and a node is reclaimed every 154 s. Anything that
+starts a flush or a restore over can keep it from ever finishing. A flush must also slow the steps by at
+most 1%, and leave appends fast.
+
+## What started over
+
+The simulator got a store whose bandwidth all transfers share. Each row has a test in
+`tests/simulation/test_store_level.py` or `tests/node/test_store_transfer.py`.
+
+| Cause | Fix | Alone |
+|---|---|---|
+| A flush lived in the coordinator's memory. Its successor released the pinned bundles. | The commit that retires a checkpoint names its flush, with the digests. | 200 simulated nodes, the coordinator reclaimed a fifth of the way in: 236 to 242 bundles moved before, 200.3 after. |
+| A flush was abandoned in the first round in which a bundle had no connected holder. | It waits two failure timeouts, and lists the store. | A reset of the control connections no longer ends it. |
+| A successor cancelled the running uploads of the newest commit, while its own record was pending. | Reports name the running uploads, and a leader record delays no flush. | 131 uploads for 64 bundles before. Only real processes showed this: with 64 uploads at once, none had finished. |
+| A relaunch dealt the groups out in the order of the node ids, so one loss shifted them and cancelled the downloads. | A group stays on its node, which keeps downloading while the job waits for capacity. | 6 simulated nodes: 7.3 to 7.5 bundles moved before, under 6.6 after. |
+| A store error discarded the whole download. All nodes download for the whole restore, so one outage restarted it. | A download that has made progress resumes at its offset. | Each byte is read once. |
+
+Reclaims of other nodes never restarted either. The garbage collection keeps whatever a record names, so a
+successor cannot finish a flush whose pieces its predecessor is still deleting.
+
+Not built:
+
+- A record of its own for each flush. It costs an append, and the next commit's record is early enough.
+- Staggered downloads. A reclaim wastes half a bundle either way, 1% in all, and a limit would slow a store
+  whose bandwidth grows with its clients.
+- Uploading bootstrap logs during a restore. They can be as large as the state, and after the fix above
+  their loss costs only a relaunch.
+- Resuming another holder's upload at its last piece. At 1,000 simulated nodes, 22 reclaims wasted 0.7 bundles.
+
+## Memory
+
+Both copies of every bundle stayed pinned until the whole flush had ended, and the start-up check did not count
+them. With a cache for four copies, the next captures would have gone to disk. A bundle is now released
+after its own upload, and moves to disk when it is retired if the budget is below six copies.
+
+## The cost to the steps
+
+All ranks wait for the slowest, so what counts is the load on the busiest node, and staggering raises it.
+With 16 uploads at once a lab node writes 560 MB/s; with 64 it writes 140 MB/s.
+
+`python -m benchmarks.storm --cases steps --no-file-server`: 64 nodes of one rank on 32 busy cores, 36 ms steps,
+7 flushes in one run each. Measured.
+
+| Version | Steps during a flush | Standard error | Median append during a flush |
+|---|---|---|---|
+| 16 uploads at once | +1.25% | 0.78 | 17 ms |
+| 64 | +0.72% | 0.54 | 23 ms |
+| 64, threads at `SCHED_IDLE` | +1.12% | 1.04 | 28 ms |
+
+The differences are within the noise, so the choice of 64 for paced flushes rests on the argument above. An unpaced
+flush keeps 16, which is its only limit. 256 would be gentler on the fleet, but their simultaneous parts would
+queue for 0.2 s in the store (projected).
+
+`SCHED_IDLE` gained nothing on two cores with 8.6 times the lab's rate per rank either: +5.4% against +5.8%, with
+standard errors of 1.7 and 1.9. It would also let a starved thread hold the interpreter's lock.
+
+Those three runs flushed in 3.1 to 3.3 s, although their pace allowed 4.7 s. An upload waited before each part
+but not after the last, so bundles below 8 MiB were not paced at all. It now waits.
+
+With the file server on the same 32 saturated cores, appends took 158 ms in the median and up to 3.7 s. The
+benchmark now gives the server four cores of its own.
+That did not cure it: see [the figures](../docs/scaling.md#flush-and-restore). The cause is open.
