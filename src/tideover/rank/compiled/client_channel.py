@@ -16,6 +16,7 @@ from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES
 from tideover.errors import ProgramError
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_process import Boundary, ModelFailure, ModelProcess
+from tideover.rank.compiled.stdio_buffers import find_unflushed_file
 from tideover.rank.messages import RankSpecification
 
 
@@ -48,9 +49,16 @@ class ClientModel(ModelProcess):
     def write_restart(self, directory: Path) -> None:
         self._is_writing = True
         self._reply_and_wait(directory)
-        for path in self.list_writable_files((self._directory, directory)):
+        open_paths = self.list_writable_files((self._directory, directory))
+        for path in open_paths:
             self._reply_and_wait(path)
         self._is_writing = False
+        for root in (self._directory, directory) if open_paths else ():
+            if name := find_unflushed_file(self.mpi_pid or self._process.pid, root):
+                raise ProgramError(
+                    f"data for {name!r} was still in a stream's buffer, so a restart would lose "
+                    "it; flush or close C++ streams before tideover_end_checkpoint"
+                )
 
     def release(self) -> None:
         self.boundary = None

@@ -127,8 +127,8 @@ class MarkerModel(ModelProcess):
         if path := find_unflushed_file(self.mpi_pid, self._directory):
             raise ProgramError(
                 f"the model printed its restart marker while data for {path!r} was still in a "
-                "stdio buffer, so a restart would lose that data; the model must call fflush or "
-                "fclose before the marker, or use the client"
+                "stream's buffer, so a restart would lose that data; the model must flush or close "
+                "the stream before the marker. The client flushes C streams itself"
             )
         if not re.fullmatch(r"\s*[0-9]{1,18}\s*", match[1] or ""):
             raise ProgramError(
