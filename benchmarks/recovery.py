@@ -148,6 +148,9 @@ def main():
         if kill.time > last_step_time:
             print(f"{kill.member_id} was killed after the last step, and is not counted")
             continue
+        if not next(item.step for item in run.select(history.Loaded) if item.time > kill.time):
+            print(f"{kill.member_id} was killed before any state was saved, and is not counted")
+            continue
         kind, milestones = describe_recovery(run, kill, process_times, layout[0] * layout[1])
         recoveries[kind].append(milestones)
         for item in run.events if options.events else ():
