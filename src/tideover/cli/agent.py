@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tideover.cli import fleet_options
-from tideover.cli.console import print_message
 from tideover.cli.options import JobOptions, add_job_options, create_option, parse_listen_address
+from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
 
 if TYPE_CHECKING:

@@ -1,16 +1,8 @@
-"""Messages of the command line itself."""
+"""What the commands share in their output."""
 
-import contextlib
-import os
 from collections.abc import Sequence
 
 INTERRUPTED_EXIT_CODE = 130
-
-
-def print_message(text: str) -> None:
-    """Write to standard error. A closed stream must not change the exit code."""
-    with contextlib.suppress(OSError), open(os.dup(2), "w", errors="backslashreplace") as stream:
-        stream.write(f"tideover: {text.rstrip()}\n")
 
 
 def format_table(rows: Sequence[Sequence[str]]) -> str:

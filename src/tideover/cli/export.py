@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Annotated, Literal, cast
 
 import typer
 
-from tideover.cli.console import print_message
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -18,6 +17,7 @@ from tideover.cli.options import (
     create_option,
 )
 from tideover.cli.status import find_only_job
+from tideover.console import print_message
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:

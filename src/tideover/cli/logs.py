@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover.cli.console import print_message
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -19,6 +18,7 @@ from tideover.cli.options import (
     parse_positive_duration,
 )
 from tideover.cli.status import open_job
+from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
 
 if TYPE_CHECKING:

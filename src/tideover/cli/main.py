@@ -24,8 +24,8 @@ from tideover.cli import (
     store,
     verify,
 )
-from tideover.cli.console import print_message
 from tideover.cli.options import PROGRAM_CONTEXT
+from tideover.console import print_message
 from tideover.errors import TideoverError
 
 app = typer.Typer(

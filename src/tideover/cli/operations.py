@@ -5,7 +5,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover.cli.console import print_message
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -15,6 +14,7 @@ from tideover.cli.options import (
     parse_positive_duration,
 )
 from tideover.cli.status import open_job
+from tideover.console import print_message
 from tideover.errors import TideoverError
 
 if TYPE_CHECKING:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tideover import units
-from tideover.cli.console import INTERRUPTED_EXIT_CODE, print_message
+from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import (
     JobOptions,
     add_job_options,
@@ -15,6 +15,7 @@ from tideover.cli.options import (
     create_option,
     parse_factor,
 )
+from tideover.console import print_message
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:

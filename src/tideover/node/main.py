@@ -14,9 +14,9 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
+from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError, TideoverError
 from tideover.node.agent import Agent
-from tideover.node.console import print_message
 from tideover.node.descriptions import describe_start
 from tideover.node.fork_server import start_fork_server
 from tideover.node.framing import encode_frame

@@ -11,11 +11,11 @@ from importlib import machinery, metadata
 from pathlib import Path
 
 import msgspec
-import xxhash
 
 from tideover.errors import ConfigurationError
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.node.executable import describe_settings, is_python_command, list_libraries
+from tideover.output.comparison import compute_file_digest
 from tideover.rank.compiled.settings import EXECUTABLE_KEY, ModelSettings
 
 RUNTIME_PACKAGE = "tideover"
@@ -52,19 +52,19 @@ def compute_identity(program: Program, input_files: Sequence[Path]) -> dict[str,
     """
     identity = _describe_executable(program) if program.model else _describe_script(program)
     for index, path in enumerate(input_files, start=1):
-        identity[f"input file {index} ({path.name})"] = compute_file_digest(path, "input file")
+        identity[f"input file {index} ({path.name})"] = _hash_file(path, "input file")
     return dict(sorted(identity.items()))
 
 
 def _describe_executable(program: Program) -> dict[str, str]:
     identity = {
-        EXECUTABLE_KEY: compute_file_digest(Path(program.target), "executable"),
+        EXECUTABLE_KEY: _hash_file(Path(program.target), "executable"),
         "arguments": shlex.join(program.arguments),
         f"version of {RUNTIME_PACKAGE}": metadata.version(RUNTIME_PACKAGE),
         **(describe_settings(program.model) if program.model else {}),
     }
     for name, path in list_libraries(program.target).items():
-        identity[f"library {name}"] = compute_file_digest(path, "library")
+        identity[f"library {name}"] = _hash_file(path, "library")
     if is_python_command(program.target, program.arguments):
         identity |= _describe_script(Program(program.arguments[0], False, program.arguments[1:]))
     return identity
@@ -103,16 +103,12 @@ def list_imported_packages(program: Program) -> set[str]:
     return set() if program.model else ImportScan(program).packages
 
 
-def compute_file_digest(path: Path, description: str) -> str:
-    """Hash a file of any size. `description` names its role in the error message."""
-    digest = xxhash.xxh3_128()
+def _hash_file(path: Path, description: str) -> str:
+    """`description` names the file's role in the error message."""
     try:
-        with path.open("rb") as file:
-            while data := file.read(1 << 20):
-                digest.update(data)
+        return compute_file_digest(path)
     except OSError as error:
         raise ConfigurationError(f"cannot read {description} {path}: {error.strerror}") from error
-    return digest.hexdigest()
 
 
 def find_versions(package: str) -> dict[str, str]:
@@ -231,14 +227,14 @@ class ImportScan:
             is_package = spec.submodule_search_locations is not None
             self._scan_source(path, f"module {name}", name if is_package else parent_name)
         else:
-            self.source_digests[f"module {name}"] = compute_file_digest(path, "module")
+            self.source_digests[f"module {name}"] = _hash_file(path, "module")
 
     def _is_standard_library(self, spec: machinery.ModuleSpec) -> bool:
         is_shadowed = Path(self._search_path[0]) in map(Path, get_import_roots(spec))
         return spec.name in sys.stdlib_module_names and not is_shadowed
 
     def _scan_source(self, path: Path, key: str, package: str) -> None:
-        self.source_digests[key] = compute_file_digest(path, key)
+        self.source_digests[key] = _hash_file(path, key)
         try:
             tree = ast.parse(path.read_bytes(), str(path))
         except (SyntaxError, ValueError) as error:

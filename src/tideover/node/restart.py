@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
-from tideover.node.console import print_message
 from tideover.node.settings import NodeSettings
 from tideover.protocol.records import JobDescription, Origin
 from tideover.store.base import Store, refuse_rejected_requests
