@@ -163,7 +163,7 @@ class Problem(Entry, frozen=True):
     """Something that the user should know and that does not stop the job."""
 
     message: str
-    is_provisioning: bool = False
+    is_provisioning: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 # Recorded by the coordinator.
