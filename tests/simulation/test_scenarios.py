@@ -144,6 +144,26 @@ def test_ranks_are_packed_without_capacity_and_move_back():
     assert list_counts(worlds, "takeover_count") == [2, 2]
 
 
+def test_first_replacement_of_a_batch_takes_no_second_group_within_the_pack_delay():
+    pack_delay_seconds = 10.0
+    for world in run_seeds(
+        *(Fault(2, "reclaim", f"node-{number}", 8) for number in (1, 2, 3)),
+        group_count=4,
+        spare_count=0,
+        boot_seconds=50,
+        step_count=60,
+        free_memory_bytes=10**9,
+        settings={"pack_delay_seconds": pack_delay_seconds},
+    ):
+        first = select_entries(world, history.NodeStarted)[4]
+        early_groups = {
+            entry.group
+            for entry in select_entries(world, history.InstanceStarted)
+            if entry.node_id == first.node_id and entry.time < first.time + pack_delay_seconds
+        }
+        assert len(early_groups) <= 1
+
+
 def test_old_instance_of_a_packed_group_causes_no_rollback():
     worlds = run_seeds(
         Fault(2, "no_capacity", "follower", 24),

@@ -45,9 +45,11 @@ class Member:
     is_closed: bool = False
     sent_directive: Directive | None = None
     plan: Plan | None = None
+    joined_at: float = field(init=False)
     node_id: str = field(init=False)
 
     def __post_init__(self) -> None:
+        self.joined_at = self.heard_at
         self.node_id = self.node.node_id
 
     @property

@@ -113,15 +113,21 @@ class RankMap:
         return [item for item in self._context.members.list_safe() if not counts[item.node_id]]
 
     def list_packing_hosts(self, counts: Counter[str]) -> list[Member]:
-        """Return the safe members that run one group by `counts` and have memory for a second."""
-        commit = self._context.log.tail.newest_commit
-        if commit is None:
+        """Return the safe members that run one group by `counts` and have memory for a second.
+
+        A node must have been a member for the pack delay. Replacements arrive in batches, and the
+        first of them would otherwise take the groups of those that are seconds behind.
+        """
+        context = self._context
+        commit, delay = context.log.tail.newest_commit, context.parameters.pack_delay_seconds
+        if commit is None or delay is None:
             return []
         required_bytes = PACKING_MEMORY_FACTOR * commit.largest_group_bytes
         return [
             member
-            for member in self._context.members.list_safe()
+            for member in context.members.list_safe()
             if counts[member.node_id] == 1
+            and context.now - member.joined_at >= delay
             and member.measurements.free_memory_bytes >= required_bytes
         ]
 
