@@ -28,9 +28,9 @@ All runs are of 1,000 nodes on 32 quiet cores, one run each, with a checkpoint e
 |---|---|---|---|
 | Paced rounds, plan updates, bounded election | 55% | not measured | 26.1 GiB |
 | Rounds skip replicated bundles and unchanged directives; publications read no record | 32% | 21% | 25.3 GiB |
-| Pings and idle reports every 1 s, status every 2 s, no status requests by the benchmark, cached versions and bytecode | see docs/scaling.md | | |
+| Pings and idle reports every 1 s, status every 2 s, no status requests by the benchmark, cached versions and bytecode | 32% | 13% | 24.6 GiB |
 
-The second row cut the calls in the simulator's rounds from 36.9 to 16.3 million (100 nodes). A fully
+The third row's unchanged 32% is not explained; both are single runs. The second row cut the calls in the simulator's rounds from 36.9 to 16.3 million (100 nodes). A fully
 incremental coordinator was not built: with 6 us per node left in a round, the sends cost more than
 the rounds, and a level-triggered round is what makes a change of coordinator simple. A tree of relays
 was not needed either.
@@ -51,6 +51,7 @@ Nearly all of it is pages that were copied for a reference count. Per agent, on 
 | `MALLOC_ARENA_MAX=1` | 0.1 to 0.4 MB; not kept |
 | Cached bytecode (the first runs had `PYTHONDONTWRITEBYTECODE` set) | 0.8 MB, and 0.2 MB per rank |
 | Library versions read once in the launcher's fork server, and again only if the search path changes | 0.5 MB |
+| `argparse` and `encodings.idna` imported before the fork | 0.7 MB per rank, 0.3 MB per agent; 0.35 GiB at 1,000 nodes on 8 cores |
 
 ## Oversubscription
 
@@ -68,6 +69,11 @@ These are rare, and their constants are small. At 1,000 nodes:
 - If the coordinator goes silent, rather than refusing connections, every node reads the last record once: 240 MB.
 - In a partition that cuts off the majority, the nodes that count read one heartbeat per node. If the first of
   them cannot depose the leader, the others join in after 3 to 12 failure timeouts.
+
+## Checks
+
+After the changes, 16,000 seeds of the simulator passed in several batches, and 1,000 seeds with the group
+count raised to 34, so that rounds are paced.
 
 ## A takeover's cut stays global
 
