@@ -63,7 +63,8 @@ returns idle pages to its host.
 
 ## Recovery
 
-`MPI_Init` takes 95 ms, of which 65 ms are hwloc's discovery. The rest is the fetch, the load, the model's
+`MPI_Init` took 89 to 124 ms. Without hwloc's x86 back end it takes 52 to 82 ms, in three alternating runs.
+The rest of a recovery is the fetch, the load, the model's
 read into fresh memory and one step. Launching the model before the load ends would hide `MPI_Init`, but a
 model may open its history files before it asks for its restart, so that was not built.
 

@@ -33,6 +33,9 @@ def get_collective_variables() -> dict[str, str]:
 def create_model_environment(is_loopback: bool) -> dict[str, str]:
     """Return the agent's environment with the runtime's defaults."""
     return {
+        # hwloc's x86 back end visits every core, which takes half of MPI_Init. It only annotates
+        # the topology that Linux reports.
+        "HWLOC_COMPONENTS": "-x86",
         **(LOOPBACK_VARIABLES if is_loopback else {}),
         **{
             key: value for key, value in os.environ.items() if not key.startswith(_FOREIGN_PREFIXES)
