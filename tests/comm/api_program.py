@@ -3,6 +3,7 @@
 Floating-point inputs are small integers, so that sums do not depend on the order of operations.
 """
 
+import copy
 import pickle
 import random
 import sys
@@ -426,6 +427,20 @@ def exercise_groups(mpi, comm):
     yield even == mpi.GROUP_NULL, bool(group), comm.is_topo, comm.topology == mpi.UNDEFINED
 
 
+def exercise_argument_forms(mpi, comm):
+    rank, size = comm.rank, comm.size
+    for color, key in [(np.bool_(rank == 0), 0), (rank / 2, -rank / 1)]:
+        yield comm.Split(color, key).allgather(rank)
+    values, table = np.arange(3.0) + rank, np.arange(size) + 10 * rank
+    comm.Allreduce([mpi.IN_PLACE, mpi.DOUBLE], values)
+    comm.Allgather([mpi.IN_PLACE, 0, mpi.DATATYPE_NULL], table)
+    flags = np.array([rank == 0, False], np.int32)
+    comm.Allreduce(mpi.IN_PLACE, [flags, mpi.LOGICAL], mpi.LOR)
+    yield values, table, flags
+    for constant in (mpi.SUM, mpi.MAXLOC, mpi.IN_PLACE):
+        yield copy.deepcopy(constant) is constant, comm.bcast(constant) is constant
+
+
 def exercise_random_traffic(mpi, comm):
     """Post the sends and receives of a seeded list of messages in a different order per rank."""
     shared, own = random.Random(1), random.Random(comm.rank)
@@ -473,6 +488,7 @@ def run_program():
             exercise_datatypes,
             exercise_nonblocking_collectives,
             exercise_groups,
+            exercise_argument_forms,
             exercise_random_traffic,
         ):
             for index, value in enumerate(exercise(MPI, comm)):

@@ -23,8 +23,18 @@ class InPlaceType:
     def __repr__(self) -> str:
         return "MPI.IN_PLACE"
 
+    def __reduce__(self) -> str:
+        return "IN_PLACE"
+
 
 IN_PLACE = InPlaceType()
+
+
+def is_in_place(specification: Any) -> bool:
+    """As in mpi4py, that is None, `IN_PLACE`, or a list such as `[IN_PLACE, datatype]`."""
+    if type(specification) in (list, tuple) and specification:
+        return specification[0] is IN_PLACE
+    return specification is IN_PLACE or specification is None
 
 
 def parse_buffer(

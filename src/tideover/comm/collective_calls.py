@@ -10,9 +10,10 @@ from functools import lru_cache
 from typing import Any
 
 import numpy as np
+from numpy import ndarray
 
 from tideover.comm.buffers import (
-    IN_PLACE,
+    is_in_place,
     parse_blocks,
     parse_buffer,
     parse_typed_blocks,
@@ -92,7 +93,7 @@ class CollectiveCalls(PointToPoint):
             view, output, datatype = _parse_reduction_buffers("Reduce", sendbuf, recvbuf)
             outputs.append(output)
         else:
-            view, datatype = parse_buffer(recvbuf if sendbuf is IN_PLACE else sendbuf)
+            view, datatype = parse_buffer(recvbuf if is_in_place(sendbuf) else sendbuf)
         if reduction := self._begin_reduction("Reduce", root, view, datatype, op):
             result = self._collectives.reduce(np.frombuffer(view, datatype.dtype), reduction, root)
             if outputs:
@@ -100,7 +101,7 @@ class CollectiveCalls(PointToPoint):
         self._collectives.finish_buffers(outputs)
 
     def Reduce_scatter_block(self, sendbuf: Any, recvbuf: Any, op: Op = SUM) -> None:
-        if sendbuf is IN_PLACE or sendbuf is None:
+        if is_in_place(sendbuf):
             blocks, datatype = parse_blocks(recvbuf, self.size, True)
             output = blocks[0]
         else:
@@ -115,7 +116,7 @@ class CollectiveCalls(PointToPoint):
         if recvcounts is None:
             recvcounts = self._gather_counts(recvbuf)
         output, datatype = parse_buffer(recvbuf, True)
-        view = output if sendbuf is IN_PLACE or sendbuf is None else parse_buffer(sendbuf)[0]
+        view = output if is_in_place(sendbuf) else parse_buffer(sendbuf)[0]
         sizes = [int(count) * datatype.size for count in recvcounts]
         self._reduce_and_scatter(view, output, datatype, sizes, op)
 
@@ -275,7 +276,7 @@ class CollectiveCalls(PointToPoint):
         outputs: list[memoryview] = []
         if root is None or self._is_root(root):
             outputs, datatype = parse(recvbuf, self.size, True)
-        if outputs and (sendbuf is IN_PLACE or sendbuf is None):
+        if outputs and is_in_place(sendbuf):
             view = outputs[self.rank]
         else:
             view, datatype = parse_buffer(sendbuf)
@@ -291,7 +292,7 @@ class CollectiveCalls(PointToPoint):
         blocks: list[memoryview] = []
         if self._is_root(root):
             blocks, datatype = parse(sendbuf, self.size, False)
-        if blocks and (recvbuf is IN_PLACE or recvbuf is None):
+        if blocks and is_in_place(recvbuf):
             view, outputs = blocks[root], []
         else:
             view, datatype = parse_buffer(recvbuf, True)
@@ -306,8 +307,7 @@ class CollectiveCalls(PointToPoint):
         self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any
     ) -> None:
         outputs, datatype = parse(recvbuf, self.size, True)
-        is_in_place = sendbuf is IN_PLACE or sendbuf is None
-        blocks = parse(recvbuf if is_in_place else sendbuf, self.size, False)[0]
+        blocks = parse(recvbuf if is_in_place(sendbuf) else sendbuf, self.size, False)[0]
         if self._collectives.begin(_create_buffer_signature(call_name, None, blocks[0], datatype)):
             received = self._collectives.alltoall(blocks)
             self._store_blocks(call_name, range(self.size), received, outputs)
@@ -361,7 +361,7 @@ def _parse_reduction_buffers(
     call_name: str, sendbuf: Any, recvbuf: Any
 ) -> tuple[memoryview, memoryview, Datatype]:
     output, datatype = parse_buffer(recvbuf, True)
-    if sendbuf is IN_PLACE or sendbuf is None:
+    if type(sendbuf) is not ndarray and is_in_place(sendbuf):  # The first test saves a call.
         return output, output, datatype
     view, send_datatype = parse_buffer(sendbuf)
     if len(view) != len(output) or send_datatype.element_type != datatype.element_type:

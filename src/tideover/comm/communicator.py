@@ -193,7 +193,7 @@ class Comm(NonblockingCalls, Handle):
         return comm, request
 
     def Split(self, color: int = 0, key: int = 0) -> "Intracomm":
-        color, key = operator.index(color), operator.index(key)
+        color, key = int(color), int(key)  # mpi4py also takes a NumPy bool or a float.
         if color < 0 and color != UNDEFINED:
             raise ProgramError(f"Split needs color >= 0 or UNDEFINED, but got color={color}.")
 

@@ -137,6 +137,11 @@ class Op:
     def __repr__(self) -> str:
         return f"MPI.{OperationCode(self.code).name}"
 
+    def __reduce__(self) -> str | tuple[Any, ...]:
+        if self.is_predefined:
+            return OperationCode(self.code).name
+        return self.Create, (self._user_function, self.is_commutative)
+
     def Is_commutative(self) -> bool:
         return self.is_commutative
 
