@@ -11,7 +11,7 @@ No test machine holds the lab's 2.5 TB, so a five-day figure has to be projected
 |---|---|
 | Closed formulas | Rejected. The wait for capacity is a queue, and a takeover's cut resets the checkpoint timer. A test compares the simulation with the formula where it applies. |
 | The protocol's simulator, `tests/simulation` | Rejected. It simulates every heartbeat and step, so five days are out of reach, and it has no model of slower steps. |
-| An event simulation of groups that calls the runtime's rules | Chosen. The rules moved to `protocol/takeover_policy.py`. Five days of 1,000 nodes take 0.4 s. |
+| An event simulation of groups that calls the runtime's rules | Chosen. The rules moved to `protocol/takeover_policy.py`. Five days of 1,000 nodes take under a second. |
 | Scale measured costs in proportion to the state | Rejected. A hold's 50 ms at 16 MB would become 125 s at 40 GB. The added bytes get the default cost instead. |
 | Recommend the best interval on a trace | Built, then dropped. It chose 8.46 s because a cut then happened to precede the trace's one kill. |
 
