@@ -51,16 +51,21 @@ With 16 uploads at once a lab node writes 560 MB/s; with 64 it writes 140 MB/s.
 | 64 | +0.72% | 0.54 | 23 ms |
 | 64, threads at `SCHED_IDLE` | +1.12% | 1.04 | 28 ms |
 
-The differences are within the noise, so the choice of 64 for paced flushes rests on the argument above. An unpaced
-flush keeps 16, which is its only limit. 256 would be gentler on the fleet, but their simultaneous parts would
-queue for 0.2 s in the store (projected).
+The differences are within the noise. Paced flushes were widened to 64 on the strength of the argument, which was
+wrong for a capped store: every node sends its 8 MiB part at the same moment. Alternating runs with the file
+server on four cores of its own, 3 or 4 flushes each:
+
+| Uploads at once | Steps during a flush | Median append during a flush | Flush |
+|---|---|---|---|
+| 16 | +9.4%, +1.5% | 71, 49 ms | 6.1, 5.3 s |
+| 64 | +4.7%, +3.5% | 532, 458 ms | 7.2, 5.8 s |
+
+An earlier run with 64, on a disturbed host and with two threads per S3 client, gave +72% and appends of up to 4.3 s.
+So the limit is 16 again. Not tried: 64 with the nodes' parts out of phase, and a separate upload process
+at idle priority.
 
 `SCHED_IDLE` gained nothing on two cores with 8.6 times the lab's rate per rank either: +5.4% against +5.8%, with
 standard errors of 1.7 and 1.9. It would also let a starved thread hold the interpreter's lock.
 
 Those three runs flushed in 3.1 to 3.3 s, although their pace allowed 4.7 s. An upload waited before each part
 but not after the last, so bundles below 8 MiB were not paced at all. It now waits.
-
-With the file server on the same 32 saturated cores, appends took 158 ms in the median and up to 3.7 s. The
-benchmark now gives the server four cores of its own.
-That did not cure it: see [the figures](../docs/scaling.md#flush-and-restore). The cause is open.

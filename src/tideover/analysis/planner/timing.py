@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from tideover.analysis.planner.inputs import Inputs
 from tideover.node.peer_transfer import STREAM_COUNT
 from tideover.protocol import intervals, takeover_policy
-from tideover.protocol.coordinator.transfers import MAX_BACKGROUND_UPLOADS, MAX_PACED_UPLOADS
+from tideover.protocol.coordinator.transfers import MAX_BACKGROUND_UPLOADS
 from tideover.protocol.messages import Measurements
 from tideover.protocol.parameters import Parameters
 
@@ -64,11 +64,9 @@ class Timing:
         self.transfer_seconds = inputs.state_bytes / link_rate
         store_rate = min(inputs.store_bytes_per_second, inputs.node_count * link_rate)
         self.store_restore_seconds = total_bytes / store_rate
-        is_paced = parameters.flush_bytes_per_second is not None
-        max_upload_count = MAX_PACED_UPLOADS if is_paced else MAX_BACKGROUND_UPLOADS
         flush_rate = min(
             FLUSH_EFFICIENCY * (parameters.flush_bytes_per_second or math.inf),
-            max_upload_count * link_rate,
+            MAX_BACKGROUND_UPLOADS * link_rate,
             store_rate,
         )
         self.flush_seconds = total_bytes / flush_rate
@@ -92,7 +90,7 @@ class Timing:
         self.shared_waves = compute_waves(*sizes, self.transfer_seconds, STREAM_COUNT)
         # The source sends the waves, and the replacement later receives its own bundle.
         self.shadow_seconds = self.waves.count * inputs.wave_seconds + inputs.replication_seconds
-        uploader_count = min(inputs.node_count, max_upload_count)
+        uploader_count = min(inputs.node_count, MAX_BACKGROUND_UPLOADS)
         link_share = min(0.5, flush_rate / uploader_count / link_rate)
         self._upload_link_share = link_share * uploader_count / inputs.node_count
 

@@ -12,8 +12,6 @@ from tideover.protocol.placement import assign_partners
 
 # A flush is staggered: only this many bundles are uploaded at a time.
 MAX_BACKGROUND_UPLOADS = 16
-# The slowest node sets the step time, so a known bandwidth is spread over more nodes.
-MAX_PACED_UPLOADS = 64
 # Further first copies wait, so that some finish early and nodes that join can take the others.
 MAX_FIRST_COPIES_PER_NODE = 2
 
@@ -177,9 +175,7 @@ class Transfers:
                 sum(member.is_safe for member in item[1]),
             )
         )
-        is_paced = context.parameters.flush_bytes_per_second is not None
-        limit = MAX_PACED_UPLOADS if is_paced else MAX_BACKGROUND_UPLOADS
-        for key, holders in remaining[: 0 if self._has_urgent_upload else limit]:
+        for key, holders in remaining[: 0 if self._has_urgent_upload else MAX_BACKGROUND_UPLOADS]:
             self._assign_worker("upload", key, holders, self.uploads)
 
     def publish(self, key: BundleKey, digest: str) -> None:
