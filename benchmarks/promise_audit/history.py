@@ -43,7 +43,8 @@ def check_history(job_directory: Path, notes: list[str]) -> Iterator[str]:
     if [record["index"] for record in log] != list(range(1, len(log) + 1)):
         yield "P2: the commit log has a gap"
     for previous, record in pairwise(log):
-        if record["leader"]["ballot"] < previous["leader"]["ballot"]:
+        # The record of a checkpoint from --restart-from has no leader.
+        if "leader" in previous and record["leader"]["ballot"] < previous["leader"]["ballot"]:
             yield f"P2: record {record['index']} lowers the ballot"
         old_step, new_step = (max_step(item.get("commits", [])) for item in (previous, record))
         if new_step < old_step and record["kind"] != "revoke":
