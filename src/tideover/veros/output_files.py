@@ -46,7 +46,7 @@ class OutputFiles:
         """Replace Veros's functions in this process. This is a collective call."""
         self._create_markers()
         VerosDiagnostic.get_output_file_name = lambda diagnostic, state: str(
-            self._resolve_path(self._get_file_name(diagnostic, state))
+            self._resolve_path(_check_relative(self._get_file_name(diagnostic, state)))
         )
         hdf5.threaded_io = self._open_restart_file
         netcdf.threaded_io = self._open_netcdf_file
@@ -115,11 +115,23 @@ class OutputFiles:
         if mode == "r":
             with h5py.File(filepath, mode) as file:
                 yield file
-        elif self._is_writer:
+            return
+        _check_relative(filepath)
+        if self._is_writer:
             with h5py.File(self._prepare_path(filepath), mode) as file:
                 yield _GatheredGroup(self._comm, file)
         else:
             yield _GatheredGroup(self._comm, None)
+
+
+def _check_relative(name: str) -> str:
+    """Veros copies its settings into each file, and the output directory's path differs by node."""
+    if os.path.isabs(name):
+        raise ProgramError(
+            f"Veros's output file {name!r} has an absolute path; use a relative identifier, "
+            "output_path and restart_output_filename, which count from job.output_directory"
+        )
+    return name
 
 
 class _GatheredGroup:

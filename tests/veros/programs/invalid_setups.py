@@ -19,6 +19,7 @@ runtime_settings.loglevel = "error"
 from veros.io_tools import netcdf  # noqa: E402
 from veros.setups.acc_basic import ACCBasicSetup  # noqa: E402
 
+from tideover import init  # noqa: E402
 from tideover.errors import ProgramError  # noqa: E402
 from tideover.veros import run_setup  # noqa: E402
 from tideover.veros.model_state import ModelState  # noqa: E402
@@ -89,6 +90,9 @@ CASES = {
     "rank count": lambda: choose_decomposition(30, 42, 8),
     "narrow tiles": lambda: choose_decomposition(7, 5, 7),
     "absolute path": lambda: run_setup(create_setup({"identifier": os.path.abspath("outside")})),
+    "output directory": lambda: run_setup(
+        create_setup({"identifier": str(init().output_directory / "inside")})
+    ),
     "parent path": lambda: run_setup(create_setup({"restart_output_filename": "../outside.h5"})),
     "direct write": create_variable_directly,
     "attribute": lambda: change_model(None, set_forcing=create_unsupported_attribute),
