@@ -40,7 +40,9 @@ def test_only_the_users_inputs_are_recorded(setup_files, tmp_path, monkeypatch):
     setup_files.finish_setup()
     handle_event("open", ("late", "r", os.O_RDONLY))
 
-    assert setup_files.input_digests == dict.fromkeys(inputs, xxhash.xxh3_128_hexdigest(b"1"))
+    # The absolute paths match those of a resume from another directory.
+    names = [*inputs, *map(os.path.abspath, inputs)]
+    assert setup_files.input_digests == dict.fromkeys(names, xxhash.xxh3_128_hexdigest(b"1"))
 
 
 @pytest.mark.parametrize("open_file", [open, netCDF4.Dataset])

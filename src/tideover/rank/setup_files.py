@@ -24,6 +24,7 @@ class SetupFiles:
 
     Attributes:
         input_digests: The digest of each file that set-up has opened from Python, only for reading.
+            A relative name has its absolute path too, since a resume may start in any directory.
     """
 
     def __init__(self, arguments: Sequence[str], output_directory: Path) -> None:
@@ -89,12 +90,15 @@ class SetupFiles:
             return
         is_first_open = user_name not in self._opened_names
         self._opened_names.add(user_name)
+        keys = (user_name, _format_path(path))
         if flags & os.O_ACCMODE != os.O_RDONLY:
-            self.input_digests.pop(user_name, None)
+            for key in keys:
+                self.input_digests.pop(key, None)
             if flags & os.O_TRUNC:
                 self._truncated_names.add(user_name)
         elif is_first_open and path.stat().st_size <= MAX_INPUT_BYTES:
-            self.input_digests[user_name] = xxhash.xxh3_128_hexdigest(path.read_bytes())
+            digest = xxhash.xxh3_128_hexdigest(path.read_bytes())
+            self.input_digests.update(dict.fromkeys(keys, digest))
 
     def _get_user_name(self, path: Path) -> str | None:
         """Return the name of `path` in messages and pieces, or None if it is not the user's."""
@@ -106,5 +110,9 @@ class SetupFiles:
                 return None
             if path.is_relative_to(self._working_directory):
                 path = path.relative_to(self._working_directory)
-            return os.fsencode(path).decode(errors="backslashreplace")
+            return _format_path(path)
         return None
+
+
+def _format_path(path: Path) -> str:
+    return os.fsencode(path).decode(errors="backslashreplace")
