@@ -1,6 +1,8 @@
 """Downloads from a store that fails, and bundles that wait on disk for their upload."""
 
 import asyncio
+import errno
+import os
 import random
 from unittest.mock import Mock
 
@@ -137,3 +139,26 @@ def test_bundle_that_is_released_during_its_spill_stays_released(tmp_path):
     context = create_context(tmp_path, BUNDLE_CAPACITY)
     cache = context.cache
     asyncio.run(run())
+
+
+def test_bundle_stays_in_memory_if_the_disk_fills_during_its_spill(tmp_path, monkeypatch):
+    def allocate_one_file(descriptor, offset, byte_count):
+        descriptors.append(os.dup(descriptor))
+        if len(descriptors) > 1:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        os.ftruncate(descriptor, byte_count)
+
+    async def run():
+        bundle = await capture_bundle(cache)
+        monkeypatch.setattr(os, "posix_fallocate", allocate_one_file)
+        await spill_bundle(context, cache.pin(KEY))
+        monkeypatch.undo()
+        assert (cache.bundles, bundle.reference_count) == ({KEY: bundle}, 1)
+        assert await upload_and_fetch(context, bundle) == PIECES
+
+    context, descriptors = create_context(tmp_path, BUNDLE_CAPACITY), []
+    cache = context.cache
+    asyncio.run(run())
+    for descriptor in descriptors:
+        with open(descriptor, "rb") as file:
+            assert file.read() == b""

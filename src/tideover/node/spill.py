@@ -2,6 +2,7 @@
 
 import shutil
 
+from tideover.errors import ConfigurationError
 from tideover.node.buffers import Buffer, get_capacity
 from tideover.node.bundles import Bundle
 from tideover.node.capacity import count_cached_copies, count_pinned_copies
@@ -32,7 +33,14 @@ async def spill_bundle(context: NodeContext, bundle: Bundle) -> None:
             or shutil.disk_usage(pool.spill_directory).free < replica_count * capacity
         ):
             return
-        buffers = [await run_in_thread(copy_piece, index) for index in range(len(bundle.buffers))]
+        buffers = []
+        try:
+            for index in range(len(bundle.buffers)):
+                buffers.append(await run_in_thread(copy_piece, index))
+        except ConfigurationError:  # The disk has filled meanwhile, and the bundle can stay.
+            for buffer in buffers:
+                await run_in_thread(pool.destroy, buffer)
+            return
         copy = Bundle(bundle.key, buffers, bundle.byte_counts)
         copy.part_digests = bundle.part_digests
         copy.entries.set_result(await bundle.entries)
