@@ -23,10 +23,12 @@ STENCIL = ["-m", "tideover.examples.stencil"]
 
 def wait_until(predicate, description):
     """Return the first true result of `predicate`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    deadline, cpu_time = time.monotonic() + TIMEOUT_SECONDS, time.thread_time()
     while not (result := predicate()):
         assert time.monotonic() < deadline, f"timed out waiting for {description}"
-        time.sleep(0.02)
+        # A status query at every 20 ms would take much of a core from the job.
+        time.sleep(min(0.1, max(0.02, 20 * (time.thread_time() - cpu_time))))
+        cpu_time = time.thread_time()
     return result
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import gc
 import importlib
 import os
 import resource
@@ -54,7 +55,15 @@ class EarlyNoticeError(Exception):
 
 def preload_modules(program: Program) -> None:
     """Import the slow libraries that the program uses, so that its ranks need not."""
-    packages = list_imported_packages(program)
+    gc.disable()  # Collections would take a quarter of the time, and find little.
+    try:
+        _import_modules(list_imported_packages(program))
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
+def _import_modules(packages: set[str]) -> None:
     for name in SHARED_MODULES:
         importlib.import_module(name)
     for package in (RUNTIME_PACKAGE, "numpy", *packages):
