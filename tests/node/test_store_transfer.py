@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import functools
 import os
 import random
 from unittest.mock import Mock
@@ -52,10 +53,10 @@ async def upload_and_fetch(context, bundle):
 
 def interrupt_streams(store, byte_count):
     """Make each stream fail after `byte_count` bytes. Return the list of the sizes read."""
-    sizes = []
+    sizes, get_object = [], functools.cache(store.get)
 
     def get_stream(key, offset):
-        data = store.get(key)[offset:]
+        data = memoryview(get_object(key))[offset:]
         if data[:byte_count]:
             sizes.append(len(data[:byte_count]))
             yield data[:byte_count]
