@@ -150,3 +150,10 @@ def test_measured_costs_and_rates_follow_another_size():
         *("option", "measured", "default")
     ]
     assert combine_inputs({"node_count": 1000}, {})[0].reclaim_interval_seconds == 153.6
+
+
+def test_a_run_without_progress_ends_after_a_thousand_losses():
+    losses = (Loss(float(time), time % 4, None) for time in itertools.count(1))
+    outcome = simulate(losses, duration_seconds=1e5)
+    assert not outcome.is_finished
+    assert next(losses).time == 1002  # The simulation has read one loss ahead.

@@ -22,6 +22,9 @@ CAUSES = (
 EVENTS = ("checkpoint", "flush", "live_takeover", "copy_takeover", "rollback", "store_restore")
 # A job that takes more than this multiple of its fault-free time counts as never finishing.
 MAX_SLOWDOWN = 10
+# So does one that is twice as slow as that after this many losses, and this many for each node.
+EXTRAPOLATION_LOSS_COUNT = 1000
+EXTRAPOLATION_LOSSES_PER_NODE = 10
 # The loss of this group's node stands for that of the coordinator, which adds an election.
 COORDINATOR_GROUP = 0
 
@@ -87,7 +90,7 @@ class Simulation:
         self._cut_at = self._cut_progress = self._interval_seconds = 0.0
         self._commit_at = self._flush_end_at = self._rehearsal_at = math.inf
         self._flush_started_at = self._flush_progress = self._store_restored_at = 0.0
-        self._sudden_loss_count = 0
+        self._loss_count = self._sudden_loss_count = 0
         # By group: until when the copies that its node held are missing.
         self._repaired_at: dict[int, float] = {}
 
@@ -101,7 +104,7 @@ class Simulation:
             self._rehearsal_at += timing.compute_catch_up(timing.waves, math.inf)[0]
         time_limit = MAX_SLOWDOWN * (work_seconds + inputs.setup_seconds + inputs.boot_seconds)
         is_finished = False
-        while not is_finished and self._now < time_limit:
+        while not is_finished and self._now < time_limit and not self._is_stalled():
             self._apply_due_events()
             self._reconcile()
             is_finished = self._advance(min(time_limit, self._find_next_time()), work_seconds)
@@ -116,6 +119,13 @@ class Simulation:
         wall_seconds = inputs.setup_seconds + end_time
         return Outcome(
             is_finished, wall_seconds, self._lost, node_seconds, boot_seconds, self._counts
+        )
+
+    def _is_stalled(self) -> bool:
+        return (
+            self._loss_count >= EXTRAPOLATION_LOSS_COUNT
+            and self._loss_count >= EXTRAPOLATION_LOSSES_PER_NODE * self._inputs.node_count
+            and self._now > 2 * MAX_SLOWDOWN * self._progress
         )
 
     def _find_next_time(self) -> float:
@@ -168,6 +178,7 @@ class Simulation:
             self._stored, self._flush_end_at = self._flush_progress, math.inf
         while (loss := self._next_loss) and loss.time <= now:
             self._handle_loss(loss)
+            self._loss_count += 1
             self._next_loss = next(self._losses, None)
         for notice in [item for item in self._late_notices if item[0] <= now]:
             self._late_notices.remove(notice)
