@@ -30,7 +30,8 @@ def kill_and_recover(job, node):
 
 def test_takeovers_and_rollbacks_need_no_relaunch(job):
     gated.start_gated(job, 2, 2, "--takeover", "live", *gated.FREQUENT_CHECKPOINTS, *PROGRAM)
-    wait_until(lambda: job.read_events(history.Synchronized), "the rehearsal")
+    # A wave between the cache's creation and its second use ends the rehearsal with a copy.
+    wait_until(lambda: job.read_events(history.InstanceEnded), "the end of the rehearsal")
     status = wait_for_commit(job, CACHED_STEP)
     # Rank 0 scattered the field. After the loss, no process that filled the cache is left.
     status = gated.reclaim(job, gated.find_node(status, 0))
