@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 COMMAND = [sys.executable, "-m", "tideover"]
-TIMEOUT_SECONDS = 420
+TIMEOUT_SECONDS = 900
 
 
 class Recording:

@@ -214,6 +214,16 @@ def test_waking_coordinator_reports_no_loss_after_it_is_deposed():
         assert [entry.member_id for entry in losses] == [paused_id]
 
 
+def test_coordinator_that_wakes_without_a_successor_waits_for_slow_reconnections():
+    worlds = run_seeds(
+        Fault(4, "pause", "coordinator", 2.5),
+        Fault(6.3, "partition", "newest", 1.6),
+        Fault(6.4, "connection_reset", "newest"),
+        spare_count=0,
+    )
+    assert not any(select_entries(world, history.NodeLost) for world in worlds)
+
+
 def test_new_coordinator_reports_its_predecessor_and_no_wait_for_the_spare():
     for world in run_seeds(Fault(5, "kill", "coordinator"), boot_seconds=20, seed_count=12):
         (killed,) = select_entries(world, history.NodeKilled)

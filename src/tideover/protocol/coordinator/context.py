@@ -29,6 +29,7 @@ class Context:
         outcome: How the job is going to end, once that is decided.
         surveyed_since: When the last completed survey of all heartbeats was issued.
         woke_at: When this process last continued after a suspension.
+        reconnection_deadline: Until then, a member whose connection closed may be reconnecting.
     """
 
     def __init__(
@@ -50,7 +51,7 @@ class Context:
         self.outcome: Outcome | None = None
         self.sudden_loss_count = tail.sudden_loss_count
         self.surveyed_since = -math.inf
-        self.woke_at = self._log_read_since = -math.inf
+        self.woke_at = self.reconnection_deadline = self._log_read_since = -math.inf
         self.unusable_ids: set[str] = set()
         self._time_origin = now - tail.observed_seconds
         self._counter = 0
@@ -79,10 +80,17 @@ class Context:
     @property
     def is_waking(self) -> bool:
         """Whether absent members may have followed a successor, or be about to reconnect."""
-        parameters, seconds = self.parameters, self.now - self.woke_at
         if self._log_read_since < self.woke_at:
-            return seconds < 2 * parameters.failure_timeout_seconds
-        return seconds < parameters.reconnection_seconds
+            return self.now - self.woke_at < 2 * self.parameters.failure_timeout_seconds
+        return self.now < self.reconnection_deadline
+
+    def note_pause(self, now: float) -> None:
+        """After a long suspension all members reconnect at once, which gets a whole timeout."""
+        timeout_seconds = self.parameters.failure_timeout_seconds
+        is_long = now - self.now > timeout_seconds / 2
+        seconds = timeout_seconds if is_long else self.parameters.reconnection_seconds
+        self.woke_at = now
+        self.reconnection_deadline = max(self.reconnection_deadline, now + seconds)
 
     def update_estimates(self) -> None:
         """Derive the costs and the capacity for copies from the members' reports."""

@@ -190,7 +190,7 @@ class Coordinator:
 
     def note_pause(self, now: float) -> None:
         """This process was suspended, so the members' silence means nothing."""
-        self._context.woke_at = now
+        self._context.note_pause(now)
         for member in self._context.members.by_node.values():
             member.heard_at = now
         self._watchdog.note_pause()
