@@ -53,7 +53,8 @@ Four processes, 128 MiB each, in copies into pre-faulted memory. Measured on a s
 | Private tmpfs, `huge=within_size` | 1.3 | 1.1 | 0.05 | 2.5 |
 | Private tmpfs, `huge=always` | 1.1 | 1.1 | 0.02 | 2.2 |
 
-Replication adds about 2, so `/dev/shm` cannot meet the target. Overwriting in place needs models that do
+In the whole job, on an idle machine, a checkpoint added 5.0 to 7.0 copies with `/dev/shm` and 4.0 to 4.8
+with the private tmpfs ([figures](../docs/performance.md#compiled-models)). Overwriting in place needs models that do
 not truncate, and mixes two steps for one that appends. `huge=always` took 4 GB for 2,000 files of one
 byte. `within_size` is the default.
 
@@ -68,12 +69,16 @@ The rest of a recovery is the fetch, the load, the model's
 read into fresh memory and one step. Launching the model before the load ends would hide `MPI_Init`, but a
 model may open its history files before it asks for its restart, so that was not built.
 
+In one of three runs on an idle machine every phase of every recovery took about twice as long as in the
+other two. The cause was not found. In a profile of a slow recovery on a shared machine, the model's own
+read into fresh memory took 435 to 829 ms.
+
 ## Faults found by other libraries
 
 MPICH 3.4 shuts its PMI socket down at the end, which made the driver spin on it and miss the exit. MPICH 5
 leaves a 2 MB segment per node in `/dev/shm` unless it finalises. The driver unlinks it at the first step, so
 only a node that is killed during a model's start-up leaks one.
 
-Four jobs of 45 s, on 3 nodes, took 24 to 32 random faults each: reclaims, kills, pauses, partitions, and
-store and capacity outages. They ran C with the client and with markers, Fortran with markers, and parallel
+Eight jobs of 40 to 45 s, on 3 nodes, took 24 to 32 random faults each: reclaims, kills, pauses, partitions, and
+store and capacity outages. They ran C and Fortran, each with the client and with markers, and parallel
 h5py. All ended with the files of a run under `mpiexec`.
