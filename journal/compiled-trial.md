@@ -1,0 +1,74 @@
+# A trial of compiled models
+
+## Problem
+
+`--exec` had been tested only with the models that were written along with it. This trial wrote other
+models from `README.md` and `docs/compiled.md`, and held their runs against each promise.
+
+## Method
+
+| Model | Content |
+|---|---|
+| Fortran | One rank with about 100 times the rows of the others; allreduce, reduce and scan of a chaotic field; an unformatted and a formatted history file that stay open; two restart files, each written in place with two opens |
+| C | One rank with about 100 times the particles; a 48 KB allreduce, reduce-scatter, exscan, a nonblocking allreduce and a split communicator; a stdio history; a restart file written in place with three opens; defects selected by a variable |
+| Python | Real mpi4py, with a history and a restart file in parallel HDF5 |
+| C++ | A few lines, with one file habit per variant |
+
+The client added 7 lines or fewer. The Fortran and C models ran with the client and with markers, on
+MPICH 5.0.2, three or four jobs at a time on 3 cores. The reference was a run under `mpiexec` with the
+documented variables; for the Python model, a run without faults. All output files were compared with it,
+and `tideover check` ran after every job of the first three models.
+
+## Promises
+
+Every job in this table ended with identical files, and `check` found no broken promise.
+
+| Promise | Faults | Observed |
+|---|---|---|
+| P4 | 6 reclaims, with both models in both modes; 20 with the C model in both modes | No rollback. In the longer jobs the model's own log, outside the working directory, had each of 4,000 steps once. |
+| P4, P6 | 3 of 4 nodes warned with no capacity for 16 s, then all nodes warned | A pause and 9 takeovers, with no rollback |
+| P1, P2 | Kills at `snapshot`, `restore`, `commit`, `store_flush`, `final_output`, and both ends of a `takeover` | 4 rollbacks, 2 revocations and a relaunch at the last step per job. The models, which compare the steps of their restart files, found no mixture. |
+| P6 | Pauses, partitions of rank 0 and of the coordinator, a reclaim and a kill during store outages | The jobs went on alone. |
+| P6 | Separate agents: a notice, SIGKILL to the coordinator's agent only, to a node, a 7 s pause, then the loss of all | New agents resumed the job. |
+| P6 | Ctrl-C, `stop`, `checkpoint` and SIGKILL, `drain`, SIGTERM | The same command resumed each time. |
+| P3 | Four traces of 20 random faults, on 6 x 1 and 2 x 3 ranks, also with 3 replicas | Two jobs reached the trial's time limit while they made progress, were ended, and finished on a resume. |
+| P3 | Parallel HDF5: a reclaim, kills and a partition of rank 0, and total loss | |
+| P2, P3 | Once: exit 0 on one rank or all, `MPI_Abort` with 0, a hang, a crash or exit 0 inside a restart write, a crash after the last step | One rollback or relaunch. An exit or crash in every attempt failed the job after three. |
+| P2 | The restart file is truncated and rewritten right after each marker | |
+
+Open MPI was refused before the start, and at its first step when a script hid it. Fourteen mistaken or
+unusual command lines either ran or gave an error, which was indirect only for `mpiexec` inside a script.
+
+## What failed
+
+The fault traces found nothing. Every defect came from a habit of a model or of its wrapper, and most were
+predicted by reading the driver for what it cannot see.
+
+| Habit | Result | Fix |
+|---|---|---|
+| A history file is created at start-up, and opened, appended to and closed in each step | Exit code 0, without the records before the last takeover. Only open files were checked. | All output files are classified as appended or rewritten from their tails at the checkpoints. |
+| A progress file stays open and is rewound | The first reclaim stopped the job. | The same |
+| `model \| filter` in a wrapper, with markers | The filter's write stopped the model steps too late, and the history had duplicates. A first attempt with `tee` gave identical files; a 20 ms delay showed it. | Standard output must be the driver's pipe. |
+| An initial restart file above 1 MiB is an `--input`, and is overwritten in place | The model wrote through the link to the user's file, and the job could not be resumed. | Inputs that match `--restart-files` are copied. A change of a linked input stops the job. |
+| An unflushed C++ `ofstream` | Exit code 0 with lost records, in both modes | The driver finds the `filebuf` in the model's memory, and refuses. |
+| A C stream in a Fortran model (from reading, not run) | Not flushed by the module | It calls `fflush`. |
+
+The first classification compared only checkpoints. A job's first reclaim usually precedes its second
+checkpoint, so the progress file was still refused. The tails are now also read at the job's first boundary.
+
+The guide did not say that standard input is empty, how to create directories, or that a gathered restart
+file needs `--shared-directory`. A refused resume advised `--restart-from`, which `--exec` lacks.
+
+The 20 reclaims, the kills at each phase, the random traces, the models' defects, the habits above and two
+of the agent runs ran after the last fix.
+
+## Not fixed
+
+- A rank that exits with 0 after its last step, but before `MPI_Finalize` and its last write, finishes the
+  job. Requiring PMI's `finalize` was dropped: MPICH 5 does not send it for `MPI_Finalize` followed by `_exit`,
+  and `mpiexec` too returns 0 if all ranks skip the call.
+- Data in the buffers of NetCDF or HDF5 is not detected. The guide has a comparison that shows such a loss.
+- A marker or a client call on rank 0 only is reported at the model's exit or at `--step-timeout`.
+- The client with a gathered restart file and no shared directory hung at the end, since the other ranks
+  had started from the beginning.
+- A linked input that `--restart-files` does not match is already modified when the job stops.
