@@ -1,10 +1,10 @@
 """The commands as a user runs them: short jobs, status, refusals, Ctrl-C and the demo."""
 
+import contextlib
 import gzip
 import json
 import os
 import signal
-from pathlib import Path
 
 import psutil
 import pytest
@@ -92,8 +92,20 @@ def assert_no_temporary_file(job):
     assert set((job.directory / "tmp").rglob("*")) <= {lock_directory}
 
 
+def list_used_paths(processes):
+    paths = []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            paths += [item.path for item in (*process.memory_maps(), *process.open_files())]
+            paths.append(process.cwd())
+    assert any("memfd:tideover" in path for path in paths)
+    return paths
+
+
 def interrupt_and_assert_clean_exit(job, interrupt):
     processes = psutil.Process(job.launcher.process.pid).children(recursive=True)
+    # Other jobs use /dev/shm at the same time, so only this job's files can be examined.
+    assert not [path for path in list_used_paths(processes) if path.startswith("/dev/shm/")]
     interrupt()
     assert job.launcher.wait() == 130
 
@@ -105,7 +117,6 @@ def interrupt_and_assert_clean_exit(job, interrupt):
 
     # Shared memory has no name, so it ends with the processes.
     wait_until(lambda: not any(map(is_alive, processes)), "the end of every process")
-    assert not list(Path("/dev/shm").glob("*tideover*"))
     assert_no_temporary_file(job)
     assert "Traceback" not in job.launcher.stderr
 
