@@ -62,13 +62,32 @@ file needs `--shared-directory`. A refused resume advised `--restart-from`, whic
 The 20 reclaims, the kills at each phase, the random traces, the models' defects, the habits above and two
 of the agent runs ran after the last fix.
 
+## Open NetCDF files and large inputs
+
+The trial left two ways to lose data under default settings.
+
+**An open NetCDF or HDF5 file.** The driver cannot see these libraries' buffers, so it now refuses any such
+file that is open for writing. `--flushed-files` exempts a file that the model syncs. The measurement used
+`tests/compiled/models/netcdf_history.py` with the client: 25 records, a crash at step 20 and a restart from step 17 or 18.
+
+| Format | With `sync` in each step | Without, and wrongly declared as flushed |
+|---|---|---|
+| Classic | The same bytes as without the crash | Exit code 0 with 8 records |
+| NetCDF-4 | The same bytes as without the crash | Exit code 0 with 7 records |
+
+The last column is what the default used to do.
+
+**A linked input that `--restart-files` does not match** was already modified when the job stopped. Now an input
+is linked only if the user cannot write to it. The cost is one copy per rank and launch: 0.51 to 0.63 s per GiB
+in three copies from the page cache on ext4, and the disk space. Two options were not built. Removing the original's
+write permission changes the user's file and does not restrict root. A read-only bind mount needs user
+namespaces, which most containers forbid.
+
 ## Not fixed
 
 - A rank that exits with 0 after its last step, but before `MPI_Finalize` and its last write, finishes the
   job. Requiring PMI's `finalize` was dropped: MPICH 5 does not send it for `MPI_Finalize` followed by `_exit`,
   and `mpiexec` too returns 0 if all ranks skip the call.
-- Data in the buffers of NetCDF or HDF5 is not detected. The guide has a comparison that shows such a loss.
 - A marker or a client call on rank 0 only is reported at the model's exit or at `--step-timeout`.
 - The client with a gathered restart file and no shared directory hung at the end, since the other ranks
   had started from the beginning.
-- A linked input that `--restart-files` does not match is already modified when the job stops.

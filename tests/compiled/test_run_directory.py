@@ -1,5 +1,6 @@
 """History files that a restart recreates, and inputs that the model overwrites."""
 
+import os
 from types import SimpleNamespace
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputDirectory
 from tideover.rank.compiled.history_files import HistoryMonitor
-from tideover.rank.compiled.run_directory import MAX_COPIED_INPUT_BYTES, RunDirectory
+from tideover.rank.compiled.run_directory import MAX_SMALL_INPUT_BYTES, RunDirectory
 from tideover.rank.compiled.settings import ModelSettings
 
 
@@ -55,24 +56,47 @@ def test_restart_that_loses_no_record_is_accepted(tmp_path, texts, is_open, expe
     assert monitor.tails["file"].write_pattern == expected
 
 
-def overwrite_large_input(directory, restart_patterns):
-    (directory / "state.3").write_bytes(bytes(MAX_COPIED_INPUT_BYTES + 1))
+LARGE_INPUT = bytes(MAX_SMALL_INPUT_BYTES + 1)
+
+
+def launch_with_large_input(directory, restart_patterns=()):
+    """Return the run directory, and the path at which the model sees the input."""
+    (directory / "state.3").write_bytes(LARGE_INPUT)
     settings = ModelSettings(
         input_files=(str(directory / "state.3"),), restart_patterns=restart_patterns
     )
     link = SimpleNamespace(output=OutputDirectory(directory / "run"))
     run_directory = RunDirectory(SimpleNamespace(rank=3), settings, link)
-    (run_directory.prepare_launch(None, {}) / "state.3").write_text("step 10")
-    return run_directory.snapshot(10, is_beginning=False)[0]
+    return run_directory, run_directory.prepare_launch(None, {}) / "state.3"
 
 
 def test_large_input_that_is_a_restart_file_is_copied_and_saved(tmp_path):
-    (file,) = overwrite_large_input(tmp_path, ("state.{rank}",))
+    run_directory, path = launch_with_large_input(tmp_path, ("state.{rank}",))
+    path.write_text("step 10")
+
+    (file,), _ = run_directory.snapshot(10, is_beginning=False)
 
     assert (file.path, file.size) == ("state.3", len("step 10"))
-    assert (tmp_path / "state.3").read_bytes() == bytes(MAX_COPIED_INPUT_BYTES + 1)
+    assert (tmp_path / "state.3").read_bytes() == LARGE_INPUT
 
 
-def test_write_through_the_link_to_an_input_is_refused(tmp_path):
-    with pytest.raises(ProgramError, match=r"add --restart-files state\.3"):
-        overwrite_large_input(tmp_path, ())
+def test_overwritten_large_input_becomes_output_and_leaves_the_original_intact(tmp_path):
+    run_directory, path = launch_with_large_input(tmp_path)
+    path.write_text("step 10")
+
+    _, output = run_directory.snapshot(10, is_beginning=False)
+
+    output.write_to(section := bytearray(output.byte_count))
+    assert section.endswith(b"step 10")
+    assert (tmp_path / "state.3").read_bytes() == LARGE_INPUT
+
+
+def test_read_only_large_input_is_linked_and_a_change_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "access", lambda *_: False)  # Mode bits do not restrict root.
+    run_directory, path = launch_with_large_input(tmp_path)
+    assert path.readlink() == tmp_path / "state.3"
+
+    (tmp_path / "state.3").write_text("edited")
+
+    with pytest.raises(ProgramError, match=r"state\.3 was modified while the job ran"):
+        run_directory.snapshot(10, is_beginning=False)

@@ -22,6 +22,7 @@ def check_script_options(options: JobOptions) -> None:
     """Refuse what only `--exec` can run."""
     values = {
         "--restart-files": options.restart_patterns or None,
+        "--flushed-files": options.flushed_patterns or None,
         "--restart-marker": options.restart_marker,
         "--final-step": options.final_step,
         "--restart-hook": options.restart_hook,
@@ -69,7 +70,8 @@ def create_model_program(options: JobOptions, shared_directory: str | None) -> P
     _check_marker_options(options)
     settings = ModelSettings(
         input_files=tuple(dict.fromkeys(map(str, input_files))),
-        restart_patterns=tuple(map(_parse_pattern, options.restart_patterns or ())),
+        restart_patterns=_parse_patterns(options.restart_patterns, "--restart-files"),
+        flushed_patterns=_parse_patterns(options.flushed_patterns, "--flushed-files"),
         restart_marker=options.restart_marker,
         final_step=options.final_step,
         restart_hook=_parse_hook(options.restart_hook),
@@ -98,15 +100,19 @@ def _check_marker_options(options: JobOptions) -> None:
         raise ConfigurationError("--restart-marker needs --restart-files and --final-step")
 
 
-def _parse_pattern(pattern: str) -> str:
+def _parse_patterns(patterns: list[str] | None, option_name: str) -> tuple[str, ...]:
+    return tuple(_parse_pattern(pattern, option_name) for pattern in patterns or ())
+
+
+def _parse_pattern(pattern: str, option_name: str) -> str:
     path = PurePosixPath(pattern)
     if path.is_absolute() or ".." in path.parts or not path.parts:
         raise ConfigurationError(
-            f"--restart-files {pattern!r} must name files below the model's working directory"
+            f"{option_name} {pattern!r} must name files below the model's working directory"
         )
     if re.search("[{}]", fill_placeholders(pattern, 0, 0)):
         raise ConfigurationError(
-            f"--restart-files {pattern!r} has an unknown placeholder; use {{step}}, {{rank}} or "
+            f"{option_name} {pattern!r} has an unknown placeholder; use {{step}}, {{rank}} or "
             "a zero-padded form such as {step:010}"
         )
     return str(path)

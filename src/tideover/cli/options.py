@@ -261,6 +261,15 @@ class JobOptions:
             "{step} and {rank}. Repeatable.",
         ),
     ] = None
+    flushed_patterns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--flushed-files",
+            metavar="PATTERN",
+            help="With --exec: NetCDF or HDF5 files that the model keeps open and flushes before "
+            "every marker or checkpoint. Repeatable.",
+        ),
+    ] = None
     final_step: Annotated[
         int | None, create_count_option("STEP", 1, "The step of the last --restart-marker.")
     ] = None

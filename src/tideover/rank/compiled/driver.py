@@ -177,6 +177,8 @@ class Driver:
         self._check_step(boundary, is_first)
         if is_first:
             self._check_history_files()
+        if self._settings.restart_marker:
+            self._check_open_files(model, boundary.step)
         if self._is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
             self._record_history_files(boundary.step)
@@ -238,6 +240,10 @@ class Driver:
     def _check_history_files(self) -> None:
         self._history.check_restart(self._link.output.path)
 
+    def _check_open_files(self, model: ModelProcess, step: int) -> None:
+        for root in (model.directory, self._restart_directory):
+            self._run_directory.check_open_datasets(root, model.list_writable_files([root]), step)
+
     def _record_history_files(self, step: int) -> None:
         root = self._link.output.path
         open_paths = self._model.list_writable_files([root]) if self._model else ()
@@ -280,6 +286,8 @@ class Driver:
         self._clear_restart_directory()
         if self._model is not None:
             self._model.write_restart(self._restart_directory)
+            if not self._settings.restart_marker:
+                self._check_open_files(self._model, self._step)
         for directory in (self._restart_directory, self._link.output.path):
             # Many models ignore write errors.
             if not shutil.disk_usage(directory).free:

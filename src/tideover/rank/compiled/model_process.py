@@ -38,6 +38,7 @@ class ModelProcess:
 
     Attributes:
         mpi_pid: The process that called `MPI_Init`; a descendant if the executable is a script.
+        directory: Its working directory.
         has_reached_boundary: It has done so at least once.
     """
 
@@ -131,6 +132,7 @@ class ModelProcess:
         descriptors: Sequence[int] = (),
         stdout: int | None = None,
     ) -> None:
+        self.directory = directory
         inherited = [self._pmi.model_end.fileno(), *(pipe[0] for pipe in self._lifelines)]
         try:
             self._process = subprocess.Popen(

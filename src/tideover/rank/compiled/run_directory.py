@@ -4,23 +4,25 @@ import contextlib
 import fnmatch
 import os
 import secrets
+import shlex
 import shutil
 import stat
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputDirectory, OutputSnapshot
 from tideover.output.scanner import list_tree
+from tideover.rank.compiled.dataset_files import is_dataset_file
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.placeholders import fill_placeholders
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.messages import RankSpecification
 
-# Hooks edit small files such as namelists, which must not change the user's original.
-MAX_COPIED_INPUT_BYTES = 1 << 20
+# Even a read-only input is copied up to this size, since hooks edit files such as namelists.
+MAX_SMALL_INPUT_BYTES = 1 << 20
 
 
 class RunDirectory:
@@ -37,7 +39,7 @@ class RunDirectory:
         self._settings = settings
         self._link = link
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
-        self._linked_input_versions: dict[Path, tuple[int, int]] = {}
+        self._large_input_versions: dict[Path, tuple[int, int]] = {}
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         """Add the inputs and run the hook. Return the model's working directory."""
@@ -47,12 +49,15 @@ class RunDirectory:
         for path in map(Path, self._settings.input_files):
             if path.name in saved_paths:
                 continue
+            is_large = path.stat().st_size > MAX_SMALL_INPUT_BYTES
+            if is_large:
+                self._large_input_versions.setdefault(path, _read_version(path))
             is_restart_file = _matches_any(path.name, self._list_patterns(restart_step or 0))
-            if is_restart_file or path.stat().st_size <= MAX_COPIED_INPUT_BYTES:
-                shutil.copy(path, root)
-            else:
+            # A link is safe only if the model cannot write through it to the original.
+            if is_large and not is_restart_file and not os.access(path, os.W_OK):
                 (root / path.name).symlink_to(path)
-                self._linked_input_versions.setdefault(path, _read_version(path))
+            else:
+                _copy_input(path, root)
         if restart_step is not None and self._settings.restart_hook:
             self._run_hook(restart_step, environment)
         self._temporary_signatures = {
@@ -74,7 +79,7 @@ class RunDirectory:
         output = self._link.output
         tree = list_tree(output.path)
         patterns = self._list_patterns(step)
-        self._check_linked_inputs()
+        self._check_large_inputs()
         temporary_paths = set(self._iterate_temporary_paths(tree))
         matching_paths = {
             path
@@ -101,6 +106,20 @@ class RunDirectory:
         restart_paths = {path for path in tree if _matches_any(path, patterns)}
         return restart_paths.union(self._iterate_temporary_paths(tree))
 
+    def check_open_datasets(self, root: Path, open_paths: Sequence[Path], step: int) -> None:
+        """Refuse a NetCDF or HDF5 file among `open_paths`, unless it is declared as flushed."""
+        patterns = self._expand_patterns(self._settings.flushed_patterns, step)
+        call = "the restart marker" if self._settings.restart_marker else "tideover_end_checkpoint"
+        for path in open_paths:
+            name = str(path.relative_to(root))
+            if not _matches_any(name, patterns) and is_dataset_file(path):
+                raise ProgramError(
+                    f"the NetCDF or HDF5 file {name!r} is open for writing at step {step}, so a "
+                    "restart would lose the data in its library's buffers; close the file before "
+                    f"{call}. If the model always flushes it there, as with nf_sync or H5Fflush, "
+                    f"add --flushed-files {shlex.quote(name)}"
+                )
+
     def finish(self) -> None:
         """Leave only what is to be published, after the model has exited."""
         root = self._link.output.path
@@ -109,20 +128,22 @@ class RunDirectory:
             if stat.S_ISLNK(status.st_mode):
                 (root / path).unlink()
 
-    def _check_linked_inputs(self) -> None:
-        """A piece holds only the link, so a rollback could not undo a write through it."""
-        for path, version in self._linked_input_versions.items():
+    def _check_large_inputs(self) -> None:
+        """A piece does not hold an input, so a relaunch would read the modified original."""
+        for path, version in self._large_input_versions.items():
             if _read_version(path) != version:
                 raise ProgramError(
-                    f"--input {path} was modified while the job ran. If the model writes to it, "
-                    f"add --restart-files {path.name} so that the model gets a copy"
+                    f"--input {path} was modified while the job ran; restore its content to resume"
                 )
 
     def _list_patterns(self, step: int) -> list[str]:
+        return self._expand_patterns(self._settings.restart_patterns, step)
+
+    def _expand_patterns(self, templates: Sequence[str], step: int) -> list[str]:
         """A pattern that matches a directory covers the files below it."""
         return [
             fill_placeholders(item, step, self._rank) + suffix
-            for item in self._settings.restart_patterns
+            for item in templates
             for suffix in ("", "/*")
         ]
 
@@ -212,6 +233,16 @@ class SharedRunDirectory(RunDirectory):
 
 def _matches_any(path: str, patterns: list[str]) -> bool:
     return any(fnmatch.fnmatchcase(path, pattern) for pattern in patterns)
+
+
+def _copy_input(path: Path, root: Path) -> None:
+    try:
+        shutil.copy(path, root)
+    except OSError as error:
+        raise ProgramError(
+            f"cannot copy --input {path} to {root}: {error.strerror}. An input above 1 MiB is "
+            "linked instead if this user has no permission to write to it"
+        ) from error
 
 
 def _read_version(path: Path) -> tuple[int, int]:
