@@ -309,3 +309,56 @@ and the request that the nodes repeat names its run.
 **Wide drains in lossless store outages** are back for jobs of one group. A run may lose steps only if every spare had left
 when the reclaim came. Of 361 such scenarios (one group below seed 400,000, any size below 12,000), 5 are exempt, and each of
 them does repeat steps. Exempting any job with fewer nodes than groups also covered two that lose nothing.
+
+## Seventh check
+
+The check was repeated from commit `e0aab2d` on, after the changes for 1,000 nodes, the new MPI calls, `--restart-from`,
+export, the Veros adapter and the checks of set-up's files. It covers Python jobs. All jobs shared four cores of a heavily
+overloaded machine, so its stalls say little about speed.
+
+The audit has a second program, `--workload mpi_workload`, with nonblocking and persistent collectives, derived datatypes,
+groups, communicators in the state and in a cache, and an uneven `Ialltoallv`, which is routed from 17 nodes on. During the
+trace, a client now calls `tideover checkpoint` and `load_checkpoint` every 6 s.
+
+| Promise | Evidence |
+|---|---|
+| P1 to P6 hold with paced rounds, plan updates and a staggered election | The audit on 33 nodes. The simulator's random scenarios with 32 to 40 groups, and with those mechanisms forced on in small jobs. |
+| A flush survives reclaims, a new coordinator and a spill | The audit with a flush that is slower than the checkpoints |
+| A notice repeats no step, with each node's own safety margin | 12 s notices with no capacity, for a node whose bundle is 21 times the others', a small one, both, and a pair |
+| A wave over several streams moves the right bytes | Live takeovers of a 150 MB rank, two of them interrupted by a loss |
+| `checkpoint` includes the work before the call; an export is one step's state | The ranks' reports before each call, and the reference's values at the loaded step |
+| MPI objects stay valid, and a rollback undoes `Free` | Every execution of every step against the reference |
+| `--restart-from` equals an uninterrupted run, with Veros too | A source and its extension in another layout, each under a trace |
+| A changed file that set-up reads stops the job | Small programs |
+
+| Run | Step reports | Result |
+|---|---|---|
+| Seed 71 | 54,262 | No violation |
+| Seed 72, MPI program, `--takeover live` | 20,301 | Cases 25 and 29 |
+| The same after case 25's fix | 31,270 | Only the audit's own error: the program did not flush its log, so shadows rightly replayed steps that the audit took for writes |
+| Seed 73, `--cache-memory 60MB --flush-bandwidth 4MB/s` | 51,658 | No violation |
+| Seed 74, MPI program, 33 nodes, `--failure-timeout 8s` | 37,346 | Case 30. Both jobs were still running at the audit's timeout of 420 s, which is now 900 s. |
+| The same after the fix, with 260 steps instead of 450 | 37,043 | No violation |
+| Seed 76, MPI program, `--replicas 3 --takeover live` | 33,586 | No violation |
+| `benchmarks.soak faults --nodes 5 --count 300 --seed 75` | | 270 faults, at every trigger phase; no violation |
+| Four jobs with notices at the margin; one with large waves | | The reference's results. The notices at the margin repeated no step. |
+| `--restart-from` with the MPI program and with Veros, 70 faults | | Equal files, except `runlen` in Veros's `setup_settings` attribute, which the source's set-up wrote |
+| Simulator: 5,000 seeds, and 280 with 32 to 40 groups | | No failure |
+| Simulator: 3,000 seeds with pacing from one node on, and rounds 200 times further apart | | No unsafe result. Seeds 9200400 and 9202400, which warn every node and then replacements too, had a rollback. |
+
+### New violations
+
+| | Case | Effect | Change |
+|---|---|---|---|
+| 25 | A step frees a datatype, group or persistent request from set-up, and the program tests it for null | After a rollback over that step: other states, then a deadlock. A replacement had the opposite error. | The piece lists the freed objects, by type and order of creation. |
+| 26 | A program waits for a request that a rollback has interrupted, as for a persistent send before its buffer is reused | A false deadlock, or old data in the receive buffer | A rollback ends the operation. Persistent requests return to their status after step 0. |
+| 27 | A rollback to the checkpoint from `--restart-from` | Communicators were not checked, so survivors kept a cache that the replacement lacked | The table after step 0 stands in for the source's. |
+| 28 | A file that set-up reads is edited, and the job is resumed from another directory, or a replacement loads the imported checkpoint | Mixed parameters, with exit code 0 | Absolute paths are compared too, and the bootstrap log has the digests. |
+| 29 | An upload's completion event crosses its cancellation | A store commit with no evidence in the event log. Case 24's fix covered only the other order. | The event carries the digest and is always recorded. |
+| 30 | The coordinator is paused for about one failure timeout, so its members close their connections but none campaigns | It reported all 33 as lost, requested 33 nodes, rolled back, and replaced ranks on live nodes (P5). They reconnected within 1.2 to 5.6 s, but had 1 s. | After a pause above half the timeout, reconnections get a whole timeout. |
+
+Cases 26 to 28 came from reading the code. The simulator missed case 30 because its reconnections take no CPU time.
+
+Two limits were added to the manual instead. An optional input file that is added or deleted is not noticed: it cannot be told
+from a cache that the first process created. A cached communicator whose regular use ends just before the restored step is
+reported as missing: it cannot be told from one that the program silently skips.
