@@ -66,3 +66,29 @@ def test_finished_job_can_be_cleaned(job):
 
     assert not job.store.list_keys("chunks")
     assert job.store.get("output/history") == bytes(range(256)) * 8192
+
+
+def test_shared_directory_of_a_discarded_job_is_removed_and_not_reused(job):
+    (job.directory / "model.py").write_text(
+        "import os\n"
+        "from tideover import client\n"
+        "print(os.listdir())\n"
+        "open('stale', 'w').close()\n"
+        "client.begin_checkpoint(1, True)  # Fails the job: the restart was not requested.\n"
+    )
+    shared_directory = job.directory / "shared"
+    (shared_directory / "other").mkdir(parents=True)
+    arguments = ["--nodes", 1, "--spares", 0, "--shared-directory", shared_directory]
+    arguments += ["--exec", sys.executable, "model.py"]
+    assert job.start(*arguments).wait() == 1
+    (first_path,) = shared_directory.glob("tideover-*/*/stale")
+
+    launcher = job.start("--fresh", *arguments)
+
+    assert (launcher.wait(), launcher.stdout) == (1, "[]\n")
+    (second_path,) = shared_directory.glob("tideover-*/*/stale")
+    assert second_path != first_path
+
+    run_command(job, "clean", "--delete-job")
+
+    assert list(shared_directory.iterdir()) == [shared_directory / "other"]

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 
 from tideover.cluster.job_lock import create_running_error
 from tideover.cluster.settings import ClusterSettings
@@ -12,6 +13,7 @@ from tideover.node.restart import add_origin, import_origin
 from tideover.node.settings import NodeSettings
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import Outcome, Record
+from tideover.rank.compiled.settings import get_shared_job_directory
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.event_log import iterate_events
@@ -65,6 +67,12 @@ def discard_job(store: Store) -> None:
     """Delete a job. Its log goes last, so that an interrupted deletion can be repeated."""
     check_prefix(store)
     store.check_access()
+    job = CommitLog(store).read_job()
+    # The job_id comes from the store, and must not select another path.
+    if job and job.shared_directory and job.job_id.isalnum():
+        # This machine need not mount the directory.
+        path = get_shared_job_directory(job.shared_directory, job.job_id)
+        shutil.rmtree(path, ignore_errors=True)
     for directory in store.list_directories(""):
         if directory != "log":
             store.delete_prefix(directory)

@@ -25,6 +25,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         ConfigurationError: A file is missing, or the node is unreachable at its own address.
     """
     check_address(settings)
+    model = settings.program.model
     return JobDescription(
         format_version=FORMAT_VERSION,
         job_id=secrets.token_hex(16),
@@ -32,6 +33,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         group_size=settings.parameters.group_size,
         identity=compute_identity(settings.program, [Path(path) for path in settings.input_files]),
         cpu_features=settings.cpu_features,
+        shared_directory=model.shared_directory if model else None,
     )
 
 

@@ -38,6 +38,7 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     identity: dict[str, str]
     cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
     origin: Origin | None = None
+    shared_directory: str | None = None  # As of the job's first start; used only for its deletion.
 
     @property
     def seed(self) -> str:

@@ -18,7 +18,7 @@ from tideover.rank.compiled.dataset_files import is_dataset_file
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.placeholders import fill_placeholders
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
-from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.messages import RankSpecification
 
 # Even a read-only input is copied up to this size, since hooks edit files such as namelists.
@@ -181,7 +181,9 @@ class SharedRunDirectory(RunDirectory):
         self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
     ) -> None:
         super().__init__(specification, settings, link)
-        self._parent = Path(settings.shared_directory or "", f"tideover-{specification.job_id}")
+        self._parent = get_shared_job_directory(
+            settings.shared_directory or "", specification.job_id
+        )
         self._local_path = Path(specification.output_directory)
         self._has_directory = False
 

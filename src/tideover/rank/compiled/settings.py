@@ -1,5 +1,7 @@
 """How the driver runs the executable of `--exec`."""
 
+from pathlib import Path
+
 import msgspec
 
 # The identity of a job has this key if and only if the job runs with `--exec`.
@@ -28,3 +30,8 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     restart_hook: tuple[str, ...] = ()
     may_mount: bool = True
     shared_directory: str | None = None
+
+
+def get_shared_job_directory(shared_directory: str, job_id: str) -> Path:
+    """Return the parent of a job's shared run directories."""
+    return Path(shared_directory, f"tideover-{job_id}")
