@@ -83,6 +83,12 @@ in three copies from the page cache on ext4, and the disk space. Two options wer
 write permission changes the user's file and does not restrict root. A read-only bind mount needs user
 namespaces, which most containers forbid.
 
+## A model that dies at a boundary
+
+A test that kills the model hung once. The driver handles the first ready event of each `select`, and the
+dead process's descriptor stayed ready, so the agent's requests were never read. The descriptor is now
+unregistered at the exit.
+
 ## Not fixed
 
 - A rank that exits with 0 after its last step, but before `MPI_Finalize` and its last write, finishes the

@@ -148,8 +148,15 @@ class ModelProcess:
         process_descriptor = open_process_descriptor(self._process.pid)
         self._cleanup.callback(os.close, process_descriptor)
         selector = self._link.selector
-        selector.register(process_descriptor, selectors.EVENT_READ, self._process.poll)
-        self._cleanup.callback(selector.unregister, process_descriptor)
+        registration = self._cleanup.enter_context(contextlib.ExitStack())
+
+        def handle_exit() -> None:
+            # The descriptor stays readable, and would starve the link's other events.
+            registration.close()
+            self._process.wait()
+
+        selector.register(process_descriptor, selectors.EVENT_READ, handle_exit)
+        registration.callback(selector.unregister, process_descriptor)
 
     def _adopt_mpi_process(self, pid: int) -> None:
         if self.mpi_pid is not None:
