@@ -177,6 +177,19 @@ def test_outage_interrupts_a_running_transfer(file_server, monkeypatch, directio
     assert (file_server.directory / "job/a").stat().st_size == 2_000_000
 
 
+@pytest.mark.parametrize(("key", "has_priority"), [("log/job/1.json", True), ("piece", False)])
+def test_large_commit_record_has_priority(file_server, monkeypatch, key, has_priority):
+    priorities = set()
+
+    async def record_priority(_throttle, _byte_count, is_small):
+        priorities.add(is_small)
+
+    store = file_server.open_store()
+    monkeypatch.setattr(FairThrottle, "consume", record_priority)
+    assert store.create(key, bytes(240_000)) == store.get(key)
+    assert priorities == {has_priority}
+
+
 def test_transfers_in_both_directions_are_throttled(tmp_path):
     with ServerThread(tmp_path, 100e6) as file_server:
         store = file_server.open_store()

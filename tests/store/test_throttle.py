@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from tideover.store import throttle
+from tideover.store.s3 import SMALL_LIMITS
 from tideover.store.throttle import FairThrottle, TokenBucket
 
 
@@ -113,6 +114,20 @@ def test_small_transfers_neither_exceed_the_limit_nor_starve_bulk_transfers(cloc
     run_tasks(clock, tasks, 20)
     assert sum(byte_counts) == pytest.approx(20 * 10e6, rel=0.01)
     assert sum(byte_counts[8:]) > 0.3 * sum(byte_counts)
+
+
+@pytest.mark.parametrize("is_small", [False, True])
+def test_each_of_many_transfers_progresses_within_the_read_timeout(clock, is_small):
+    fair_throttle, delays = FairThrottle(40e6), []
+
+    async def read_object():
+        while True:
+            size, start_time = min(240_000, fair_throttle.get_quantum_size(is_small)), clock.now
+            await fair_throttle.consume(size, is_small)
+            delays.append(clock.now - start_time)
+
+    run_tasks(clock, [read_object() for _ in range(2000)], 20)
+    assert max(delays) < SMALL_LIMITS.read_timeout_seconds / 2
 
 
 @pytest.mark.parametrize(("bytes_per_second", "expected_seconds"), [(400, 2), (50, 16), (None, 0)])

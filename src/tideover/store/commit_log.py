@@ -6,6 +6,8 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.store.base import Store
 
+LOG_PREFIX = "log/"
+
 _decoder = msgspec.json.Decoder(Record)
 
 
@@ -88,7 +90,7 @@ class CommitLog:
             return "job.json"
         if self._job_id is None and self.read(0) is None:
             raise ConfigurationError("the store holds no such job")
-        return f"log/{self._job_id}/{index:010d}.json"
+        return f"{LOG_PREFIX}{self._job_id}/{index:010d}.json"
 
     def _decode(self, index: int, data: bytes) -> Record:
         key = self._get_key(index)

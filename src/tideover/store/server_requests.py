@@ -22,6 +22,7 @@ from xml.sax.saxutils import escape
 from aiohttp import web
 
 from tideover.errors import ConfigurationError, StoreError
+from tideover.store.commit_log import LOG_PREFIX
 from tideover.store.directory import MissingRootError
 from tideover.store.keys import InvalidKeyError
 from tideover.store.s3_settings import CREATE_JOB_KEY, SMALL_OBJECT_SIZE
@@ -71,7 +72,7 @@ class RequestHandler:
     def __init__(self, state: ServerState, request: web.BaseRequest) -> None:
         self._state = state
         self._request = request
-        self._is_small = (request.content_length or 0) <= SMALL_OBJECT_SIZE
+        self._is_small = True
         self._streamed_response: web.StreamResponse | None = None
 
     async def respond(self) -> web.StreamResponse:
@@ -111,6 +112,7 @@ class RequestHandler:
     async def _dispatch(self) -> web.StreamResponse:
         request = self._request
         job_name, key = _split_path(request.raw_path.partition("?")[0])
+        self._is_small = _has_priority(key, request.content_length or 0)
         if job_name not in self._state.buckets:
             self._state.buckets[job_name] = Bucket(self._state.directory, job_name)
         bucket = self._state.buckets[job_name]
@@ -161,7 +163,7 @@ class RequestHandler:
                 response.set_status(206)
                 response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{status.st_size}"
             response.content_length = end - offset
-            self._is_small = end - offset <= SMALL_OBJECT_SIZE
+            self._is_small = _has_priority(key, end - offset)
             self._streamed_response = response
             await response.prepare(self._request)
             while offset < end:
@@ -304,6 +306,11 @@ class RequestHandler:
             with suppress(Exception):
                 await future
             raise
+
+
+def _has_priority(key: str, byte_count: int) -> bool:
+    """A record of the commit log exceeds `SMALL_OBJECT_SIZE` from about 500 nodes on."""
+    return byte_count <= SMALL_OBJECT_SIZE or key.startswith(LOG_PREFIX)
 
 
 def _split_path(raw_path: str) -> tuple[str, str]:

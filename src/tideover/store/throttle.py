@@ -8,6 +8,7 @@ import time
 _BURST_SECONDS = 0.01
 _SHARED_BURST_SECONDS = 0.05
 _QUANTUM_SECONDS = 0.004
+_FULL_QUANTUM_BACKLOG_SECONDS = 0.1
 _MIN_QUANTUM_SIZE = 1 << 10
 _MAX_QUANTUM_SIZE = 1 << 20
 
@@ -87,11 +88,17 @@ class FairThrottle:
         self._priority_bucket.bytes_per_second = bytes_per_second and bytes_per_second / 2
 
     def get_quantum_size(self, is_small: bool) -> int:
-        """Return the number of bytes to pass to the next `consume` call."""
-        bytes_per_second = self._total_bucket.bytes_per_second
-        if is_small or bytes_per_second is None:
+        """Return the number of bytes to pass to the next `consume` call.
+
+        A backlog shrinks the quantum. Otherwise a round of 1,000 transfers would exceed a client's
+        read timeout, and each retry would reserve more bandwidth.
+        """
+        bucket = self._priority_bucket if is_small else self._total_bucket
+        overload = bucket.get_backlog_seconds() / _FULL_QUANTUM_BACKLOG_SECONDS
+        if bucket.bytes_per_second is None or (is_small and overload < 1):
             return _MAX_QUANTUM_SIZE
-        quantum_size = min(bytes_per_second * _QUANTUM_SECONDS, _MAX_QUANTUM_SIZE)
+        quantum_seconds = _QUANTUM_SECONDS / max(1.0, overload)
+        quantum_size = min(bucket.bytes_per_second * quantum_seconds, _MAX_QUANTUM_SIZE)
         return max(int(quantum_size), _MIN_QUANTUM_SIZE)
 
     async def consume(self, byte_count: int, is_small: bool) -> None:
