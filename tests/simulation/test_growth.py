@@ -1,6 +1,7 @@
 """Jobs that are large enough for paced rounds, and what their events cost per node."""
 
 import dataclasses
+from collections import Counter
 
 import pytest
 
@@ -9,7 +10,10 @@ from tests.simulation.scenarios import Fault, create_large_scenario
 from tideover.analysis.summary import summarize
 from tideover.protocol import events, history, instructions
 from tideover.protocol.coordinator.pacing import RoundPacer
-from tideover.protocol.messages import Plan, PlanUpdate
+from tideover.protocol.messages import NodeDescription, Plan, PlanUpdate
+from tideover.protocol.node import Node
+from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import Leader, Record
 
 GROUP_COUNT = 40
 
@@ -64,6 +68,30 @@ def test_few_nodes_count_the_heartbeats_of_an_isolated_coordinators_members():
     }
     assert world.store.records[-1].ballot[0] > 1
     assert 1 <= len(reader_ids) <= GROUP_COUNT // 4
+
+
+@pytest.mark.parametrize("group_count", [200, 1000])
+@pytest.mark.parametrize("has_had_leader", [False, True])
+def test_request_rate_of_nodes_without_a_coordinator_is_bounded(group_count, has_had_leader):
+    """The nodes have lost their coordinator, or have started after the loss of all nodes."""
+    parameters = Parameters(group_count=group_count, group_size=1)
+    leader = Leader((1, 0), "lost-node", "lost-address")
+    tail = Record(index=1, kind="leader", leader=leader)
+    counts, duration_seconds = Counter(), 4
+    for group in range(group_count):
+        node = Node(NodeDescription(f"node-{group}", "address", "domain", group), parameters, None)
+        node.election.learn(leader, -10)
+        if has_had_leader:
+            node.election.note_message(-10)
+            node.election.succession_index = group
+        for tick in range(10 * duration_seconds):
+            for item in node.poll(tick / 10):
+                counts[type(item)] += 1
+                if isinstance(item, instructions.Survey):
+                    node.handle(events.Surveyed(item.survey_id, tail, (), ()), tick / 10)
+    assert counts[instructions.Survey] - group_count <= 200 * duration_seconds
+    max_heartbeat_count = 100 * duration_seconds + (3 * group_count if has_had_leader else 0)
+    assert 0 < counts[instructions.WriteHeartbeat] <= max_heartbeat_count
 
 
 def test_continuous_reports_cause_a_bounded_number_of_rounds():

@@ -25,6 +25,9 @@ SUCCESSION_THRESHOLDS = (4, 16, 64, 256)
 # Counting the cut-off nodes takes a request per node, so a few nodes count first. The others,
 # divided by the same thresholds, follow at intervals of this many failure timeouts.
 COUNTING_DELAY_TIMEOUTS = 3
+# While the leader is in doubt, the spares, the nodes of this many groups and about as many others
+# read the store every heartbeat. The rest use `store_poll_seconds`.
+FREQUENT_READER_COUNT = 16
 
 
 class Election:
@@ -68,6 +71,7 @@ class Election:
         self._leader_member_count: int | None = None
         counting_index = zlib.crc32(node.node_id.encode()) % parameters.group_count
         self._counting_delay_count = bisect.bisect(SUCCESSION_THRESHOLDS, counting_index)
+        self._is_frequent_reader = counting_index < FREQUENT_READER_COUNT
         self._term_count = 0
         self.campaign_base: Record | None = None
 
@@ -124,9 +128,24 @@ class Election:
         is_silent = now - self.heard_at > self._parameters.failure_timeout_seconds
         return self.leader is not None and is_silent
 
+    def needs_heartbeat(self, now: float) -> bool:
+        """Return whether this node, if it does not lead, must write heartbeats to the store.
+
+        A node that has never had a leader holds nothing, and counts only against a live one. A few
+        such nodes write anyway, which shows commands that the job is running.
+        """
+        if self.leader is None or not self.is_watching_store(now):
+            return False
+        alive_ids = (heartbeat.node_id for heartbeat in self._heartbeats.list_alive())
+        return self._has_had_leader or self._is_frequent_reader or self.leader.node_id in alive_ids
+
+    def get_heartbeat_period_seconds(self) -> float:
+        """Return the period of those heartbeats, which must change within each failure timeout."""
+        return min(self._get_survey_period_seconds(), self._parameters.failure_timeout_seconds / 3)
+
     def poll(self, now: float) -> None:
         """Read the store while the leader is in doubt."""
-        is_due = now - self._surveyed_at >= self._parameters.heartbeat_seconds
+        is_due = now - self._surveyed_at >= self._get_survey_period_seconds()
         if self.is_watching_store(now) and is_due and not (self._is_surveying or self._campaign):
             self._is_surveying, self._surveyed_at = True, now
             leader_ids = (self.leader.node_id,) if self.leader else ()
@@ -182,6 +201,12 @@ class Election:
         if outcome and (outcome.state == "finished" or record.index > self._start_index):
             self.outcome = outcome
         self.learn(record.leader, now)
+
+    def _get_survey_period_seconds(self) -> float:
+        is_successor = self._has_had_leader and self.succession_index < FREQUENT_READER_COUNT
+        if is_successor or self._is_frequent_reader:
+            return self._parameters.heartbeat_seconds
+        return self._parameters.store_poll_seconds
 
     def _get_watched_seconds(self) -> float:
         return self._heartbeats.watched_seconds - (self._watched_since or 0.0)

@@ -263,15 +263,15 @@ class Node:
             self.handle(events.Disconnected(peer_id), now)
 
     def _write_heartbeat(self, now: float) -> None:
-        is_orphan = self.election.leader is not None and self.election.is_watching_store(now)
-        if self.coordinator is None and not is_orphan:
+        if self.coordinator is None and not self.election.needs_heartbeat(now):
             if self._heartbeat_at is not None and self._is_welcomed:
                 self._heartbeat_at = None
                 self._output.append(instructions.WriteHeartbeat(None))
             return
-        if self._heartbeat_at is None or now - self._heartbeat_at >= (
-            self._parameters.heartbeat_seconds
-        ):
+        period_seconds = self.election.get_heartbeat_period_seconds()
+        if self.coordinator:
+            period_seconds = self._parameters.heartbeat_seconds
+        if self._heartbeat_at is None or now - self._heartbeat_at >= period_seconds:
             self._heartbeat_at = now
             self._heartbeat_serial += 1
             heartbeat = StoreHeartbeat(

@@ -7,6 +7,7 @@ import msgspec
 TakeoverMethod = Literal["auto", "live", "copy"]
 
 KEEPALIVE_SECONDS_PER_NODE = 0.001
+STORE_POLL_SECONDS_PER_NODE = 0.01
 
 
 class Parameters(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,6 +41,11 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
             KEEPALIVE_SECONDS_PER_NODE * self.group_count, self.failure_timeout_seconds / 5
         )
         return max(self.heartbeat_seconds, seconds)
+
+    @property
+    def store_poll_seconds(self) -> float:
+        """The period of store requests that all nodes may make at once, which bounds their rate."""
+        return max(self.heartbeat_seconds, STORE_POLL_SECONDS_PER_NODE * self.group_count)
 
     @property
     def reconnection_seconds(self) -> float:
