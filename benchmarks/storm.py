@@ -5,7 +5,7 @@ Each node's bundle takes the store 4 s / X and its link 12.8 s / X, as in the la
 steps     No faults. Compares the steps during each flush with those just before and after it, and
           the appends during flushes with the others. Steps that overlap a checkpoint are left out.
 reclaims  Nodes are reclaimed during the first flush, the coordinator's node first.
-restore   All nodes are killed after the first flush. Nodes are reclaimed during the restore, the
+restore   All nodes are killed as a later flush starts. Nodes are reclaimed during the restore, the
           coordinator's node first; one more is killed, and the store has an outage.
 
 All cases must give the same digest. Options after `--` go to `tideover run`.
@@ -148,7 +148,10 @@ def print_reclaims(run, node_count, store_seconds):
 
 
 def print_restore(run, node_count, store_seconds):
-    kill_time = run.select(history.FaultInjected)[0].time
+    faults = run.select(history.FaultInjected)
+    if not faults:
+        raise SystemExit("no second flush started before the last step; raise --steps")
+    kill_time = faults[0].time
     downloads = [entry for entry in run.select(history.BundleHeld) if entry.source == "store"]
     if not downloads:
         raise SystemExit("no flush had ended when all nodes were killed")
@@ -185,10 +188,11 @@ def create_trace(case, options, store_seconds, interval_seconds):
         for index in range(options.reclaims)
     ]
     if case == "restore":
-        loss_seconds = store_seconds + (interval_seconds - store_seconds) / 1.5
+        # The first flush has started by then, and the next one starts only after its end.
+        loss_seconds = interval_seconds + store_seconds / options.checkpoints_per_flush
         loss = {"selector": "all", "is_silent": False, "trigger": "store_flush"}
         events += [
-            create_event("kill", loss_seconds, **loss),
+            create_event("kill", 0, time_s=loss_seconds * scale, **loss),
             create_event("kill", 0.4 * store_seconds),
             create_event("store_outage", 0.7 * store_seconds, duration_s=scale * 3),
         ]
@@ -258,6 +262,8 @@ def main():
         *store_options,
         *("--checkpoint-interval", f"{store_seconds / options.checkpoints_per_flush:.3f}s"),
         *("--store-interval", f"{interval_seconds:.3f}s", "--max-loss", "10m"),
+        # A large job's nodes take longer to start on one machine than the scaled delay.
+        *("--pack-delay", "never"),
         *options.run_options,
     ]
     printers = {"steps": print_steps, "reclaims": print_reclaims, "restore": print_restore}
