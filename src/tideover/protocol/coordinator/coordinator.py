@@ -238,9 +238,12 @@ class Coordinator:
             return True
         context = self._context
         members = context.members.by_node
+        timeout = context.parameters.failure_timeout_seconds
         if self._knows_hosts:
             is_complete = self._expected_hosts.poll()
         else:
+            # The hosts must find this leader in the store, which most of a large job read rarely.
+            timeout += context.parameters.store_poll_seconds - context.parameters.heartbeat_seconds
             instances = [item for member in members.values() for item in member.state.instances]
             groups = {instance.group for instance in instances if instance.is_routed}
             is_complete = len(groups if instances else members) >= context.parameters.group_count
@@ -248,7 +251,7 @@ class Coordinator:
             if not instances and self._may_have_ranks:
                 waited_seconds = context.now - self._started_at
                 is_complete &= waited_seconds > context.parameters.reconnection_seconds
-        is_overdue = context.now - self._started_at > context.parameters.failure_timeout_seconds
+        is_overdue = context.now - self._started_at > timeout
         if self.leader.node_id not in members or not (is_complete or is_overdue):
             return False
         self._has_adopted = True
