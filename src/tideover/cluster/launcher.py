@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import resource
 import signal
 import time
@@ -100,9 +101,10 @@ async def _run_cluster(
         log_recorder = LogRecorder(store, JobClient(store, None).job.job_id, writer_count=1)
         stack.push_async_callback(log_recorder.flush)
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
+        store_environment = settings.get_store_environment(len(os.sched_getaffinity(0)))
         cluster = Cluster(
             settings,
-            ForkClient(settings.node, get_rank_environment(node.cpu_level)),
+            ForkClient(settings.node, get_rank_environment(node.cpu_level) | store_environment),
             first_index,
             [
                 recorder,

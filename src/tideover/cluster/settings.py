@@ -5,6 +5,9 @@ import msgspec
 from tideover.cluster.trace import Trace
 from tideover.node.settings import NodeSettings
 
+# An S3 client starts one thread per core by default, and `kernel.pid_max` is often 32,768.
+MAX_STORE_THREAD_COUNT = 4096
+
 
 class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The settings of one launcher.
@@ -30,6 +33,11 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     def target_node_count(self) -> int:
         """The number of usable nodes that the launcher maintains."""
         return self.node.parameters.group_count + self.spare_count
+
+    def get_store_environment(self, core_count: int) -> dict[str, str]:
+        """Return the variables that limit all agents' S3 clients to `MAX_STORE_THREAD_COUNT`."""
+        thread_count = max(1, MAX_STORE_THREAD_COUNT // self.target_node_count)
+        return {"TOKIO_WORKER_THREADS": str(thread_count)} if thread_count < core_count else {}
 
     @property
     def needs_file_server(self) -> bool:
