@@ -31,6 +31,29 @@ Not built:
   their loss costs only a relaunch.
 - Resuming another holder's upload at its last piece. At 1,000 simulated nodes, 22 reclaims wasted 0.7 bundles.
 
+## A restore of 1,000 real nodes
+
+The first such job, through the file server, did not end within 200 s and left no log. Reruns found five causes, of
+which the simulator, with its unlimited request rate, models none.
+
+| Cause | How it showed | Fix |
+|---|---|---|
+| A node without a coordinator wrote a heartbeat and read the log twice a second. | On 8 cores a slow launch made 627 nodes write heartbeats. The file server stayed at 97% of a core, requests timed out after 5 s, and the job had not recovered 80 s later. | All but about 32 nodes read once per 10 ms times the node count: under 200 surveys a second instead of 2,000. They write three heartbeats per failure timeout, and none if they are new and the leader is dead. |
+| A round of the throttle took 4 ms per transfer, and a 240 KB record had no priority. | By reading the code. On a simulated clock, 2,000 readers waited 8 to 12 s, against a read timeout of 5 s. | A backlog shrinks the quantum, which keeps the wait below 2.5 s. Records of any size have priority. |
+| Each S3 client started one thread per core. | On 32 cores the job failed at about 950 nodes with `can't start new thread`. | The launcher divides 4,096 threads among the agents. |
+| The benchmark killed all nodes 27 s after the flush had started. | With 16 uploads at once that flush takes 21 to 22 s on 32 cores, and over 27 s on 8, where nothing was left to restore. | It kills when a later flush starts. |
+| The limit was too short. | The working job needs about 230 s. | |
+
+The fixes were not timed separately. After them the restore took 27.4 s on 32 cores, where the store needs 13.3 s
+and is down for 3 s. 925 of the downloads ended in its last 5 s, since they share the bandwidth equally.
+
+Still open: nodes that have had a coordinator write 600 heartbeats a second in all at the default failure timeout,
+and those that have no group yet count as spares, so they all read twice a second.
+
+The 64 x 48 job of `benchmarks.scaling` seemed to hang after its last fault. It does not: the command prints nothing for the
+last 76 s of its 187 s, which are the remaining steps, the uninterrupted run and the analysis. On a contended host it
+exceeded a limit of 200 s once more.
+
 ## Memory
 
 Both copies of every bundle stayed pinned until the whole flush had ended, and the start-up check did not count
