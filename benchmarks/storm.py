@@ -6,7 +6,7 @@ steps     No faults. Compares the steps during each flush with those just before
           the appends during flushes with the others. Steps that overlap a checkpoint are left out.
 reclaims  Nodes are reclaimed during the first flush, the coordinator's node first.
 restore   All nodes are killed as a later flush starts. Nodes are reclaimed during the restore, the
-          coordinator's node first; one more is killed, and the store has an outage.
+          coordinator's node first; one more is killed, and a file server has an outage.
 
 All cases must give the same digest. Options after `--` go to `tideover run`.
 """
@@ -194,8 +194,9 @@ def create_trace(case, options, store_seconds, interval_seconds):
         events += [
             create_event("kill", 0, time_s=loss_seconds * scale, **loss),
             create_event("kill", 0.4 * store_seconds),
-            create_event("store_outage", 0.7 * store_seconds, duration_s=scale * 3),
         ]
+        if not options.no_file_server:  # A store fault makes the launcher start the file server.
+            events.append(create_event("store_outage", 0.7 * store_seconds, duration_s=scale * 3))
     return {"failure_domain_count": 4, "boot_delays_s": [MEDIAN_BOOT_SECONDS], "events": events}
 
 
