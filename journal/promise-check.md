@@ -362,3 +362,15 @@ Cases 26 to 28 came from reading the code. The simulator missed case 30 because 
 Two limits were added to the manual instead. An optional input file that is added or deleted is not noticed: it cannot be told
 from a cache that the first process created. A cached communicator whose regular use ends just before the restored step is
 reported as missing: it cannot be told from one that the program silently skips.
+
+### The repeat after the last changes
+
+On commit `253be1a`, the audit of seed 77 with the MPI program found no violation in 26,844 step reports. Neither did a soak
+of 112 faults (seed 78), 800 simulator seeds, and 20 more with 32 to 40 groups.
+
+| Change to a test | Verdict |
+|---|---|
+| A lossless store outage is exempt if drains took every spare | Stricter than the narrowed selectors that it replaces: wide drains run again, and the safety checks still apply to exempt runs. |
+| The Ctrl-C test examines the job's own use of `/dev/shm` instead of the whole directory | Stricter for open or mapped files of any name. Weaker for a file that was closed, or is created during the shutdown; no code of a Python job names a file there. |
+
+Not covered: S3, separate machines, and more than 33 real nodes.
