@@ -1,5 +1,6 @@
 """Executes the instructions that read and write the commit log and the other small objects."""
 
+import itertools
 import time
 from collections.abc import Callable
 
@@ -36,8 +37,14 @@ class StoreAccess:
 
     async def append(self, record: Record) -> None:
         """Retry the same bytes until the slot is known to be filled."""
-        context = self._context
-        context.submit(events.SlotFilled(await context.call_store(self.log.append, record)))
+        context, attempt_numbers = self._context, itertools.count()
+
+        def fill_slot() -> Record:
+            # Candidates that only repeat their writes keep an overloaded store overloaded.
+            found = self.log.read(record.index) if next(attempt_numbers) else None
+            return found or self.log.append(record)
+
+        context.submit(events.SlotFilled(await context.call_store(fill_slot)))
 
     async def survey(self, survey: instructions.Survey) -> None:
         """Read until the store answers."""

@@ -1,0 +1,26 @@
+import asyncio
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+
+from tideover.errors import StoreError
+from tideover.node.context import NodeContext
+from tideover.node.store_access import StoreAccess
+from tideover.protocol import events
+
+
+@pytest.mark.parametrize(("found", "expected_append_count"), [("rival", 1), (None, 2)])
+def test_failed_append_is_repeated_only_if_its_slot_is_still_empty(found, expected_append_count):
+    context, record = Mock(), Mock(index=12)
+    context.settings.parameters.heartbeat_seconds = 0
+    context.call_store = partial(NodeContext.call_store, context)
+    access = StoreAccess(context, {})
+    access.log = Mock()
+    access.log.append.side_effect = [StoreError("timed out"), record]
+    access.log.read.return_value = found
+
+    asyncio.run(access.append(record))
+
+    assert access.log.append.call_count == expected_append_count
+    context.submit.assert_called_once_with(events.SlotFilled(found or record))
