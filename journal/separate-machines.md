@@ -69,3 +69,26 @@ The digest and all 257 output files equalled those of `mpiexec` on another machi
   `events/*/*.jsonl`, and the agents write one level deeper. On a copy with that level removed it verified
   982 of 984 bundles and 9 generations, with no violation.
 - The destroyed source's shadow had not started yet, so a loss during replay remains untested here.
+
+## 8, 64 and 250 machines with large state
+
+`docs/scaling.md` has the figures. The rehearsal on 8 machines never used live takeover, and lost 25 s per reclaim.
+Each change below was measured only together with the ones before it, in one run.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Every notice was urgent at once | The margin was twice the commit latency of the job's slowest link: 44 s there, and 15 to 30 s on the others. | The margin uses the links of the warned node's holders, with the slowest link as a floor. At 64 machines, 3 of 3 reclaims were then live. |
+| One stream carried 50 to 190 MB/s, and four 100 to 250 | A wave had one stream per rank, and a wave of large pieces has one rank. | Up to four streams, one per 32 MiB. |
+| A pause turned into a rollback after 20 s, with no step lost | Survivors reconnected to a moved group at the route change, but its instance accepts nothing until the hold ends. | They reconnect when they resume. The next run held for 68 s after a route change, with no rollback. |
+| The first replacements of a batch took two groups each; moving them again cost 19 and 27 s | The pack delay had expired, and only the new nodes had free memory. | A packing host must have been a member for the pack delay. Tested in the simulator only. |
+| Small store requests timed out during a flush capped at 600 MB/s | MinIO took about 400 MB/s. | With the adaptive pacing and no cap there was no timeout in the first 145 s, at 300 MB/s. |
+| The silent loss of the coordinator of 250 machines cost 391 s | All nodes polled and campaigned at once, the file server stayed saturated, and each candidate repeated its write after every timeout. | The bound on leaderless nodes' requests (`store-level.md`), and a read of the slot before an append is repeated: 11.5 s. |
+
+A wrong guess: that the congestion control limited the copies. Reno, CUBIC and BBR, and 4 or 12 streams, all gave 55 to 260 MB/s,
+depending on the pair of machines. The links were the limit.
+
+Not followed up:
+
+- One reclaim's checkpoint was still being copied when its node was destroyed, and committed 12 s after that loss was seen. The
+  replacement fetched older checkpoints' bundles at the same time.
+- One of 11 checkpoints at 250 machines stalled the job for 5.9 s, 23 s after the long election.
