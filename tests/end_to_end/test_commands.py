@@ -5,6 +5,7 @@ import gzip
 import json
 import os
 import signal
+from pathlib import Path
 
 import psutil
 import pytest
@@ -104,7 +105,6 @@ def list_used_paths(processes):
 
 def interrupt_and_assert_clean_exit(job, interrupt):
     processes = psutil.Process(job.launcher.process.pid).children(recursive=True)
-    # Other jobs use /dev/shm at the same time, so only this job's files can be examined.
     assert not [path for path in list_used_paths(processes) if path.startswith("/dev/shm/")]
     interrupt()
     assert job.launcher.wait() == 130
@@ -117,6 +117,8 @@ def interrupt_and_assert_clean_exit(job, interrupt):
 
     # Shared memory has no name, so it ends with the processes.
     wait_until(lambda: not any(map(is_alive, processes)), "the end of every process")
+    # Concurrent --exec jobs have node directories there.
+    assert all(path.match("tideover-node*") for path in Path("/dev/shm").glob("*tideover*"))
     assert_no_temporary_file(job)
     assert "Traceback" not in job.launcher.stderr
 
