@@ -1,5 +1,6 @@
 """Unflushed C++ streams are found in another process's memory."""
 
+import os
 import platform
 import shutil
 import subprocess
@@ -44,3 +45,23 @@ def test_unflushed_ofstream_is_found(tmp_path):
             process.stdin.write(b"\n")
 
     assert paths == ["data", None, "stack", None, "heap", None]
+
+
+def test_process_that_dies_while_it_is_examined_has_no_unflushed_file(tmp_path, monkeypatch):
+    process, read = (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE),
+        os.pread,
+    )
+    process.stdin.write(b"started")
+    process.stdin.flush()
+    process.stdout.read(1)
+
+    def kill_and_read(*arguments):
+        process.kill()
+        process.communicate()
+        return read(*arguments)
+
+    monkeypatch.setattr(os, "pread", kill_and_read)
+
+    assert find_unflushed_file(process.pid, tmp_path) is None
+    assert process.returncode is not None

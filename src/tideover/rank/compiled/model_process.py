@@ -20,6 +20,8 @@ from tideover.rank.messages import RankSpecification
 from tideover.system_calls import open_process_descriptor
 
 _SEGMENT_PREFIX = "/dev/shm/mpich_"
+# From /proc/PID/fd. That of a zombie belongs to root.
+_ENDED_PROCESS_ERRORS = (FileNotFoundError, ProcessLookupError, PermissionError)
 
 
 class Boundary(NamedTuple):
@@ -104,10 +106,10 @@ class ModelProcess:
         roots, paths = {item.resolve(): item for item in directories}, set()
         try:
             links = list(Path(f"/proc/{self.mpi_pid or self._process.pid}/fd").iterdir())
-        except FileNotFoundError as error:
+        except _ENDED_PROCESS_ERRORS as error:
             raise ModelFailure("ended during a checkpoint") from error
         for link in links:
-            with contextlib.suppress(FileNotFoundError):  # Another thread has closed it.
+            with contextlib.suppress(*_ENDED_PROCESS_ERRORS):  # Or another thread has closed it.
                 # The link's own mode shows how the file was opened.
                 target, is_writable = link.readlink(), link.lstat().st_mode & stat.S_IWUSR
                 for root in filter(target.is_relative_to, roots if is_writable else ()):

@@ -30,7 +30,8 @@ def find_unflushed_file(pid: int, directory: Path) -> str | None:
     """
     prefix = f"{directory.resolve()}/"
     with (
-        contextlib.suppress(OSError, LookupError, ValueError),
+        # The memory of a process that has just died reads as empty.
+        contextlib.suppress(OSError, LookupError, ValueError, struct.error),
         open(f"/proc/{pid}/mem", "rb", buffering=0) as file,
     ):
         for address, start, end, descriptor in _iterate_streams(pid, file.fileno()):
