@@ -42,7 +42,8 @@ class StoreAccess:
         def fill_slot() -> Record:
             # Candidates that only repeat their writes keep an overloaded store overloaded.
             found = self.log.read(record.index) if next(attempt_numbers) else None
-            return found or self.log.append(record)
+            # A visible record of this node may not be durable yet, so its write is repeated.
+            return self.log.append(record) if found is None or found == record else found
 
         context.submit(events.SlotFilled(await context.call_store(fill_slot)))
 
