@@ -11,12 +11,12 @@ from tideover.cli.demo import StencilResult, find_differences
 from tideover.cli.status import format_status
 from tideover.cluster.job_lock import lock_job
 from tideover.errors import ConfigurationError
-from tideover.node.client import JobClient
-from tideover.node.cpu_features import probe_cpu_features
-from tideover.node.metrics import JobCollector
-from tideover.node.operations import resolve_node_id
-from tideover.node.program import Program
-from tideover.node.registration import describe_job, register_job
+from tideover.node.admin.client import JobClient
+from tideover.node.admin.metrics import JobCollector
+from tideover.node.admin.operations import resolve_node_id
+from tideover.node.startup.cpu_features import probe_cpu_features
+from tideover.node.startup.program import Program
+from tideover.node.startup.registration import describe_job, register_job
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.commit_log import CommitLog

@@ -9,7 +9,7 @@ import typer
 from tideover.cli.configuration import read_defaults
 from tideover.cli.main import app, main
 from tideover.cluster import launcher
-from tideover.node.program import Program
+from tideover.node.startup.program import Program
 
 
 class Launched(BaseException):

@@ -13,9 +13,9 @@ from tideover.cluster.faults import FaultInjector
 from tideover.cluster.fork_messages import NodeForked
 from tideover.cluster.settings import ClusterSettings
 from tideover.cluster.trace import Trace
-from tideover.node.framing import encode_frame, receive_frame
-from tideover.node.program import Program
+from tideover.node.connections.framing import encode_frame, receive_frame
 from tideover.node.settings import NodeSettings
+from tideover.node.startup.program import Program
 from tideover.node.supervisor_messages import (
     BreakpointReached,
     Continue,

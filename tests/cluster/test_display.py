@@ -2,7 +2,7 @@ import asyncio
 import os
 
 from tideover.cluster.display import Display
-from tideover.node.descriptions import describe_progress
+from tideover.node.logs.descriptions import describe_progress
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus

@@ -5,7 +5,7 @@ from tests.cluster.fake_cluster import create_settings
 from tideover.cluster import preparation
 from tideover.cluster.preparation import discard_idle_job, find_next_node_index, prepare_job
 from tideover.errors import ConfigurationError
-from tideover.node import registration
+from tideover.node.startup import registration
 from tideover.protocol.history import NodeStarted
 from tideover.protocol.records import Leader, Outcome
 from tideover.store.commit_log import CommitLog

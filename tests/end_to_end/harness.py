@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from tideover.node.client import query_status
+from tideover.node.admin.client import query_status
 from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 

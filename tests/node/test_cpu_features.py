@@ -6,9 +6,9 @@ import sys
 import pytest
 
 from tideover.errors import ConfigurationError
-from tideover.node import rank_environment
-from tideover.node.cpu_features import probe_cpu_features
-from tideover.node.rank_environment import get_rank_environment, list_supported_levels
+from tideover.node.startup import rank_environment
+from tideover.node.startup.cpu_features import probe_cpu_features
+from tideover.node.startup.rank_environment import get_rank_environment, list_supported_levels
 
 V2_FLAGS = {"cx16", "lahf_lm", "pni", "popcnt", "sse4_1", "sse4_2", "ssse3"}
 needs_v3 = pytest.mark.skipif("x86-64-v3" not in list_supported_levels(), reason="needs x86-64-v3")

@@ -11,8 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tideover.errors import CorruptDataError
-from tideover.node import framing
-from tideover.node.framing import MAX_FRAME_BYTES, ProtocolError, encode_frame
+from tideover.node.connections import framing
+from tideover.node.connections.framing import MAX_FRAME_BYTES, ProtocolError, encode_frame
 from tideover.protocol import messages
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 

@@ -3,7 +3,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from tideover.node import line_writer
+from tideover.node.logs import line_writer
 
 
 @pytest.mark.parametrize("is_disk_full", [False, True])

@@ -7,7 +7,7 @@ import sys
 SCRIPT = """
 import os
 from numba.core import codegen, config
-from tideover.node import cpu_features
+from tideover.node.startup import cpu_features
 
 for variables in [
     {},

@@ -1,7 +1,7 @@
 from unittest.mock import Mock
 
-from tideover.node.operations import Operation
-from tideover.node.requests import SaveRequest
+from tideover.node.admin.operations import Operation
+from tideover.node.connections.requests import SaveRequest
 from tideover.protocol.status import JobStatus, SaveProgress
 
 

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from tideover.errors import CorruptDataError
-from tideover.node.buffers import BufferPool
-from tideover.node.bundles import Bundle, BundleCache
-from tideover.node.peer_transfer import STREAM_COUNT, PeerFetch, send_pieces
+from tideover.node.cache.buffers import BufferPool
+from tideover.node.cache.bundles import Bundle, BundleCache
+from tideover.node.cache.peer_transfer import STREAM_COUNT, PeerFetch, send_pieces
 from tideover.protocol import events
 from tideover.store.digests import PART_BYTES, compute_piece_digest
 
@@ -66,7 +66,7 @@ def nodes(tmp_path):
 
 @pytest.mark.parametrize(("share_bytes", "expected_count"), [(32 << 20, 1), (6 << 20, 3)])
 def test_wave_is_released_after_its_last_stream(nodes, monkeypatch, share_bytes, expected_count):
-    monkeypatch.setattr("tideover.node.peer_transfer.MIN_WAVE_SHARE_BYTES", share_bytes)
+    monkeypatch.setattr("tideover.node.cache.peer_transfer.MIN_WAVE_SHARE_BYTES", share_bytes)
 
     async def run():
         copy, _ = await nodes.fetch(await nodes.capture("wave", PIECE, is_wave=True))

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from tests.cluster.fake_cluster import create_settings
 from tideover.errors import ConfigurationError
-from tideover.node import memory
-from tideover.node.preflight import check_address
-from tideover.node.registration import register_job
+from tideover.node.startup import memory
+from tideover.node.startup.preflight import check_address
+from tideover.node.startup.registration import register_job
 from tideover.protocol.records import FORMAT_VERSION, JobDescription
 from tideover.store.location import open_store
 

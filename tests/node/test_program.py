@@ -5,7 +5,7 @@ from importlib import metadata
 import pytest
 
 from tideover.errors import ConfigurationError
-from tideover.node.program import (
+from tideover.node.startup.program import (
     Program,
     compute_identity,
     describe_differences,

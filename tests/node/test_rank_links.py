@@ -1,6 +1,6 @@
 from unittest.mock import Mock
 
-from tideover.node.rank_links import RankLinks
+from tideover.node.ranks.rank_links import RankLinks
 from tideover.protocol.messages import Plan, PlanHeader, Route
 
 GENERATION = (1, 0, 1)

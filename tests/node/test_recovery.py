@@ -9,13 +9,13 @@ from types import SimpleNamespace
 import pytest
 
 from tideover.listener import create_listener
-from tideover.node.buffers import BufferPool, get_capacity
-from tideover.node.control import ControlConnections
-from tideover.node.handshake import Credentials
-from tideover.node.network import Network
-from tideover.node.rank_supervisor import RankSupervisor
+from tideover.node.cache.buffers import BufferPool, get_capacity
+from tideover.node.cache.transfers import Transfers
+from tideover.node.connections.control import ControlConnections
+from tideover.node.connections.handshake import Credentials
+from tideover.node.connections.network import Network
+from tideover.node.ranks.rank_supervisor import RankSupervisor
 from tideover.node.tasks import Tasks
-from tideover.node.transfers import Transfers
 from tideover.protocol import events
 from tideover.protocol.instructions import Connect
 from tideover.protocol.parameters import Parameters

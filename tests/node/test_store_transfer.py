@@ -10,10 +10,10 @@ from unittest.mock import Mock
 import pytest
 
 from tideover.errors import StoreError
-from tideover.node.buffers import BufferPool, get_capacity
-from tideover.node.bundles import Bundle, BundleCache
-from tideover.node.spill import spill_bundle
-from tideover.node.store_transfer import StoreFetch, Upload
+from tideover.node.cache.buffers import BufferPool, get_capacity
+from tideover.node.cache.bundles import Bundle, BundleCache
+from tideover.node.cache.spill import spill_bundle
+from tideover.node.cache.store_transfer import StoreFetch, Upload
 from tideover.store.digests import PART_BYTES
 from tideover.store.location import open_store
 from tideover.store.throttle import TokenBucket

@@ -1,7 +1,7 @@
 import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
-from tideover.node import transfers
+from tideover.node.cache import transfers
 from tideover.protocol import events, history
 from tideover.protocol.cache import CacheState
 from tideover.store.checkpoints import compute_bundle_digest

@@ -6,7 +6,7 @@ import pytest
 from tests.comm.harness import run_ranks
 from tideover.comm import mpi
 from tideover.errors import ProgramError
-from tideover.rank.state import StateOrigins, encode_state, record_origins, restore_state
+from tideover.rank.state.codec import StateOrigins, encode_state, record_origins, restore_state
 
 
 def save_state(state, origins):

@@ -3,7 +3,7 @@ import time
 import pytest
 
 from tideover.errors import CorruptDataError, StoreError
-from tideover.node.log_formatter import LogFormatter
+from tideover.node.logs.log_formatter import LogFormatter
 from tideover.store import rank_logs
 from tideover.store.location import open_store
 from tideover.store.rank_logs import ErrorText, Marker, OutputLines, RankLogReader, RankLogWriter

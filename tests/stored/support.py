@@ -9,7 +9,7 @@ from tideover.cli.main import app
 from tideover.output.directory import OutputDirectory
 from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record
 from tideover.rank.piece import PieceLabel, PieceWriter
-from tideover.rank.state import encode_state
+from tideover.rank.state.codec import encode_state
 from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
 from tideover.store.commit_log import CommitLog
 from tideover.store.digests import compute_piece_digest

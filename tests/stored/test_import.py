@@ -19,8 +19,8 @@ from tideover.cli.options import JobOptions
 from tideover.cli.run import create_cluster_settings
 from tideover.cluster.preparation import discard_idle_job, prepare_job
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
-from tideover.node.registration import register_job
-from tideover.node.restart import import_origin
+from tideover.node.startup.registration import register_job
+from tideover.node.startup.restart import import_origin
 from tideover.node.store_access import StoreAccess
 from tideover.output.manifest import OutputSection
 from tideover.protocol.instructions import Survey

@@ -83,9 +83,9 @@ def agent(
         prepare_directory,
     )
     from tideover.cli.summary_file import check_summary_file
-    from tideover.node.cpu_features import probe_cpu_features
     from tideover.node.main import run_agent
     from tideover.node.settings import NoticeSettings, ProvisioningSettings
+    from tideover.node.startup.cpu_features import probe_cpu_features
 
     notice = provisioning = None
     if notice_source:
@@ -149,7 +149,7 @@ def agent(
 
 def _apply_rank_environment(cpu_level: str) -> None:
     """Start this command again if a variable that the interpreter reads at its start differs."""
-    from tideover.node.rank_environment import get_rank_environment
+    from tideover.node.startup.rank_environment import get_rank_environment
 
     environment = {**os.environ, **get_rank_environment(cpu_level)}
     if environment != dict(os.environ):
@@ -183,7 +183,7 @@ def _write_summary(path: Path, settings: "NodeSettings", exit_code: int) -> None
     from tideover.analysis.condensing import condense_entries
     from tideover.analysis.summary import summarize
     from tideover.cli.summary_file import write_summary_file
-    from tideover.node.client import read_stored_status
+    from tideover.node.admin.client import read_stored_status
     from tideover.node.main import EXIT_NOT_FINISHED
     from tideover.store.event_log import iterate_events
     from tideover.store.location import open_store

@@ -18,7 +18,7 @@ from tideover.cli.status import open_job
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.node.client import JobClient
+    from tideover.node.admin.client import JobClient
 
 
 def clean_job(

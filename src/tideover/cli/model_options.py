@@ -9,8 +9,8 @@ from pathlib import PurePosixPath
 
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
-from tideover.node.executable import is_python_command
-from tideover.node.program import Program
+from tideover.node.startup.executable import is_python_command
+from tideover.node.startup.program import Program
 from tideover.rank.compiled.placeholders import fill_placeholders
 from tideover.rank.compiled.settings import ModelSettings
 

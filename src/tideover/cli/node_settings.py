@@ -8,9 +8,9 @@ from pathlib import Path
 from tideover.cli.model_options import check_script_options, create_model_program
 from tideover.cli.options import DEFAULT_RESTART_DIRECTORY, JobOptions
 from tideover.errors import ConfigurationError
-from tideover.node.preflight import check_descriptor_limit, check_memory
-from tideover.node.program import Program, get_default_job_name
 from tideover.node.settings import NodeSettings
+from tideover.node.startup.preflight import check_descriptor_limit, check_memory
+from tideover.node.startup.program import Program, get_default_job_name
 from tideover.protocol.parameters import Parameters
 from tideover.units import format_duration
 

@@ -18,7 +18,7 @@ from tideover.console import print_message
 from tideover.errors import TideoverError
 
 if TYPE_CHECKING:
-    from tideover.node.operations import Operation
+    from tideover.node.admin.operations import Operation
 
 TimeoutOption = Annotated[
     float | None,
@@ -84,6 +84,6 @@ def stop_job(
 def _create_operation(
     location: str, job: str | None, timeout_seconds: float | None, token_file: Path | None
 ) -> "Operation":
-    from tideover.node.operations import Operation
+    from tideover.node.admin.operations import Operation
 
     return Operation(open_job(location, job, token_file)[1], timeout_seconds, print_message)

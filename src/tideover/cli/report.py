@@ -31,7 +31,7 @@ def report(
     from tideover.analysis.log_scan import read_condensed_entries
     from tideover.analysis.report.page import SIGNATURE, render_page
     from tideover.job_token import load_token
-    from tideover.node.client import query_status, read_stored_status
+    from tideover.node.admin.client import query_status, read_stored_status
     from tideover.store.location import open_store
 
     token = load_token(token_file)

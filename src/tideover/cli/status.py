@@ -14,7 +14,7 @@ from tideover.errors import ConfigurationError, StoreError
 from tideover.units import format_duration, format_size
 
 if TYPE_CHECKING:
-    from tideover.node.client import JobClient
+    from tideover.node.admin.client import JobClient
     from tideover.protocol.status import JobStatus, NodeStatus
 
 WATCH_PERIOD_SECONDS = 1.0
@@ -67,7 +67,7 @@ def _watch_status(client: "JobClient") -> Iterator["JobStatus"]:
 def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[str, JobClient]":
     """Return the name of an existing job, and a client for it."""
     from tideover.job_token import load_token
-    from tideover.node.client import JobClient
+    from tideover.node.admin.client import JobClient
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
 

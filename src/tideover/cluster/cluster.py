@@ -20,7 +20,7 @@ from tideover.cluster.node import Node, format_node_id
 from tideover.cluster.provisioner import NodeRequest, Provisioner
 from tideover.cluster.settings import ClusterSettings
 from tideover.errors import TideoverError
-from tideover.node.framing import ProtocolError, receive_frame
+from tideover.node.connections.framing import ProtocolError, receive_frame
 from tideover.node.supervisor_messages import (
     AgentFailed,
     BreakpointReached,

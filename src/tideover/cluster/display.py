@@ -11,9 +11,9 @@ from rich.progress import BarColumn, Progress, TextColumn
 from rich.segment import Segment, Segments
 
 from tideover.cluster.cluster import Observer
-from tideover.node.descriptions import describe_entry, describe_progress
-from tideover.node.line_writer import LineWriter, write_all
-from tideover.node.lines import LineFilter
+from tideover.node.logs.descriptions import describe_entry, describe_progress
+from tideover.node.logs.line_writer import LineWriter, write_all
+from tideover.node.logs.lines import LineFilter
 from tideover.node.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus

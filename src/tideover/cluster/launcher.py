@@ -26,11 +26,11 @@ from tideover.cluster.preparation import find_next_node_index, prepare_job
 from tideover.cluster.settings import ClusterSettings
 from tideover.cluster.store_process import ServerSettings, StoreProcess
 from tideover.errors import StoreError, TideoverError
-from tideover.node.client import JobClient
-from tideover.node.cpu_features import probe_cpu_features
-from tideover.node.descriptions import describe_progress
-from tideover.node.log_recorder import LogRecorder
-from tideover.node.rank_environment import get_rank_environment
+from tideover.node.admin.client import JobClient
+from tideover.node.logs.descriptions import describe_progress
+from tideover.node.logs.log_recorder import LogRecorder
+from tideover.node.startup.cpu_features import probe_cpu_features
+from tideover.node.startup.rank_environment import get_rank_environment
 from tideover.protocol.history import JobEnded
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus

@@ -1,7 +1,7 @@
 """Writes what the ranks of a local cluster print to their logs in the store."""
 
 from tideover.cluster.cluster import Cluster, Observer
-from tideover.node.log_recorder import LogRecorder
+from tideover.node.logs.log_recorder import LogRecorder
 from tideover.node.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.protocol import history
 

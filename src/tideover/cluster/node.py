@@ -9,7 +9,7 @@ import socket
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from tideover.node.framing import encode_frame
+from tideover.node.connections.framing import encode_frame
 from tideover.node.supervisor_messages import DeliverNotice, FromSupervisor, SetPartition
 
 

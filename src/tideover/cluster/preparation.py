@@ -7,10 +7,10 @@ import shutil
 from tideover.cluster.job_lock import create_running_error
 from tideover.cluster.settings import ClusterSettings
 from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.node.client import is_job_running
-from tideover.node.registration import check_prefix, describe_job, register_job
-from tideover.node.restart import add_origin, import_origin
+from tideover.node.admin.client import is_job_running
 from tideover.node.settings import NodeSettings
+from tideover.node.startup.registration import check_prefix, describe_job, register_job
+from tideover.node.startup.restart import add_origin, import_origin
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import Outcome, Record
 from tideover.rank.compiled.settings import get_shared_job_directory

@@ -13,25 +13,26 @@ from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, ProgramError, TideoverError
 from tideover.listener import create_listener
-from tideover.node import requests, supervisor_messages
-from tideover.node.buffers import BufferPool
-from tideover.node.bundles import BundleCache
-from tideover.node.capacity import get_free_memory, get_initial_budget
+from tideover.node import supervisor_messages
+from tideover.node.cache.buffers import BufferPool
+from tideover.node.cache.bundles import BundleCache
+from tideover.node.cache.capacity import get_free_memory, get_initial_budget
+from tideover.node.cache.peer_transfer import send_pieces
+from tideover.node.cache.spill import spill_bundle
+from tideover.node.cache.transfers import Transfers
+from tideover.node.connections import requests
+from tideover.node.connections.control import ControlConnections
+from tideover.node.connections.handshake import Credentials
+from tideover.node.connections.network import Network
 from tideover.node.context import NodeContext
-from tideover.node.control import ControlConnections
-from tideover.node.fork_server import ForkServer
-from tideover.node.handshake import Credentials
-from tideover.node.network import Network
+from tideover.node.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.node.output_files import Publications
-from tideover.node.peer_transfer import send_pieces
-from tideover.node.program import compute_identity, describe_differences
-from tideover.node.rank_supervisor import RankSupervisor
-from tideover.node.reporting import Reporter, StandaloneReporter, SupervisedReporter
+from tideover.node.ranks.fork_server import ForkServer
+from tideover.node.ranks.rank_supervisor import RankSupervisor
 from tideover.node.settings import NodeSettings
-from tideover.node.spill import spill_bundle
+from tideover.node.startup.program import compute_identity, describe_differences
 from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
-from tideover.node.transfers import Transfers
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import Measurements, NodeDescription, Report
 from tideover.protocol.node import Node

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from tideover.errors import StoreError
-from tideover.node.bundles import BundleCache
-from tideover.node.network import Network
+from tideover.node.cache.bundles import BundleCache
+from tideover.node.connections.network import Network
 from tideover.node.settings import NodeSettings
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.protocol import events, history

@@ -18,15 +18,20 @@ from msgspec.structs import replace
 from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError, TideoverError
 from tideover.node.agent import Agent
-from tideover.node.descriptions import describe_start
-from tideover.node.fork_server import start_fork_server
-from tideover.node.framing import encode_frame
-from tideover.node.program import RUNTIME_PACKAGE, Program, find_versions, list_imported_packages
+from tideover.node.connections.framing import encode_frame
+from tideover.node.logs.descriptions import describe_start
 from tideover.node.provisioning.provisioner import Provisioner
-from tideover.node.registration import describe_job, register_job
-from tideover.node.restart import add_origin, import_origin
-from tideover.node.runs import join_run
+from tideover.node.ranks.fork_server import start_fork_server
 from tideover.node.settings import NodeSettings
+from tideover.node.startup.program import (
+    RUNTIME_PACKAGE,
+    Program,
+    find_versions,
+    list_imported_packages,
+)
+from tideover.node.startup.registration import describe_job, register_job
+from tideover.node.startup.restart import add_origin, import_origin
+from tideover.node.startup.runs import join_run
 from tideover.node.supervisor_messages import AgentFailed
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store

@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 
 from tideover.errors import CorruptDataError
-from tideover.node.bundles import Bundle
+from tideover.node.cache.bundles import Bundle
+from tideover.node.connections.requests import ChunkRequest, ManifestRequest
 from tideover.node.context import NodeContext
-from tideover.node.requests import ChunkRequest, ManifestRequest
 from tideover.node.tasks import run_in_thread
 from tideover.output.chunks import run_in_threads, stage_chunks, write_staged_chunk
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from tideover.node.program import Program
-from tideover.node.rank_environment import NATIVE_LEVEL
+from tideover.node.startup.program import Program
+from tideover.node.startup.rank_environment import NATIVE_LEVEL
 from tideover.protocol.parameters import Parameters
 
 

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from tideover.errors import ProgramError
 from tideover.rank import discards
-from tideover.rank.state_format import Array
+from tideover.rank.state.format import Array
 
 State = TypeVar("State")
 

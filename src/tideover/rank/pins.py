@@ -18,8 +18,8 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.mappings import HUGE_PAGE_BYTES, AlignedMemory, map_file_at, move_pages
 from tideover.rank.shared_words import LEAD_STEPS
-from tideover.rank.state_encoder import Placements
-from tideover.rank.state_format import DATA_START, Array
+from tideover.rank.state.encoder import Placements
+from tideover.rank.state.format import DATA_START, Array
 
 
 @dataclass

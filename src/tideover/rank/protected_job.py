@@ -23,7 +23,7 @@ from tideover.rank.pins import Pins
 from tideover.rank.scratch_files import ScratchFiles
 from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import NO_LIMIT, WAVE_COUNT
-from tideover.rank.state_format import Array
+from tideover.rank.state.format import Array
 from tideover.rank.stepper import Stepper
 
 

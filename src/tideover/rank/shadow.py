@@ -11,7 +11,7 @@ from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.piece import PieceReader
 from tideover.rank.shadow_stream import HEADER, FrameKind
 from tideover.rank.shared_words import IS_WAITING
-from tideover.rank.state import find_difference
+from tideover.rank.state.codec import find_difference
 from tideover.rank.stepper import Stepper
 
 # Fewer steps would say little about whether the state is complete.

@@ -25,16 +25,16 @@ from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
 from tideover.rank.setup_files import SetupFiles
 from tideover.rank.shared_words import LOG_BYTES, STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
-from tideover.rank.state import (
+from tideover.rank.state.changes import encode_signatures, refuse_dropped_objects
+from tideover.rank.state.codec import (
     EncodedState,
     StateOrigins,
     encode_state,
     record_origins,
     restore_state,
 )
-from tideover.rank.state_changes import encode_signatures, refuse_dropped_objects
-from tideover.rank.state_encoder import Placements
-from tideover.rank.state_swaps import SwapCheck
+from tideover.rank.state.encoder import Placements
+from tideover.rank.state.swaps import SwapCheck
 
 
 class Stepper:

@@ -13,7 +13,7 @@ from tideover.output.receipts import ReceiptLog
 from tideover.protocol.records import JobDescription
 from tideover.rank.compiled.settings import EXECUTABLE_KEY
 from tideover.rank.piece import PieceLabel, PieceReader
-from tideover.rank.state_format import DATA_START, compute_encoded_size
+from tideover.rank.state.format import DATA_START, compute_encoded_size
 from tideover.store.base import Store
 from tideover.store.checkpoints import CheckpointStore
 

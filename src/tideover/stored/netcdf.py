@@ -8,7 +8,7 @@ from typing import Any
 import netCDF4
 import numpy as np
 
-from tideover.rank.state_format import Array
+from tideover.rank.state.format import Array
 from tideover.stored.variables import Variable, format_key, limit_name
 
 MAX_DIMENSION_COUNT = 32  # HDF5's limit.

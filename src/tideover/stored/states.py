@@ -10,7 +10,7 @@ import numpy as np
 import psutil
 
 from tideover.errors import ConfigurationError
-from tideover.rank.state import read_state
+from tideover.rank.state.codec import read_state
 from tideover.stored.reader import CheckpointReader, StoredJob
 
 STREAM_COUNT = 4

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
-from tideover.rank.state_format import Array, format_path
+from tideover.rank.state.format import Array, format_path
 
 # NetCDF allows 256 bytes, which leaves room for the suffixes of a dtype's parts.
 MAX_NAME_BYTES = 200

@@ -7,8 +7,8 @@ import numpy as np
 from veros import runtime_settings
 
 from tideover.errors import ProgramError
-from tideover.rank.state import encode_state
-from tideover.rank.state_origins import StateOrigins
+from tideover.rank.state.codec import encode_state
+from tideover.rank.state.origins import StateOrigins
 
 # A class attribute of a set-up or a diagnostic: the names of attributes that no step changes.
 CONSTANTS_ATTRIBUTE = "tideover_constants"

@@ -12,7 +12,11 @@ from tideover.analysis.planner.schedule import Schedule, count_burst_nodes
 from tideover.analysis.planner.simulation import CAUSES, EVENTS, Simulation
 from tideover.analysis.planner.timing import Timing
 from tideover.errors import ConfigurationError
-from tideover.node.capacity import MEMORY_RESERVE_SHARE, count_cached_copies, count_pinned_copies
+from tideover.node.cache.capacity import (
+    MEMORY_RESERVE_SHARE,
+    count_cached_copies,
+    count_pinned_copies,
+)
 from tideover.protocol.intervals import compute_max_checkpoint_interval
 from tideover.protocol.parameters import Parameters
 from tideover.units import format_duration

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from tideover.analysis.planner.inputs import Inputs
-from tideover.node.peer_transfer import STREAM_COUNT
+from tideover.node.cache.peer_transfer import STREAM_COUNT
 from tideover.protocol import intervals, takeover_policy
 from tideover.protocol.coordinator.transfers import MAX_BACKGROUND_UPLOADS
 from tideover.protocol.messages import Measurements

@@ -14,7 +14,7 @@ from tideover.cluster.cluster import Cluster, Observer
 from tideover.cluster.verification.record import IgnoredNames, JobRecord, Position, Sample
 from tideover.cluster.verification.write_policy import WritePolicy, describe_path
 from tideover.comm.messages import SETUP_STEP
-from tideover.node.channel import AsyncChannel
+from tideover.node.ranks.channel import AsyncChannel
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.protocol import history
 from tideover.protocol.coordinator.watchdog import OUTSIDE_STEP_TIMEOUTS

@@ -13,7 +13,7 @@ from tideover.cluster.settings import ClusterSettings
 from tideover.cluster.verification import schedules
 from tideover.cluster.verification.monitor import Monitor
 from tideover.cluster.verification.record import IgnoredNames, JobRecord
-from tideover.node.cpu_features import probe_cpu_features
+from tideover.node.startup.cpu_features import probe_cpu_features
 from tideover.output.comparison import compute_file_digest
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus

@@ -8,8 +8,8 @@ from typing import TypeVar
 from tideover.cluster.node import Node
 from tideover.cluster.verification.monitor import Monitor, ScheduleError
 from tideover.errors import TideoverError
-from tideover.node.client import JobClient
-from tideover.node.operations import Operation
+from tideover.node.admin.client import JobClient
+from tideover.node.admin.operations import Operation
 from tideover.node.tasks import run_in_thread
 from tideover.protocol import history
 from tideover.rank.shared_words import NO_LIMIT

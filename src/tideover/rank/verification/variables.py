@@ -15,7 +15,7 @@ import numpy as np
 import xxhash
 
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
-from tideover.rank.state_swaps import (
+from tideover.rank.state.swaps import (
     MAX_ITEM_COUNT,
     MAX_VARIABLE_COUNT,
     is_program_module,

@@ -1,0 +1,1 @@
+"""The client side of the commands that inspect and operate a running job."""

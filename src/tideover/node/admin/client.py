@@ -1,0 +1,152 @@
+"""What a command can learn about a job from its nodes and from the store, and ask of them."""
+
+import asyncio
+import time
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from tideover.errors import ConfigurationError
+from tideover.node.connections.handshake import Credentials
+from tideover.node.connections.network import Network
+from tideover.node.connections.requests import AnyRequest, StatusRequest
+from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import Record
+from tideover.protocol.status import JobStatus
+from tideover.store import heartbeats
+from tideover.store.base import Store
+from tideover.store.commit_log import CommitLog
+
+Answer = TypeVar("Answer")
+
+QUERY_TIMEOUT_SECONDS = 2.0
+# For a caller that does not know the job's parameters: any period, with time for a slow store.
+SLOW_HEARTBEAT_SECONDS = 2.5
+
+
+class JobClient:
+    """Reaches one job. Only requests to its nodes need `token`."""
+
+    def __init__(self, store: Store, token: str | None) -> None:
+        self.store = store
+        self.log = CommitLog(store)
+        job = self.log.read_job()
+        if job is None:
+            raise ConfigurationError("the store holds no such job")
+        self.job = job
+        self._token = token
+
+    def read_tail(self) -> Record:
+        """Return the last record of the commit log."""
+        tail = self.log.read_tail()
+        if tail is None:
+            raise ConfigurationError("the job was deleted from the store")
+        return tail
+
+    def call_node(
+        self, node_id: str, address: str, request: AnyRequest, answer_type: type[Answer]
+    ) -> Answer | None:
+        """Return a node's answer. Raise `OSError` if there is none."""
+        if self._token is None:
+            raise ConfigurationError(
+                "an unfinished job answers only with its token: set TIDEOVER_TOKEN or --token-file"
+            )
+        credentials = Credentials(self.job.job_id, self._token)
+
+        async def call() -> Answer | None:
+            decoder = msgspec.msgpack.Decoder(answer_type | None)
+            network = Network(credentials, QUERY_TIMEOUT_SECONDS)
+            answer: Answer | None = await network.call(node_id, address, request, decoder)
+            return answer
+
+        return asyncio.run(call())
+
+    def call_leader(
+        self, tail: Record, request: AnyRequest, answer_type: type[Answer]
+    ) -> Answer | None:
+        """Ask the coordinator that `tail` names. Return None if it does not answer as one."""
+        if tail.leader is None or tail.outcome is not None:
+            return None
+        try:
+            return self.call_node(tail.leader.node_id, tail.leader.address, request, answer_type)
+        except OSError:
+            return None
+
+    def query_status(self, tail: Record) -> JobStatus | None:
+        """Return the status from the coordinator that `tail` names, if it answers."""
+        return self.call_leader(tail, StatusRequest(), JobStatus)
+
+    def is_running(self, heartbeat_seconds: float = SLOW_HEARTBEAT_SECONDS) -> bool:
+        """Return whether any node of the job is alive. May take two heartbeat periods."""
+        store, tail = self.store, self.read_tail()
+        if tail.leader is None or tail.outcome is not None:
+            return False
+        try:
+            if self._token is not None:
+                self.call_node(tail.leader.node_id, tail.leader.address, StatusRequest(), JobStatus)
+                return True
+        except ConfigurationError:
+            return True  # It is alive, with another token.
+        except OSError:
+            pass
+        # A coordinator writes heartbeats, as do the nodes that have lost theirs.
+        before = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
+        time.sleep(2 * heartbeat_seconds)
+        after = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
+        return not set(after) <= set(before) or self.read_tail() != tail
+
+    def read_status(self) -> JobStatus:
+        """Return the coordinator's status, or else the store's."""
+        tail = self.read_tail()
+        return self.query_status(tail) or self.read_stored_status(tail)
+
+    def read_stored_status(self, tail: Record) -> JobStatus:
+        """Return the status by `tail`, with the details that a coordinator wrote last."""
+        newest, stored = tail.newest_commit, tail.newest_store_commit
+        committed_step = newest.step if newest else 0
+        status = replace(
+            heartbeats.read_status(self.store) or JobStatus(state="starting"),
+            committed_step=committed_step,
+            store_step=stored.step if stored else 0,
+        )
+        if newest is not None and newest.is_final:
+            status = replace(status, step_count=committed_step)
+        if tail.outcome is not None:
+            return replace(
+                status,
+                state=tail.outcome.state,
+                message=tail.outcome.message,
+                step=committed_step,
+                seconds_at_risk=0.0,
+                nodes=(),
+            )
+        if tail.leader is None:
+            return status
+        return replace(
+            status,
+            state="recovering",
+            step=max(status.step, committed_step),
+            message="no coordinator answers; the nodes are as last reported",
+        )
+
+
+def query_status(store: Store, token: str) -> JobStatus | None:
+    """Ask the recorded coordinator. Return None if there is no job or it does not answer."""
+    if CommitLog(store).read_job() is None:
+        return None
+    client = JobClient(store, token)
+    return client.query_status(client.read_tail())
+
+
+def read_stored_status(store: Store) -> JobStatus:
+    """Return the status by the store alone."""
+    client = JobClient(store, None)
+    return client.read_stored_status(client.read_tail())
+
+
+def is_job_running(store: Store, token: str, parameters: Parameters) -> bool:
+    """Return whether the job exists and any of its nodes is alive."""
+    if CommitLog(store).read_job() is None:
+        return False
+    return JobClient(store, token).is_running(parameters.heartbeat_seconds)

@@ -1,0 +1,55 @@
+"""How much memory and disk the piece cache may use, and whether a state fits."""
+
+import shutil
+from collections.abc import Sequence
+
+from tideover.node.context import NodeContext
+from tideover.node.settings import NodeSettings
+from tideover.node.startup.memory import read_memory
+from tideover.units import format_size
+
+# Left to the operating system and to the growth of the ranks.
+MEMORY_RESERVE_SHARE = 0.15
+
+
+def count_cached_copies(replica_count: int) -> int:
+    """Return how many times its state a node caches while a checkpoint is in flight."""
+    return 2 * replica_count
+
+
+def count_pinned_copies(replica_count: int) -> int:
+    """Return how many more it keeps, in memory or on disk, while a flush outlasts a commit."""
+    return replica_count
+
+
+def get_free_memory(settings: NodeSettings) -> int:
+    """Return this node's share of the memory that is available now."""
+    return int(read_memory().available_bytes * settings.memory_share)
+
+
+def get_initial_budget(settings: NodeSettings) -> int:
+    """Return the cache's memory budget for the time in which the size of the state is unknown."""
+    if settings.cache_memory_bytes is not None:
+        return settings.cache_memory_bytes
+    return int(get_free_memory(settings) * (1 - MEMORY_RESERVE_SHARE) * 2 / 3)
+
+
+def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int]) -> str | None:
+    """Fit the default budget to the memory that the ranks leave. Return why it is too small."""
+    settings, pool = context.settings, context.cache.pool
+    if settings.cache_memory_bytes is None:
+        free_bytes = int(get_free_memory(settings) * (1 - MEMORY_RESERVE_SHARE))
+        pool.memory_budget_bytes = pool.memory_bytes + free_bytes
+    state_bytes = sum(piece_byte_counts)
+    replica_count = settings.parameters.replica_count
+    copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
+    disk_bytes = int(shutil.disk_usage(pool.spill_directory).free * settings.memory_share)
+    if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
+        return None
+    return (
+        f"the state does not fit on {settings.node_id}: its ranks hold {format_size(state_bytes)}, "
+        f"and {copy_count} copies during a checkpoint and a flush need "
+        f"{format_size(copy_count * state_bytes)}, but the cache has "
+        f"{format_size(pool.memory_budget_bytes)} of memory and {format_size(disk_bytes)} of disk "
+        f"in {pool.spill_directory}; use more nodes, --cache-memory or --cache-directory"
+    )

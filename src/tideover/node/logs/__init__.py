@@ -1,0 +1,1 @@
+"""Log entries, progress and the ranks' printed lines."""

@@ -1,0 +1,1 @@
+"""The agent's side of the rank processes: start, links, captures and live takeover."""

@@ -1,0 +1,181 @@
+"""Starts ranks by forking a process that has the libraries imported and no thread running."""
+
+import ctypes
+import gc
+import itertools
+import os
+import select
+import signal
+import socket
+import traceback
+import weakref
+from collections.abc import Callable, Sequence
+from typing import NoReturn
+
+import msgspec
+
+from tideover.node.ranks.channel import AsyncChannel
+from tideover.node.ranks.rank_signals import discard_stop_signals, ignore_stop_signals
+from tideover.node.ranks.standard_error import ErrorPipe
+from tideover.node.startup.program import Program
+from tideover.node.supervisor_messages import ErrorTextPrinted
+from tideover.rank.channel import create_socket_pair, receive_message, send_message
+from tideover.rank.compiled.driver import Driver
+from tideover.rank.main import run_rank
+from tideover.rank.messages import RankSpecification
+
+_PR_SET_PDEATHSIG = 1
+_STDERR_DESCRIPTOR = 2
+
+
+class _Spawn(msgspec.Struct, tag=True):
+    process_id: int
+    specification: RankSpecification
+
+
+class _Signal(msgspec.Struct, tag=True):
+    process_id: int
+    signal_number: int
+
+
+class _Exited(msgspec.Struct):
+    process_id: int
+    exit_code: int
+
+
+def start_fork_server(program: Program, *, has_own_group: bool) -> socket.socket:
+    """Fork the server and return the agent's end of its channel. Call before any thread starts.
+
+    With `has_own_group`, a signal to the agent's process group, such as a terminal's Ctrl-C, does
+    not reach the ranks' child processes.
+    """
+    agent_end, server_end = create_socket_pair()
+    if os.fork() == 0:
+        try:
+            if has_own_group:
+                os.setpgid(0, 0)
+            _serve(server_end, program)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+    server_end.close()
+    return agent_end
+
+
+class ForkServer:
+    """The agent's side. Processes are named by a counter, since a pid can be reused."""
+
+    def __init__(
+        self,
+        connection: socket.socket,
+        handle_end: Callable[[], None],
+        print_error_text: Callable[[ErrorTextPrinted], None],
+    ) -> None:
+        self._print_error_text = print_error_text
+        decoder = msgspec.msgpack.Decoder(_Exited)
+        self._channel = AsyncChannel(connection, decoder, self._handle_exit, handle_end)
+        self._process_ids = itertools.count()
+        self._exit_handlers: dict[int, Callable[[int], None]] = {}
+
+    def spawn(
+        self,
+        specification: RankSpecification,
+        descriptors: Sequence[int],
+        handle_exit: Callable[[int], None],
+    ) -> int:
+        """Start a rank. `handle_exit` gets its exit code, or its signal's number negated."""
+        process_id, rank = next(self._process_ids), specification.rank
+        pipe = ErrorPipe(lambda text: self._print_error_text(ErrorTextPrinted(rank, text)))
+
+        def finish(exit_code: int) -> None:
+            pipe.read_available()
+            handle_exit(exit_code)
+
+        self._exit_handlers[process_id] = finish
+        self._channel.send(_Spawn(process_id, specification), [*descriptors, pipe.write_descriptor])
+        os.close(pipe.write_descriptor)
+        return process_id
+
+    def send_signal(self, process_id: int, signal_number: int) -> None:
+        """Signal a rank, unless it has exited."""
+        self._channel.send(_Signal(process_id, signal_number))
+
+    def _handle_exit(self, message: _Exited) -> None:
+        self._exit_handlers.pop(message.process_id)(message.exit_code)
+
+
+def _serve(connection: socket.socket, program: Program) -> NoReturn:
+    _detach_from_agent(connection)
+    decoder: msgspec.msgpack.Decoder[_Spawn | _Signal] = msgspec.msgpack.Decoder(_Spawn | _Signal)
+    wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    poller.register(wakeup_reader, select.POLLIN)
+    process_ids: dict[int, int] = {}
+    while True:
+        ready = dict(poller.poll())
+        try:
+            if wakeup_reader in ready:
+                os.read(wakeup_reader, 4096)
+                while process_ids and (result := os.waitpid(-1, os.WNOHANG))[0]:
+                    exit_code = os.waitstatus_to_exitcode(result[1])
+                    send_message(connection, _Exited(process_ids.pop(result[0]), exit_code))
+            if connection.fileno() not in ready:
+                continue
+            message, descriptors = receive_message(connection, decoder)
+        except (EOFError, ConnectionError):
+            os._exit(0)
+        if isinstance(message, _Signal):
+            for pid, process_id in process_ids.items():
+                if process_id == message.process_id:
+                    os.kill(pid, message.signal_number)
+        elif pid := os.fork():
+            process_ids[pid] = message.process_id
+            for descriptor in descriptors:
+                os.close(descriptor)
+        else:
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            connection.close()
+            os.close(wakeup_reader)
+            os.close(wakeup_writer)
+            os.dup2(descriptors[-1], _STDERR_DESCRIPTOR)
+            os.close(descriptors.pop())
+            _die_with_parent()
+            discard_stop_signals()
+            if program.model:
+                command = [program.target, *program.arguments]
+                Driver(message.specification, descriptors, command, program.model).run()
+            run_rank(
+                message.specification,
+                descriptors,
+                program.target,
+                program.is_module,
+                program.arguments,
+            )
+
+
+def _detach_from_agent(connection: socket.socket) -> None:
+    """Drop the agent's descriptors, signal handling and clean-up, which a rank must not run."""
+    _die_with_parent()
+    signal.set_wakeup_fd(-1)
+    ignore_stop_signals()
+    signal.pthread_sigmask(signal.SIG_SETMASK, [])
+    # The numbers stay taken, since objects of the agent still believe that they own them.
+    null_descriptor = os.open(os.devnull, os.O_RDWR)
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        path = f"/proc/self/fd/{descriptor}"
+        is_socket = os.path.islink(path) and os.readlink(path).startswith(("socket:", "pipe:"))
+        if descriptor == 0 or (is_socket and descriptor > 2 and descriptor != connection.fileno()):
+            os.dup2(null_descriptor, descriptor, inheritable=descriptor == 0)
+    os.close(null_descriptor)
+    for finalizer in list(weakref.finalize._registry):  # type: ignore[attr-defined]
+        finalizer.atexit = False
+    gc.freeze()
+
+
+def _die_with_parent() -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

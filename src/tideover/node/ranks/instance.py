@@ -1,0 +1,493 @@
+"""Executes the instructions for the rank processes of one instance."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tideover.comm.shared_memory import GroupChannels
+from tideover.errors import CorruptDataError
+from tideover.node.cache.buffers import Buffer
+from tideover.node.cache.bundles import Bundle
+from tideover.node.cache.capacity import check_cache_capacity
+from tideover.node.context import NodeContext
+from tideover.node.output_files import prefetch_for_rank, read_section, stage_for_rank
+from tideover.node.ranks.captures import Captures
+from tideover.node.ranks.fork_server import ForkServer
+from tideover.node.ranks.mpi_world import MpiWorld
+from tideover.node.ranks.rank_links import RankLinks
+from tideover.node.ranks.rank_process import RankProcess, describe_exit
+from tideover.node.ranks.shadows import Shadows
+from tideover.node.ranks.waves import Waves
+from tideover.node.supervisor_messages import LinesPrinted
+from tideover.node.tasks import gather_all, run_in_thread
+from tideover.output.directory import OutputDirectory
+from tideover.output.manifest import ChunkReference, Manifest, OutputSection
+from tideover.protocol import events, history, instructions
+from tideover.protocol.identifiers import Epoch
+from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress, Route
+from tideover.rank import messages
+from tideover.rank.output_path import get_directory_name
+from tideover.rank.piece import PieceLabel, PieceWriter
+from tideover.rank.shared_words import (
+    IN_FLIGHT_BALANCE,
+    LOG_BYTES,
+    NO_LIMIT,
+    STEP,
+    STEP_NANOSECONDS,
+    STEP_STRIDE,
+    create_shared_words,
+)
+
+MAX_REPORTED_CALLS = 4
+
+
+class Instance:
+    """Starts the ranks of one group, and turns their messages into the protocol's events."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        fork_server: ForkServer,
+        start: instructions.StartInstance,
+        plan: Plan,
+        print_lines: Callable[[LinesPrinted], None],
+    ) -> None:
+        self.instance_id, self.group = start.instance_id, start.group
+        self.ranks: list[RankProcess] = []
+        self.setup_seconds = 0.0
+        self._context = context
+        self._print_lines = print_lines
+        self._launch_id = start.launch_id
+        self._is_replay = start.generation is None
+        self._started_at = time.monotonic()
+        self._directory = Path(context.settings.work_directory, start.instance_id)
+        self._staging_directory = self._directory / "staging"
+        self._restart_directory = Path(
+            context.settings.restart_directory or self._directory, start.instance_id
+        )
+        self._is_stopped = self._is_returning = self._has_failed = False
+        self._channels: GroupChannels | None = None
+        self._attached_generation: Epoch | None = None
+        self._setup_results: dict[int, messages.SetupComplete] = {}
+        self._load_results: dict[int, messages.Loaded | messages.LoadRefused] = {}
+        self._end_steps: dict[int, int] = {}
+        self._pinned: Bundle | None = None
+        self._log_descriptors: list[int] = []
+        self._words, words_descriptor = create_shared_words(context.settings.parameters.group_size)
+        self.links = RankLinks(context, self.instance_id, self.ranks, plan)
+        self.captures = Captures(
+            context, self.instance_id, self.group, self._words, self.ranks, self.flush_lines
+        )
+        self.waves = Waves(context, self.instance_id, self.group)
+        self.world: MpiWorld | None = None
+        if context.settings.program.model:
+            self.world = MpiWorld(context, self.instance_id, self.group, self.ranks)
+        self._shadows: Shadows | None = None
+        self._shadow_buffers: dict[str, Buffer] = {}
+        # Other ranks print the lines of a bootstrap and of a shadow's steps.
+        self._is_muted = self._is_replay
+        self._spawn_ranks(fork_server, words_descriptor)
+        os.close(words_descriptor)
+        if start.generation is not None:
+            self._attach(start.generation)
+        self._prefetch = context.tasks.start(self._prefetch_output())
+
+    @property
+    def step_seconds(self) -> float:
+        """The recent duration of a step."""
+        return max(words[STEP_NANOSECONDS] for words in self._words.ranks) / 1e9
+
+    @property
+    def log_share(self) -> float:
+        """The size of one step's receive logs over the size of the group's pieces."""
+        piece_bytes = sum(rank.piece_bytes for rank in self.ranks)
+        return sum(words[LOG_BYTES] for words in self._words.ranks) / max(1, piece_bytes)
+
+    def execute(self, instruction: instructions.InstanceInstruction) -> None:
+        """Start to carry out an instruction."""
+        match instruction:
+            case instructions.SetLimit():
+                self.captures.set_limit(instruction.checkpoint_id)
+            case instructions.Capture() if self._is_returning:
+                self._context.tasks.start(self._capture_output(instruction))
+            case instructions.Capture():
+                self.captures.start(instruction)
+            case instructions.CancelCut():
+                self.captures.cancel()
+            case instructions.Load():
+                self._load(instruction.checkpoint_id)
+            case instructions.StartShadow():
+                self._shadows = Shadows(
+                    self._context, instruction, self.group, self.ranks, self._shadow_buffers
+                )
+            case instructions.FinishShadow() if self._shadows:
+                self._shadows.finish()
+            case instructions.StopShadow():
+                self._stop_shadows()
+            case instructions.Resume():
+                if self._is_muted:
+                    self.flush_lines()
+                    self._is_muted = False
+                if instruction.generation != self._attached_generation:
+                    self._attach(instruction.generation)
+                self.links.reconnect()
+                if self.world:
+                    self.world.join(self.links.plan)
+                self.captures.is_held = False
+                self._broadcast(messages.Proceed())
+            case instructions.ReturnFromRun():
+                self._is_returning = True
+                self._broadcast(messages.Return())
+            case instructions.StopInstance():
+                self._stop()
+
+    def sample(self) -> Progress:
+        """Return where the ranks are."""
+        calls = [
+            f"rank {rank.rank}: {rank.blocked_call}" for rank in self.ranks if rank.blocked_call
+        ]
+        can_run = not (self.world and self.world.has_ended)
+        return Progress(
+            instance_id=self.instance_id,
+            step=min(rank.words[STEP] for rank in self.ranks),
+            busy_ranks=tuple(
+                rank.rank
+                for rank in self.ranks
+                if (rank.is_busy and can_run) or self._is_overdue(rank)
+            ),
+            blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
+            in_flight_balance=sum(rank.words[IN_FLIGHT_BALANCE] for rank in self.ranks),
+            # A compiled model may count in strides, and captures at its first step from the cut on.
+            has_missed_cut=not self.world and any(map(self.captures.has_missed, self.ranks)),
+            step_stride=max(1, self.ranks[0].words[STEP_STRIDE]),
+        )
+
+    def flush_lines(self) -> None:
+        """Pass on what the ranks have printed."""
+        for rank in self.ranks:
+            is_last = rank.has_exited and not self._is_stopped
+            for step, first_index, lines in rank.lines.read_lines(is_last=is_last):
+                if not self._is_muted:
+                    self._print_lines(LinesPrinted(rank.rank, step, first_index, lines))
+
+    def mark_stored(self, rank: RankProcess, manifest: Manifest) -> None:
+        """Tell a rank that its pieces no longer need to contain the manifest's chunks."""
+        digests = {reference.digest for reference in manifest.list_chunks()}
+        if new_digests := digests - rank.stored_digests:
+            rank.stored_digests |= new_digests
+            rank.send(messages.ChunksStored(list(new_digests)))
+
+    def list_stored_chunks(self, rank: RankProcess) -> list[ChunkReference]:
+        """Return the chunks that the rank's newest cached piece refers to."""
+        section = self._find_newest_section(rank)
+        return section.manifest.list_chunks() if section else []
+
+    def _find_newest_section(self, rank: RankProcess) -> OutputSection | None:
+        for key, bundle in reversed(self._context.cache.bundles.items()):
+            if key[1] == self.group and not bundle.is_wave:
+                with contextlib.suppress(CorruptDataError):  # A bootstrap log is not a piece.
+                    return read_section(self._context, bundle, rank.index)
+        return None
+
+    def _is_overdue(self, rank: RankProcess) -> bool:
+        """A rank that owes an answer is not waiting, whatever it said before it froze."""
+        return rank.is_loading or self.captures.is_due(rank)
+
+    def _spawn_ranks(self, fork_server: ForkServer, words_descriptor: int) -> None:
+        context = self._context
+        parameters = context.settings.parameters
+        if self._is_replay:
+            self._pinned = context.cache.pin((self._launch_id, self.group))
+        for index, words in enumerate(self._words.ranks):
+            rank, entry = self.group * parameters.group_size + index, None
+            if self._pinned is None:
+                log_descriptor = context.cache.pool.create_file()
+                self._log_descriptors.append(log_descriptor)
+            else:
+                log_descriptor = self._pinned.buffers[index].descriptor
+                entry = self._pinned.entries.result()[index]
+            specification = messages.RankSpecification(
+                job_id=context.job_id,
+                launch_id=self._launch_id,
+                rank=rank,
+                rank_count=parameters.group_count * parameters.group_size,
+                group_size=parameters.group_size,
+                output_directory=str(self._directory / get_directory_name(context.job_id, rank)),
+                staging_directory=str(self._staging_directory),
+                replay_bytes=entry.byte_count if entry else None,
+                replay_digest=entry.digest if entry else None,
+                is_divergence_fatal=context.settings.is_divergence_fatal,
+                seed=context.settings.seed,
+                imported_step=context.settings.imported_step,
+                restart_directory=str(self._restart_directory / str(rank)),
+                is_loopback=context.settings.advertised_host in ("127.0.0.1", "localhost", "::1"),
+            )
+            self.ranks.append(
+                RankProcess(
+                    fork_server,
+                    specification,
+                    words,
+                    words_descriptor,
+                    log_descriptor,
+                    self._handle_message,
+                    self._handle_exit,
+                )
+            )
+
+    def _attach(self, generation: Epoch) -> None:
+        self._close_channels()
+        self._channels = GroupChannels.create(len(self.ranks))
+        self._attached_generation = generation
+        self.links.attach(generation, self._channels.file_descriptors)
+
+    def _load(self, checkpoint_id: str) -> None:
+        self._pinned = bundle = self._context.cache.pin((checkpoint_id, self.group))
+        self._attached_generation = None
+        self.links.detach()
+        self.waves.cancel()
+        self._end_steps.clear()
+        self.captures.requested_step = 0
+        self._words.limit[0] = 0  # A rank that makes no communication call stops here.
+        for rank, buffer, entry in zip(
+            self.ranks, bundle.buffers, bundle.entries.result(), strict=True
+        ):
+            rank.piece_bytes, buffer.user = entry.byte_count, (self.instance_id, rank.index)
+            request = messages.LoadRequest(
+                checkpoint_id, buffer.buffer_id, buffer.capacity, entry.byte_count, entry.digest
+            )
+            rank.is_loading = True
+            rank.send(request, [buffer.descriptor])
+
+    def _stop(self) -> None:
+        self._is_stopped = True
+        self.flush_lines()
+        self.captures.cancel()
+        self.waves.cancel()
+        self._stop_shadows()
+        for rank in self.ranks:
+            rank.send_signal()
+        if self.world:
+            self.world.leave()
+        self.links.detach()
+        self._clean_up()
+
+    def _stop_shadows(self) -> None:
+        if self._shadows is not None:
+            self._shadows.cancel()
+            self._shadows = None
+
+    def _clean_up(self) -> None:
+        if not all(rank.has_exited for rank in self.ranks):
+            return
+        self.captures.release_lent_buffers()
+        self.waves.release_lent_buffers()
+        while self._shadow_buffers:
+            self._context.cache.pool.release(self._shadow_buffers.popitem()[1])
+        self._unpin()
+        self._close_channels()
+        for descriptor in self._log_descriptors:
+            os.close(descriptor)
+        self._log_descriptors.clear()
+        for rank in self.ranks:
+            rank.lines.close()
+        for directory in (self._directory, self._restart_directory):
+            self._context.tasks.start(self._delete_directory(directory))
+
+    def _handle_message(self, rank: RankProcess, message: messages.FromRank) -> None:
+        match message:
+            case messages.Captured() | messages.CaptureCancelled() | messages.BufferTooSmall():
+                self.captures.handle(rank, message)
+            case messages.BufferPinned() | messages.BufferUnpinned():
+                self.captures.handle_pin(rank, message)
+            case messages.WaveCaptured():
+                self.waves.handle(rank, message)
+            case (
+                messages.ShadowStarted()
+                | messages.ShadowCaughtUp()
+                | messages.ShadowSynchronized()
+                | messages.ShadowStopped()
+            ):
+                if buffer := self._shadow_buffers.pop(message.wave_id, None):
+                    self._context.cache.pool.release(buffer)
+                if self._shadows is not None:
+                    self._shadows.handle(rank, message)
+            case _ if self._is_stopped:
+                pass
+            case messages.ConnectionRequest():
+                self.links.connect(rank, message.peer_rank)
+            case messages.LinkLost():
+                self.links.report_loss(message)
+            case messages.Fence() | messages.ModelFailed() if self.world:
+                self.world.handle(message)
+            case messages.Blocked():
+                rank.blocked_call = message.description
+            case messages.SetupComplete():
+                rank.piece_bytes = message.piece_bytes
+                self._setup_results[rank.index] = message
+                if len(self._setup_results) == len(self.ranks):
+                    self._context.tasks.start(self._finish_setup())
+            case messages.ChunksMissing():
+                self._context.tasks.start(self._stage_chunks(rank, message.references))
+            case messages.Loaded() | messages.LoadRefused():
+                rank.blocked_call, rank.is_loading = None, False
+                self._load_results[rank.index] = message
+                if len(self._load_results) == len(self.ranks):
+                    self._finish_load()
+            case messages.Ended() if self._pinned is None:
+                self._end_steps[rank.index] = message.step
+                if len(self._end_steps) == len(self.ranks):
+                    self._submit(events.EndReached(self.instance_id, message.step))
+            case messages.Failed():
+                self._fail(Failure(message.kind, message.message))
+
+    def _handle_exit(self, rank: RankProcess, exit_code: int) -> None:
+        rank.blocked_call = None
+        if self._is_stopped:
+            self._clean_up()
+        elif exit_code or not self._is_returning:
+            message = f"rank {rank.rank} {describe_exit(exit_code)} in step {rank.words[STEP]}"
+            self._fail(Failure("crash" if exit_code < 0 else "error", message))
+        elif all(other.has_exited for other in self.ranks):
+            self.flush_lines()
+            self._submit(events.InstanceExited(self.instance_id))
+
+    def _fail(self, failure: Failure) -> None:
+        if not self._has_failed:
+            self._has_failed = True
+            self.flush_lines()
+            if failure.kind == "mismatch":
+                message = f"could not replay earlier communication calls: {failure.message}"
+                self._context.record(history.Problem(message=message))
+            self._submit(events.InstanceFailed(self.instance_id, failure))
+
+    async def _finish_setup(self) -> None:
+        context, result = self._context, self._setup_results[0]
+        self.flush_lines()
+        self._unpin()
+        if error := check_cache_capacity(context, [rank.piece_bytes for rank in self.ranks]):
+            self._fail(Failure("error", error))
+            return
+        if not self._is_replay:
+            sizes = [os.fstat(descriptor).st_size for descriptor in self._log_descriptors]
+            buffers = [
+                Buffer(descriptor, size, is_in_memory=False)
+                for descriptor, size in zip(self._log_descriptors, sizes, strict=True)
+            ]
+            self._log_descriptors.clear()
+            bundle = Bundle((self._launch_id, self.group), buffers, sizes)
+            context.cache.add_unhashed(bundle)
+            context.tasks.start(context.cache.compute_digests(bundle))
+        # The whole job waits for a routed replacement, whose pieces have their buffers already.
+        if not self._is_replay or self._get_source():
+            piece_byte_counts = [rank.piece_bytes for rank in self.ranks]
+            await run_in_thread(context.cache.pool.reserve, piece_byte_counts)
+        await self._prefetch
+        self.captures.is_held = True
+        self.setup_seconds = time.monotonic() - self._started_at
+        self._submit(
+            events.SetupDone(self.instance_id, result.step, result.step_count, self.setup_seconds)
+        )
+
+    def _finish_load(self) -> None:
+        results = list(self._load_results.values())
+        self._load_results.clear()
+        self._unpin()
+        self._words.limit[0] = NO_LIMIT
+        self.captures.is_held = True
+        refusals = [result for result in results if isinstance(result, messages.LoadRefused)]
+        loads = [result for result in results if isinstance(result, messages.Loaded)]
+        if refusals:
+            self._submit(
+                events.LoadFailed(self.instance_id, refusals[0].cause, refusals[0].message)
+            )
+        elif len({load.step for load in loads}) > 1:
+            self._submit(events.LoadFailed(self.instance_id, "bundle", "pieces of different steps"))
+        else:
+            shutil.rmtree(self._staging_directory, ignore_errors=True)
+            interrupted_step = max(load.interrupted_step for load in loads)
+            self._submit(events.LoadDone(self.instance_id, loads[0].step, interrupted_step))
+
+    async def _prefetch_output(self) -> None:
+        if source := self._get_source():
+            await gather_all(
+                prefetch_for_rank(self._context, rank.rank, self._staging_directory, source)
+                for rank in self.ranks
+            )
+
+    async def _stage_chunks(self, rank: RankProcess, references: list[ChunkReference]) -> None:
+        was_loading, rank.is_loading = rank.is_loading, False  # It waits for the store.
+        try:
+            await stage_for_rank(
+                self._context, rank.rank, references, self._staging_directory, self._get_source()
+            )
+            rank.send(messages.ChunksStaged(None))
+        except CorruptDataError as error:
+            rank.send(messages.ChunksStaged(str(error)))
+        rank.is_loading |= was_loading
+
+    async def _capture_output(self, request: instructions.Capture) -> None:
+        """Capture the output directories of the exited ranks, as pieces without state."""
+        context = self._context
+
+        def open_directory(rank: RankProcess) -> OutputDirectory:
+            directory = OutputDirectory(rank.output_directory)
+            directory.mark_stored(rank.stored_digests)
+            # Other chunk boundaries would put the whole of every appended file in the piece.
+            if section := self._find_newest_section(rank):
+                directory.adopt_section(section)
+            return directory
+
+        def write_piece(rank: RankProcess, directory: OutputDirectory) -> tuple[Buffer, int]:
+            label = PieceLabel(context.job_id, request.checkpoint_id, rank.rank)
+            piece = PieceWriter(label, request.step, directory.snapshot())
+            buffer = context.cache.pool.acquire(piece.byte_count)
+            piece.write_to(buffer.view)
+            return buffer, piece.byte_count
+
+        pieces = await asyncio.gather(
+            *(run_in_thread(write_piece, rank, open_directory(rank)) for rank in self.ranks),
+            return_exceptions=True,
+        )
+        if self._is_stopped:
+            return
+        buffers, sizes = [], []
+        for piece in pieces:
+            if isinstance(piece, BaseException):
+                raise piece
+            buffers.append(piece[0])
+            sizes.append(piece[1])
+        bundle = Bundle((request.checkpoint_id, self.group), buffers, sizes)
+        context.cache.add_unhashed(bundle)
+        summary = CaptureSummary(request.checkpoint_id, request.step, True, 0, sum(sizes), 0.0)
+        self._submit(events.CaptureDone(self.instance_id, summary))
+        await context.cache.compute_digests(bundle)
+
+    def _get_source(self) -> Route | None:
+        """Return the route of the instance that this one is a standby for."""
+        route = self.links.plan.routes[self.group]
+        return route if route is not None and route.instance_id != self.instance_id else None
+
+    async def _delete_directory(self, directory: Path) -> None:
+        await run_in_thread(shutil.rmtree, directory, True)
+
+    def _broadcast(self, message: messages.ToRank) -> None:
+        for rank in self.ranks:
+            rank.send(message)
+
+    def _submit(self, event: events.InstanceEvent) -> None:
+        if not self._is_stopped:
+            self._context.submit(event)
+
+    def _unpin(self) -> None:
+        if self._pinned is not None:
+            self._context.cache.unpin(self._pinned)
+            self._pinned = None
+
+    def _close_channels(self) -> None:
+        if self._channels is not None:
+            self._channels.close()
+            self._channels = None

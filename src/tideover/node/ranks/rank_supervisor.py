@@ -1,0 +1,198 @@
+"""All instances of one node: starts them, samples them and finds the one that a peer asks for."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Callable
+
+from tideover.node.connections.requests import (
+    ChunkRequest,
+    FenceRequest,
+    ManifestRequest,
+    RankRequest,
+    WaveRequest,
+)
+from tideover.node.context import NodeContext
+from tideover.node.ranks.fences import FenceTable
+from tideover.node.ranks.fork_server import ForkServer
+from tideover.node.ranks.instance import Instance
+from tideover.node.ranks.rank_process import RankProcess
+from tideover.node.supervisor_messages import LinesPrinted
+from tideover.node.tasks import run_in_thread
+from tideover.output.chunks import read_local_chunk
+from tideover.output.manifest import Manifest
+from tideover.protocol import history, instructions
+from tideover.protocol.messages import Plan, PlanHeader, Progress
+from tideover.rank.main import STACK_DUMP_SIGNAL
+
+# A peer's connection waits this many failure timeouts for this node to learn the same plan.
+PLAN_TIMEOUTS = 4
+STEP_ENTRY_SECONDS = 1.0
+MAX_STALL_WARNING_SECONDS = 120.0
+
+
+class RankSupervisor:
+    """Executes `ApplyPlan` and the instructions for instances."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        fork_server: ForkServer,
+        print_lines: Callable[[LinesPrinted], None],
+    ) -> None:
+        self.instances: dict[str, Instance] = {}
+        self.plan = Plan(PlanHeader(), (None,) * context.settings.parameters.group_count)
+        self._context = context
+        self._fork_server = fork_server
+        self._print_lines = print_lines
+        self._changed = asyncio.Event()
+        self._step_entry = (-1, 0.0)
+        self._stalled_since: dict[tuple[str, int], float | None] = {}
+        self._reserved_bytes = 0
+        self._fences = FenceTable(context.settings.parameters.group_count)
+
+    @property
+    def log_share(self) -> float:
+        """The highest of the instances, or 0 under a simulated link cap, which logs bypass."""
+        if self._context.settings.link_bytes_per_second is not None:
+            return 0.0
+        return max((instance.log_share for instance in self.instances.values()), default=0.0)
+
+    def reserve_buffers(self, group_bytes: int) -> None:
+        """Allocate a spare's buffers in the background, again if the pieces' size doubles."""
+        if group_bytes <= 2 * self._reserved_bytes:
+            return
+        self._reserved_bytes = group_bytes
+        pool, parameters = self._context.cache.pool, self._context.settings.parameters
+        used_count = 2 * parameters.replica_count
+        # Uneven pieces may fit none of them, and must not spill to disk because of that.
+        bundle_count = min(used_count, pool.memory_budget_bytes // group_bytes - used_count)
+        if bundle_count > 0:
+            piece_count = bundle_count * parameters.group_size
+            byte_counts = [group_bytes // parameters.group_size] * piece_count
+            self._context.tasks.start(self._reserve(byte_counts))
+
+    def apply_plan(self, plan: Plan) -> None:
+        """Use new routes."""
+        self.plan = plan
+        for instance in self.instances.values():
+            instance.links.apply_plan(plan)
+            if instance.world:
+                instance.world.apply_plan(plan)
+        self._announce_change()
+
+    def execute(self, instruction: instructions.InstanceInstruction) -> None:
+        """Start an instance, or pass the instruction to it."""
+        instance_id = instruction.instance_id
+        if isinstance(instruction, instructions.StartInstance):
+            self.instances[instance_id] = Instance(
+                self._context, self._fork_server, instruction, self.plan, self._print_lines
+            )
+        else:
+            self.instances[instance_id].execute(instruction)
+        if isinstance(instruction, instructions.StopInstance):
+            del self.instances[instance_id]
+        self._announce_change()
+
+    def sample(self) -> tuple[Progress, ...]:
+        """Pass on the ranks' lines, and return where the ranks are."""
+        samples = []
+        previous, self._stalled_since = self._stalled_since, {}
+        for instance in self.instances.values():
+            instance.flush_lines()
+            samples.append(progress := instance.sample())
+            self._record_step(instance, progress)
+            if progress.busy_ranks and progress.step > 0:
+                marker = (instance.instance_id, progress.step)
+                since = previous.get(marker, time.monotonic())
+                self._stalled_since[marker] = self._warn_of_stall(instance, progress, since)
+        return tuple(samples)
+
+    def mark_stored(self, rank: int, manifest: Manifest) -> None:
+        """Tell a rank, if it runs here, that the manifest's chunks are in the store."""
+        if found := self._find_rank(rank):
+            found[0].mark_stored(found[1], manifest)
+
+    async def accept_rank_connection(self, connection: socket.socket, request: RankRequest) -> None:
+        """Hand the connection to its rank once both nodes follow the same plan."""
+        async with asyncio.timeout(PLAN_TIMEOUTS * self._context.network.timeout_seconds):
+            while request.generation >= self.plan.header.generation:
+                instance = self.instances.get(request.target_instance_id)
+                if instance is not None and instance.links.is_expected(request):
+                    instance.links.accept(connection, request)
+                    return
+                await self._changed.wait()
+        connection.close()
+
+    async def serve_fence(self, connection: socket.socket, request: FenceRequest) -> None:
+        """Answer before the caller's timeout, whether or not the fence is decided."""
+        network = self._context.network
+        result = await self._fences.enter(request, network.timeout_seconds / 2)
+        await network.reply(connection, result)
+
+    async def start_wave(self, connection: socket.socket, request: WaveRequest) -> None:
+        """Connect a rank to its shadow, if the rank runs in the shadow's generation."""
+        instance = self.instances.get(request.instance_id)
+        if instance is None or instance.links.generation != request.generation:
+            connection.close()
+            return
+        rank = instance.ranks[request.rank % len(instance.ranks)]
+        await instance.waves.start(rank, request.wave_id, connection)
+
+    async def serve_output(
+        self, connection: socket.socket, request: ManifestRequest | ChunkRequest
+    ) -> None:
+        """Give a replacement a rank's earlier output, so that it need not wait for the store."""
+        found = self._find_rank(request.rank)
+        answer: object = None
+        if isinstance(request, ManifestRequest):
+            answer = found[0].list_stored_chunks(found[1]) if found else []
+        elif found:
+            directory = found[1].output_directory
+            answer = await run_in_thread(read_local_chunk, directory, request.reference)
+        await self._context.network.reply(connection, answer)
+
+    async def _reserve(self, byte_counts: list[int]) -> None:
+        await run_in_thread(self._context.cache.pool.reserve, byte_counts)
+
+    def _find_rank(self, rank: int) -> tuple[Instance, RankProcess] | None:
+        group, index = divmod(rank, self._context.settings.parameters.group_size)
+        for instance in self.instances.values():
+            if instance.group == group:
+                return instance, instance.ranks[index]
+        return None
+
+    def _record_step(self, instance: Instance, progress: Progress) -> None:
+        if instance.group != 0 or instance.links.generation is None:
+            return
+        now, (recorded_step, recorded_at) = time.monotonic(), self._step_entry
+        if progress.step != recorded_step and now - recorded_at >= STEP_ENTRY_SECONDS:
+            self._step_entry = (progress.step, now)
+            self._context.record(
+                history.StepReached(
+                    instance_id=instance.instance_id,
+                    group=0,
+                    step=progress.step,
+                    step_seconds=instance.step_seconds / progress.step_stride,
+                )
+            )
+
+    def _warn_of_stall(
+        self, instance: Instance, progress: Progress, since: float | None
+    ) -> float | None:
+        """Print a busy rank's stack once, well before the step timeout. Return None after that."""
+        timeout = self._context.settings.parameters.step_timeout_seconds
+        delay = min(timeout / 2, max(MAX_STALL_WARNING_SECONDS, 10 * instance.step_seconds))
+        if since is None or time.monotonic() - since < delay:
+            return since
+        rank = progress.busy_ranks[0]
+        message = (
+            f"rank {rank} has been in step {progress.step} for {delay:.0f} s; its stack follows"
+        )
+        self._context.record(history.Problem(message=message))
+        instance.ranks[rank % len(instance.ranks)].send_signal(STACK_DUMP_SIGNAL)
+        return None
+
+    def _announce_change(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()

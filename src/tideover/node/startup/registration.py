@@ -1,0 +1,133 @@
+"""Creates a job in the store, or checks that a program may resume it."""
+
+import contextlib
+import secrets
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.node.settings import NodeSettings
+from tideover.node.startup.cpu_features import LEVEL_KEY
+from tideover.node.startup.preflight import check_address
+from tideover.node.startup.program import compute_identity, describe_differences
+from tideover.node.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
+from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
+from tideover.rank.compiled.settings import EXECUTABLE_KEY
+from tideover.store.base import Store, refuse_rejected_requests
+from tideover.store.commit_log import CommitLog
+
+
+def describe_job(settings: NodeSettings) -> JobDescription:
+    """Return the description of a new job. This reads the program and every input file.
+
+    Raises:
+        ConfigurationError: A file is missing, or the node is unreachable at its own address.
+    """
+    check_address(settings)
+    model = settings.program.model
+    return JobDescription(
+        format_version=FORMAT_VERSION,
+        job_id=secrets.token_hex(16),
+        group_count=settings.parameters.group_count,
+        group_size=settings.parameters.group_size,
+        identity=compute_identity(settings.program, [Path(path) for path in settings.input_files]),
+        cpu_features=settings.cpu_features,
+        shared_directory=model.shared_directory if model else None,
+    )
+
+
+@refuse_rejected_requests()
+def register_job(store: Store, proposed: JobDescription) -> JobDescription:
+    """Create record 0 from `proposed` if it is absent, and return the job's description.
+
+    A job from `--restart-from` that has ended before it saved a step takes the proposed program.
+
+    Raises:
+        ConfigurationError: The job has another origin, program, rank layout or CPU features,
+            its prefix holds files that are not a job's, or the store cannot be used.
+        StoreError: The store is unavailable for now.
+    """
+    log = CommitLog(store)
+    job = log.read_job()
+    if job is None:
+        check_prefix(store)
+        store.check_access()
+        job = log.append(Record(index=0, kind="job", job=proposed)).job
+    else:
+        # A store that is merely full or slow must not keep a replacement from its takeover.
+        with contextlib.suppress(StoreError), refuse_rejected_requests():
+            store.check_access()
+    if job is None:
+        raise CorruptDataError("record 0 of the commit log does not describe a job")
+    if proposed.origin not in (None, job.origin):
+        raise ConfigurationError(
+            "the job exists in the store, and was not started with this --restart-from; nothing "
+            "was changed. Choose another --job, or discard its state with --fresh."
+        )
+    tail = log.read_tail() if job.origin else None
+    identity = tail.identity if tail and tail.identity else job.identity
+    is_correctable = proposed.origin is not None and tail is not None and _is_unstarted(log, tail)
+    differences = [] if is_correctable else describe_differences(identity, proposed.identity)
+    if job.group_count != proposed.group_count:
+        differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
+    if job.group_size != proposed.group_size:
+        differences.append(
+            f"--ranks-per-node was {job.group_size} and is now {proposed.group_size}"
+        )
+    if differences:
+        advice = " A new --job can continue from its checkpoint with --restart-from."
+        raise ConfigurationError(
+            "the job in the store was started with a different program or rank layout:\n"
+            + "".join(f"  {difference}\n" for difference in differences)
+            + "Undo the change to resume it, choose another --job, or discard its state with "
+            + f"--fresh.{advice if EXECUTABLE_KEY not in job.identity else ''}"
+        )
+    _check_cpu_features(job.cpu_features, proposed.cpu_features)
+    if tail and identity != proposed.identity:
+        log.append(tail.with_identity(proposed.identity))
+        return register_job(store, proposed)  # Another node's record may have taken the slot.
+    return replace(job, identity=identity)
+
+
+def _is_unstarted(log: CommitLog, tail: Record) -> bool:
+    """Return whether the job has stopped or failed with only its imported checkpoint."""
+    if tail.kind != "stop" or tail.revoked or tail.output:
+        return False
+    imported = log.read(1)
+    return imported is not None and imported.commits == tail.commits
+
+
+def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
+    differences = describe_differences(expected, actual)
+    if not differences:
+        return
+    job_level = expected.get(LEVEL_KEY, NATIVE_LEVEL)
+    advice = "Use a machine with the job's CPU type, system libraries and environment variables."
+    if job_level != actual.get(LEVEL_KEY, NATIVE_LEVEL):
+        advice = f"Pass the job's --cpu-level {job_level}."
+    elif job_level == NATIVE_LEVEL and (levels := list_supported_levels()):
+        advice += (
+            " To mix CPU types, start a new job (another --job, or --fresh) with the same "
+            f"--cpu-level on every node. This machine supports {', '.join(levels)}."
+        )
+    raise ConfigurationError(
+        "the job in the store was started with different CPU features, so this machine's results "
+        "might not be bit-identical:\n"
+        + "".join(f"  {difference}\n" for difference in differences)
+        + advice
+    )
+
+
+def check_prefix(store: Store) -> None:
+    """Refuse a prefix that holds other files, since discarding the job would delete them."""
+    log = CommitLog(store)
+    if log.read_job():
+        return
+    keys = store.list_keys("")
+    # Record 0 is a job's first object, so a concurrent start is visible on the second read.
+    if keys and not log.read_job():
+        raise ConfigurationError(
+            f"the job's directory in the store is not a tideover job, but holds other files such "
+            f"as {keys[0]!r}; nothing was changed. Choose another --store or --job."
+        )

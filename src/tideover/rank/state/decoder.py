@@ -1,0 +1,169 @@
+"""Builds the values of a state from its header, reusing the objects that have its labels."""
+
+import importlib
+from collections import OrderedDict
+from typing import Any
+
+import numpy as np
+
+from tideover.errors import CorruptDataError, ProgramError
+from tideover.rank.state import format as form
+from tideover.rank.state.arrays import ArrayRestorer
+from tideover.rank.state.encoder import Mode, StateEncoder, find_class, is_handle_class
+from tideover.rank.state.format import NO_LABEL, Array, Value
+from tideover.rank.state.origins import StateOrigins
+
+
+class StateDecoder:
+    """One restore. With `loads_objects` false, an object is decoded as its state dict."""
+
+    def __init__(
+        self, header: form.Header, data: Array, origins: StateOrigins, *, loads_objects: bool
+    ) -> None:
+        restorer = ArrayRestorer(header, data, origins)
+        self._header = header
+        self._origins = origins
+        self._loads_objects = loads_objects
+        self._dtypes = restorer.dtypes
+        self._arrays = restorer.restore_arrays()
+        self._mutables: list[Any] = []
+        self._labels: list[int] = []
+        self._path: list[Any] = []
+        self._loaded_class_names: set[str] = set()
+
+    def decode_value(self, node: Value) -> Any:
+        if not isinstance(node, form.Node):
+            return node
+        if isinstance(node, form.ArrayReference):
+            return self._arrays[node.index]
+        if isinstance(node, form.Mutable):
+            index = len(self._mutables)
+            self._mutables.append(None)
+            self._labels.append(node.label)
+            value = self._decode_mutable(node, self._origins.values.objects.get(node.label))
+            self._origins.values.set_label(value, node.label)
+            self._mutables[index] = value
+            return value
+        if isinstance(node, form.Reference):
+            return self._mutables[node.index]
+        if isinstance(node, form.Tuple):
+            return tuple(self._decode_children(range(len(node.items)), node.items))
+        if isinstance(node, form.StructuredScalar):
+            return self.decode_value(node.array)[()]
+        return decode_constant(node, self._dtypes)
+
+    def _decode_children(self, keys: Any, nodes: list[Value]) -> list[Any]:
+        values = []
+        for key, node in zip(keys, nodes, strict=True):
+            self._path.append(key)
+            values.append(self.decode_value(node))
+            self._path.pop()
+        return values
+
+    def _decode_mutable(self, node: form.Mutable, existing: Any) -> Any:
+        value: Any
+        match node:
+            case form.ByteArray():
+                value = existing if type(existing) is bytearray else bytearray()
+                value[:] = node.data
+            case form.List():
+                value = existing if type(existing) is list else []
+                value[:] = self._decode_children(range(len(node.items)), node.items)
+            case form.Dict():
+                keys = [self.decode_value(key) for key in node.keys]
+                values = self._decode_children(keys, node.values)
+                kind = OrderedDict if node.is_ordered_dict else dict
+                value = existing if type(existing) is kind else kind()
+                value.clear()
+                value.update(zip(keys, values, strict=True))
+            case form.SeedSequence():
+                is_reusable = type(existing) is np.random.SeedSequence
+                value = existing if is_reusable else np.random.SeedSequence(0)
+                # The spawn counter is read-only, so only __init__ can set it in place.
+                value.__init__(**self.decode_value(node.arguments))
+            case form.BitGenerator() if node.name in form.BIT_GENERATOR_NAMES:
+                kind = getattr(np.random, node.name)
+                value = existing if type(existing) is kind else kind(0)
+                state = self.decode_value(node.state)
+                value.__setstate__((state, self.decode_value(node.seed_sequence)))
+            case form.Generator():
+                bits = self.decode_value(node.bit_generator)
+                is_reusable = type(existing) is np.random.Generator
+                is_reusable = is_reusable and existing.bit_generator is bits
+                value = existing if is_reusable else np.random.Generator(bits)
+            case form.RandomState():
+                bits = self.decode_value(node.bit_generator)
+                is_reusable = type(existing) is np.random.RandomState
+                is_reusable = is_reusable and existing._bit_generator is bits
+                value = existing if is_reusable else np.random.RandomState(bits)
+                value.set_state({**bits.state, "has_gauss": node.has_gauss, "gauss": node.gauss})
+            case form.Object():
+                value = self._decode_object(node, existing)
+            case _:
+                raise CorruptDataError(f"the encoded state has an invalid value: {node}")
+        return value
+
+    def _decode_object(self, node: form.Object, existing: Any) -> Any:
+        state = self.decode_value(node.state)
+        attributes = self.decode_value(node.attributes)
+        if not self._loads_objects:
+            return state
+        if node.label == NO_LABEL:
+            kind = find_class(importlib.import_module(node.module_name), node.class_name)
+            if kind is not None and is_handle_class(kind):
+                return kind.from_state_dict(state)
+            if kind is not None:
+                created = object.__new__(kind)
+                vars(created).update(attributes)
+                return created
+        elif type(existing).__qualname__ == node.class_name:
+            existing.load_state_dict(state)
+            self._loaded_class_names.add(node.class_name)
+            return existing
+        raise ProgramError(
+            f"{form.format_path(self._path)} was saved as a {node.class_name}, but this process "
+            "has no such object; set-up and step 0 must create the same objects in every process"
+        )
+
+    def relabel_loaded_objects(self, state: object) -> None:
+        """Give the saved labels to what `load_state_dict` kept, which may be its own copies."""
+        if not self._loaded_class_names:
+            return
+        walk = StateEncoder(state, self._origins, Mode.LOOK_UP_LABELS)
+        mutable_types = [type(value) for value in walk.mutables]
+        array_shapes = [entry.array.shape for entry in walk.arrays]
+        if mutable_types != [type(value) for value in self._mutables] or array_shapes != [
+            record.shape for record in self._header.arrays
+        ]:
+            raise ProgramError(
+                "after load_state_dict(), state_dict() has other entries or other aliasing than "
+                f"was saved; check these methods of {', '.join(sorted(self._loaded_class_names))}"
+            )
+        for value, label in zip(walk.mutables, self._labels, strict=True):
+            if label != NO_LABEL or type(value) not in (list, dict, OrderedDict, bytearray):
+                self._origins.values.set_label(value, label)
+        for entry, record in zip(walk.arrays, self._header.arrays, strict=True):
+            self._origins.values.set_label(entry.array, record.label)
+            if record.region_index != form.NO_REGION:
+                self._origins.bases.set_label(entry.base, record.base_label)
+
+
+def decode_constant(node: Value, dtypes: list[np.dtype[Any]]) -> Any:
+    """Decode a value that is allowed as a dict key."""
+    match node:
+        case form.BigInteger():
+            return int.from_bytes(node.data, "little", signed=True)
+        case form.SurrogateString():
+            return node.data.decode(errors="surrogatepass")
+        case form.Bytes():
+            return node.data
+        case form.Complex():
+            return complex(node.real, node.imag)
+        case form.Scalar():
+            return np.ndarray((), dtypes[node.dtype_index], bytearray(node.data))[()]
+        case form.StringScalar():
+            text = decode_constant(node.value, dtypes)
+            return np.str_(text) if isinstance(text, str) else np.bytes_(text)
+        case form.Tuple():
+            return tuple(decode_constant(item, dtypes) for item in node.items)
+    return node
