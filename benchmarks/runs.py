@@ -1,4 +1,8 @@
-"""Runs an example under `mpiexec` or `tideover run`, and returns what the run measured."""
+"""Runs an example under `mpiexec` or `tideover run`, and returns what the run measured.
+
+`BENCHMARK_PYTHON` names the interpreter of another installation of tideover, so that two versions
+are measured by the same code.
+"""
 
 import json
 import os
@@ -15,6 +19,7 @@ import numpy as np
 from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 
+PYTHON = os.environ.get("BENCHMARK_PYTHON", sys.executable)
 STENCIL = "tideover.examples.stencil"
 COMPILED_STENCIL = Path(__file__).with_name("programs") / "compiled_stencil.c"
 MPICH_LOOPBACK_ENVIRONMENT = {
@@ -84,8 +89,8 @@ def run_under_mpiexec(node_count, ranks_per_node, arguments, module=STENCIL):
         "MPIR_CVAR_CLIQUES_BY_BLOCK": "1",
         "OPENBLAS_NUM_THREADS": "1",
     }
-    mpiexec = Path(sys.executable).with_name("mpiexec")
-    command = [mpiexec, "-n", node_count * ranks_per_node, sys.executable, "-m", module, *arguments]
+    mpiexec = Path(PYTHON).with_name("mpiexec")
+    command = [mpiexec, "-n", node_count * ranks_per_node, PYTHON, "-m", module, *arguments]
     with tempfile.TemporaryDirectory() as directory:
         return run_command(command, directory, environment)
 
@@ -94,7 +99,7 @@ def build_program(source, directory):
     """Compile a C program with the client, and return the executable."""
     executable = Path(directory, source.stem)
     compiler, client = (
-        Path(sys.executable).with_name("mpicc"),
+        Path(PYTHON).with_name("mpicc"),
         resources.files("tideover") / "client",
     )
     subprocess.run([compiler, "-O2", f"-I{client}", source, "-o", executable], check=True)
@@ -114,7 +119,7 @@ def run_under_tideover(node_count, ranks_per_node, options, arguments, trace=Non
         if isinstance(module, Path):
             program = ["--exec", build_program(module, build_directory)]
         store_path, summary_path = Path(directory, "store"), Path(directory, "summary.json")
-        command = [sys.executable, "-m", "tideover", "run", "--nodes", node_count]
+        command = [PYTHON, "-m", "tideover", "run", "--nodes", node_count]
         command += ["--ranks-per-node", ranks_per_node, "--store", store_path, "--job", "job"]
         command += ["--summary", summary_path, *options]
         if trace is not None:
