@@ -42,7 +42,7 @@ for name in os.listdir('npz'):
 IMPORT = """
 import sys
 from tideover.cli.options import JobOptions
-from tideover.cli.run import create_cluster_settings
+from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cluster.preparation import prepare_job
 options = JobOptions(
     command=['tideover.examples.stencil'], is_module=True, store='store', job='new',

@@ -11,7 +11,7 @@ from benchmarks import event_log as fleet_logs
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import Fault, Scenario
 from tideover.analysis import log_scan
-from tideover.analysis.checker import check_history, check_job
+from tideover.analysis.checker.promises import check_history, check_job
 from tideover.analysis.summary import summarize
 from tideover.errors import CorruptDataError
 from tideover.protocol import history

@@ -9,10 +9,10 @@ import msgspec
 import uvloop
 
 from tideover.cluster.cluster import Cluster, Observer
-from tideover.cluster.faults import FaultInjector
+from tideover.cluster.faults.injector import FaultInjector
+from tideover.cluster.faults.trace import Trace
 from tideover.cluster.fork_messages import NodeForked
 from tideover.cluster.settings import ClusterSettings
-from tideover.cluster.trace import Trace
 from tideover.node.connections.framing import encode_frame, receive_frame
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.program import Program

@@ -5,8 +5,8 @@ import psutil
 import pytest
 
 from tests.cluster.fake_cluster import create_member, run_scenario, wait_until
+from tideover.cluster.faults.selection import Transfers, select_nodes
 from tideover.cluster.node import Node, Slot
-from tideover.cluster.selection import Transfers, select_nodes
 from tideover.node.supervisor_messages import DeliverNotice, SetBreakpoints, SetPartition
 from tideover.protocol import history
 from tideover.protocol.records import Outcome

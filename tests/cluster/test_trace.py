@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tideover.cluster.trace import Trace, load_trace
+from tideover.cluster.faults.trace import Trace, load_trace
 from tideover.errors import ConfigurationError
 
 TRACE_DIRECTORY = Path(__file__).parents[2] / "examples" / "traces"

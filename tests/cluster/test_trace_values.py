@@ -1,6 +1,6 @@
 import pytest
 
-from tideover.cluster.trace import load_trace
+from tideover.cluster.faults.trace import load_trace
 from tideover.errors import ConfigurationError
 
 

@@ -4,7 +4,7 @@ import math
 
 from tests.simulation.invariants import require
 from tests.simulation.world import World
-from tideover.analysis.checker import check_history
+from tideover.analysis.checker.promises import check_history
 from tideover.analysis.summary import summarize
 from tideover.protocol.history import NodeKilled, RecoveryFinished
 

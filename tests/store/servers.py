@@ -6,8 +6,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import uvloop
 
+from tideover.store.file_server.server import FileServer
 from tideover.store.location import open_store
-from tideover.store.server import FileServer
 
 TOKEN = "test-token"
 

@@ -8,12 +8,13 @@ import pytest
 
 from tests.store.servers import TOKEN, ScriptedServer, ServerThread
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store import server, server_requests
 from tideover.store.base import RejectedRequestError
+from tideover.store.file_server import requests as server_requests
+from tideover.store.file_server import server
+from tideover.store.file_server.storage import Bucket, MultipartUpload, RequestError
 from tideover.store.keys import STAGING_DIRECTORY_NAME, InvalidKeyError
 from tideover.store.location import open_store
 from tideover.store.s3_settings import PART_SIZE
-from tideover.store.server_storage import Bucket, MultipartUpload, RequestError
 from tideover.store.throttle import FairThrottle
 
 

@@ -15,8 +15,8 @@ from tests.end_to_end.harness import read_files
 from tests.state.support import describe_state
 from tests.stored.support import commit_states, create_job, run_command
 from tideover import load_checkpoint
+from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.options import JobOptions
-from tideover.cli.run import create_cluster_settings
 from tideover.cluster.preparation import discard_idle_job, prepare_job
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.node.startup.registration import register_job

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tideover import units
+from tideover.cli.job_lookup import find_only_job
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -14,10 +15,9 @@ from tideover.cli.options import (
     TokenFileOption,
     create_option,
 )
-from tideover.cli.status import find_only_job
 
 if TYPE_CHECKING:
-    from tideover.analysis.evidence import Verdict
+    from tideover.analysis.checker.evidence import Verdict
 
 MAX_LISTED_FINDINGS = 10
 PROMISES = {
@@ -45,7 +45,7 @@ def check(
     token_file: TokenFileOption = None,
 ) -> None:
     """Check a job's recorded history against the promises P1 to P6. Exit with 1 on a violation."""
-    from tideover.analysis.checker import DEFAULT_CLOCK_TOLERANCE_SECONDS, check_job
+    from tideover.analysis.checker.promises import DEFAULT_CLOCK_TOLERANCE_SECONDS, check_job
     from tideover.job_token import load_token
     from tideover.store.location import open_store
 

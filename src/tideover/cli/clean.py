@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tideover import units
+from tideover.cli.job_lookup import open_job
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -14,7 +15,6 @@ from tideover.cli.options import (
     TokenFileOption,
     create_option,
 )
-from tideover.cli.status import open_job
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:

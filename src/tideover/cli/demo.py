@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING
 
 import typer
 
+from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import JobOptions
-from tideover.cli.run import create_cluster_settings
 from tideover.errors import TideoverError
 from tideover.units import format_duration
 
@@ -35,7 +35,7 @@ class StencilResult:
 
 def demo() -> None:
     """Run a simulation through a reclaim and a sudden loss, and check that its result is exact."""
-    from tideover.cluster.demo_faults import DemoFaults
+    from tideover.cluster.faults.demo import DemoFaults
 
     with tempfile.TemporaryDirectory(prefix="tideover-demo-") as name:
         directory = Path(name)

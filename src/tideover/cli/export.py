@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal, cast
 
 import typer
 
+from tideover.cli.job_lookup import find_only_job
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -16,7 +17,6 @@ from tideover.cli.options import (
     create_count_option,
     create_option,
 )
-from tideover.cli.status import find_only_job
 from tideover.console import print_message
 from tideover.errors import ConfigurationError
 

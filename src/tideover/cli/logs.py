@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tideover.cli.job_lookup import open_job
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -17,7 +18,6 @@ from tideover.cli.options import (
     create_option,
     parse_positive_duration,
 )
-from tideover.cli.status import open_job
 from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
 

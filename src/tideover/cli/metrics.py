@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from tideover.cli.job_lookup import open_job
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -12,7 +13,6 @@ from tideover.cli.options import (
     TokenFileOption,
     parse_listen_address,
 )
-from tideover.cli.status import open_job
 from tideover.errors import ConfigurationError
 
 DEFAULT_ADDRESS = "127.0.0.1:9464"

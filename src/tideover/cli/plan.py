@@ -79,8 +79,8 @@ def plan_job(
     from tideover.analysis.planner.plan import create_plan
     from tideover.analysis.planner.schedule import Schedule, generate_schedule
     from tideover.cli.node_settings import create_parameters
-    from tideover.cluster import trace_schedule
-    from tideover.cluster.trace import load_trace
+    from tideover.cluster.faults import trace_schedule
+    from tideover.cluster.faults.trace import load_trace
 
     if output is not None:
         check_page_file(output, page.SIGNATURE, "plan")
@@ -132,7 +132,7 @@ def plan_job(
 def _measure_job(location: str, job: str | None, token_file: Path | None) -> dict[str, Any]:
     from tideover.analysis.condensing import condense_entries
     from tideover.analysis.planner.measurement import measure_inputs
-    from tideover.cli.status import open_job
+    from tideover.cli.job_lookup import open_job
     from tideover.store.event_log import iterate_events
 
     _, client = open_job(location, job, token_file)

@@ -8,9 +8,9 @@ from typing import Annotated
 
 import typer
 
+from tideover.cli.job_lookup import find_only_job
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
 from tideover.cli.page_file import check_page_file, write_page_file
-from tideover.cli.status import find_only_job
 from tideover.errors import ConfigurationError
 
 

@@ -46,7 +46,7 @@ def serve_directory(
     # Imported here, so that other commands do not load aiohttp.
     import uvloop
 
-    from tideover.store.server import FileServer
+    from tideover.store.file_server.server import FileServer
 
     host, port = parse_listen_address(listen)
     bytes_per_second = None if bandwidth is None else parse_rate(bandwidth)

@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import JobOptions, add_job_options, create_count_option
-from tideover.cli.run import create_cluster_settings
 from tideover.console import print_message
 from tideover.errors import ConfigurationError
 

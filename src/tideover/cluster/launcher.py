@@ -18,7 +18,7 @@ from tideover.analysis.summary import Summary, summarize
 from tideover.cluster.cluster import Cluster, Observer
 from tideover.cluster.display import Display
 from tideover.cluster.event_recorder import EventRecorder
-from tideover.cluster.faults import FaultInjector
+from tideover.cluster.faults.injector import FaultInjector
 from tideover.cluster.fork_client import ForkClient
 from tideover.cluster.job_lock import lock_job
 from tideover.cluster.log_observer import LogObserver

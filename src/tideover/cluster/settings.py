@@ -2,7 +2,7 @@
 
 import msgspec
 
-from tideover.cluster.trace import Trace
+from tideover.cluster.faults.trace import Trace
 from tideover.node.settings import NodeSettings
 
 # An S3 client starts one thread per core by default, and `kernel.pid_max` is often 32,768.

@@ -68,7 +68,7 @@ class StoreProcess:
 
 async def serve(control: socket.socket, settings: ServerSettings) -> None:
     """Serve the directory on loopback until the launcher closes `control`."""
-    from tideover.store.server import FileServer  # The launcher does not need aiohttp.
+    from tideover.store.file_server.server import FileServer  # The launcher does not need aiohttp.
 
     loop = asyncio.get_running_loop()
     control.setblocking(False)

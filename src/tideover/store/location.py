@@ -74,7 +74,7 @@ def _open_file_server(location: str, job_name: str, token: str | None, create: b
             "token file that `tideover store serve` names when it starts"
         )
 
-    from tideover.store.server_client import FileServerStore
+    from tideover.store.file_server.client import FileServerStore
 
     store = FileServerStore(f"{url.scheme}://{url.netloc}", job_name, token)
     if create:

@@ -2,9 +2,9 @@
 
 from urllib.parse import urlsplit
 
+from tideover.store.file_server.signature import ACCESS_KEY_ID, derive_secret_key
 from tideover.store.s3 import S3Store
 from tideover.store.s3_settings import CREATE_JOB_KEY, MAX_UPLOAD_TIMEOUT_SECONDS, S3Settings
-from tideover.store.signature import ACCESS_KEY_ID, derive_secret_key
 
 
 class FileServerStore(S3Store):

@@ -9,10 +9,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import cast
 
-from tideover.analysis import copy_checks, log_scan, progress_checks, state_checks
+from tideover.analysis import log_scan
+from tideover.analysis.checker import copy_checks, progress_checks, state_checks
+from tideover.analysis.checker.evidence import Evidence, Verdict
+from tideover.analysis.checker.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.condensing import condense_entries
-from tideover.analysis.evidence import Evidence, Verdict
-from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.partitions import GROUP_ENTRY_TYPES, Partition, RecordOutline
 from tideover.errors import ConfigurationError
 from tideover.protocol.history import AnyEntry, Entry

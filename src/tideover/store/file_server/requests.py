@@ -24,9 +24,8 @@ from aiohttp import web
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.commit_log import LOG_PREFIX
 from tideover.store.directory import MissingRootError
-from tideover.store.keys import InvalidKeyError
-from tideover.store.s3_settings import CREATE_JOB_KEY, SMALL_OBJECT_SIZE
-from tideover.store.server_storage import (
+from tideover.store.file_server.signature import AuthenticationError, verify_signature
+from tideover.store.file_server.storage import (
     BodyWriter,
     Bucket,
     MultipartUpload,
@@ -34,7 +33,8 @@ from tideover.store.server_storage import (
     get_etag,
     verify_digest,
 )
-from tideover.store.signature import AuthenticationError, verify_signature
+from tideover.store.keys import InvalidKeyError
+from tideover.store.s3_settings import CREATE_JOB_KEY, SMALL_OBJECT_SIZE
 from tideover.store.throttle import FairThrottle
 
 LIST_PAGE_SIZE = 1000

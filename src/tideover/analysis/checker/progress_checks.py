@@ -5,10 +5,10 @@ import itertools
 import math
 from dataclasses import dataclass
 
+from tideover.analysis.checker.evidence import Evidence, Verdict
+from tideover.analysis.checker.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.condensing import get_time
 from tideover.analysis.event_index import EntryType, group_by
-from tideover.analysis.evidence import Evidence, Verdict
-from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.losses import Interruption, compute_losses
 from tideover.protocol.history import (
     BundleReleased,

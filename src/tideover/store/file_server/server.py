@@ -11,8 +11,8 @@ from aiohttp import web
 from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
 from tideover.store.directory import DirectoryStore
-from tideover.store.server_requests import RequestHandler, ServerState
-from tideover.store.signature import derive_secret_key
+from tideover.store.file_server.requests import RequestHandler, ServerState
+from tideover.store.file_server.signature import derive_secret_key
 from tideover.store.throttle import FairThrottle
 
 _UPLOAD_IDLE_SECONDS = 900

@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import TypeVar
 
+from tideover.analysis.checker.evidence import Evidence, Verdict
 from tideover.analysis.condensing import get_time
 from tideover.analysis.event_index import EntrySelector, group_by
-from tideover.analysis.evidence import Evidence, Verdict
 from tideover.analysis.partitions import Partition
 from tideover.protocol.history import BundleEntry, Resumed
 from tideover.protocol.identifiers import BundleKey, Epoch

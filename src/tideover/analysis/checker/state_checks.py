@@ -2,10 +2,10 @@
 
 import itertools
 
-from tideover.analysis.copy_checks import Copies, check_revocations
+from tideover.analysis.checker.copy_checks import Copies, check_revocations
+from tideover.analysis.checker.evidence import Evidence, Verdict
+from tideover.analysis.checker.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.event_index import group_by
-from tideover.analysis.evidence import Evidence, Verdict
-from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
 from tideover.protocol.history import (
     Captured,
     InstanceEnded,

@@ -4,8 +4,8 @@ import random
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from tideover.cluster.faults.trace import Selector
 from tideover.cluster.node import Node
-from tideover.cluster.trace import Selector
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus
 

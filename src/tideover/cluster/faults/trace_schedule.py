@@ -18,7 +18,7 @@ from tideover.analysis.planner.schedule import (
     list_groups_by_domain,
     spread_times,
 )
-from tideover.cluster.trace import AnyFault, Kill, NoCapacity, Reclaim, Trace
+from tideover.cluster.faults.trace import AnyFault, Kill, NoCapacity, Reclaim, Trace
 
 
 def create_schedule(

@@ -2,8 +2,8 @@
 
 import math
 
-from tideover.analysis.evidence import Evidence, Verdict
-from tideover.analysis.group_evidence import GroupEvidence, GroupFindings
+from tideover.analysis.checker.evidence import Evidence, Verdict
+from tideover.analysis.checker.group_evidence import GroupEvidence, GroupFindings
 from tideover.analysis.partitions import CommitVersion
 from tideover.protocol.history import (
     BundleHeld,

@@ -10,10 +10,10 @@ from typing import Any
 
 import msgspec
 
-from tideover.cluster import trace
 from tideover.cluster.cluster import Cluster, Observer
+from tideover.cluster.faults import trace
+from tideover.cluster.faults.selection import Transfers, select_nodes
 from tideover.cluster.node import Node
-from tideover.cluster.selection import Transfers, select_nodes
 from tideover.cluster.store_process import StoreProcess
 from tideover.node.supervisor_messages import SetBreakpoints
 from tideover.protocol import history

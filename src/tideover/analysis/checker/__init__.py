@@ -1,0 +1,1 @@
+"""`tideover check`: holds a job's recorded history against the promises."""

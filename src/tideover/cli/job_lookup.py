@@ -1,0 +1,41 @@
+"""Finds the existing job that `--store` and `--job` name."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from tideover.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from tideover.node.admin.client import JobClient
+
+
+def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[str, JobClient]":
+    """Return the name of an existing job, and a client for it."""
+    from tideover.job_token import load_token
+    from tideover.node.admin.client import JobClient
+    from tideover.store.commit_log import CommitLog
+    from tideover.store.location import open_store
+
+    token = load_token(token_file)
+    job_name = find_only_job(location) if job is None else job
+    store = open_store(location, job_name, token)
+    if CommitLog(store).read_job() is None:
+        raise ConfigurationError(f"the store {location} holds no job named {job_name!r}")
+    return job_name, JobClient(store, token)
+
+
+def find_only_job(location: str) -> str:
+    """Return the name of the only job in a directory store."""
+    from tideover.cli.node_settings import is_directory_location
+
+    if not is_directory_location(location):
+        raise ConfigurationError("--job is required unless --store is a directory")
+    records = Path(location).expanduser().glob("*/job.json")
+    names = sorted(record.parent.name for record in records)
+    if not names:
+        raise ConfigurationError(f"the store {location} holds no job; set --store")
+    if len(names) > 1:
+        raise ConfigurationError(
+            f"the store {location} holds several jobs; set --job to one of: {', '.join(names)}"
+        )
+    return names[0]

@@ -1,0 +1,1 @@
+"""Fault traces, and their injection into a local cluster."""
