@@ -20,8 +20,8 @@ from tideover.protocol import history
 from tideover.protocol.coordinator.watchdog import OUTSIDE_STEP_TIMEOUTS
 from tideover.protocol.status import JobStatus
 from tideover.rank.channel import receive_message
+from tideover.rank.files.system_call_filter import answer_request, receive_request
 from tideover.rank.verification import messages
-from tideover.rank.verification.write_filter import answer_write_request, receive_write_request
 from tideover.units import format_duration
 
 _hello_decoder = msgspec.msgpack.Decoder(messages.Hello)
@@ -230,13 +230,14 @@ class Monitor(Observer):
         poller = select.poll()
         poller.register(process.listener, select.POLLIN)
         is_pending = any(events & select.POLLIN for _, events in poller.poll(0))
-        request = receive_write_request(process.listener) if is_pending else None
+        request = receive_request(process.listener) if is_pending else None
         if request is None:
             return
-        is_allowed, position = True, process.position
-        for name in request.paths:
+        is_allowed, position = bool(request.paths), process.position
+        action = "write" if request.action == "open" else request.action
+        for name in map(os.fsdecode, request.paths):
             category, path = self._policy.classify(
-                request.action, name, process.output_directory, process.staging_directory
+                action, name, process.output_directory, process.staging_directory
             )
             is_allowed &= category not in ("outside", "ignored")
             if category == "output":
@@ -245,6 +246,6 @@ class Monitor(Observer):
             elif category == "temporary" and position.step != SETUP_STEP:
                 self._temporary_files[path] = position
             elif category == "outside":
-                text = f"{position.describe()}: tried to {request.action} {describe_path(path)}"
+                text = f"{position.describe()}: tried to {action} {describe_path(path)}"
                 self.record.outside_writes.append(text)
-        answer_write_request(process.listener, request.request_id, is_allowed=is_allowed)
+        answer_request(process.listener, request, is_allowed=is_allowed)

@@ -10,9 +10,11 @@ from pathlib import Path
 
 import msgspec
 
+from tideover.errors import ConfigurationError
 from tideover.output.comparison import compute_file_digest
 from tideover.output.scanner import has_current_timestamp, list_tree
 from tideover.rank.channel import receive_message, send_message
+from tideover.rank.files.system_call_filter import install_filter
 from tideover.rank.job import State
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.protected_job import ProtectedJob
@@ -21,7 +23,6 @@ from tideover.rank.state.comparison import compute_entry_digests
 from tideover.rank.verification import DIRECTORY_VARIABLE, messages
 from tideover.rank.verification.randomness import UnseededSources
 from tideover.rank.verification.variables import describe_variables
-from tideover.rank.verification.write_filter import install_write_filter
 
 # An agent that reads a step time this long puts each cut at the next boundary.
 REPORTED_STEP_NANOSECONDS = 3_000_000_000
@@ -46,7 +47,13 @@ class VerifiedJob(ProtectedJob):
         hello = messages.Hello(
             specification.rank, specification.output_directory, specification.staging_directory
         )
-        listener = install_write_filter()
+        try:
+            listener = install_filter(includes_reads=False)
+        except OSError as error:
+            raise ConfigurationError(
+                "verify needs seccomp's user notification (Linux 5.5 or later on x86_64 or "
+                f"aarch64) to keep the program from changing files: {error.strerror}"
+            ) from error
         send_message(self._launcher, hello, [listener])
         os.close(listener)
         # The launcher answers the filter until the connection ends, which must be at the exit.

@@ -1,0 +1,1 @@
+"""Watches the files that a rank uses outside its output directory."""

@@ -1,0 +1,77 @@
+"""Tells the user's files from those of the system, of libraries and of the runtime."""
+
+import os
+import sys
+import tempfile
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES, list_cache_directories
+
+_SYSTEM_DIRECTORIES = (
+    *("/bin", "/etc", "/lib", "/lib32", "/lib64", "/sbin", "/usr"),
+    *("/run/user", "/run/lock", "/run/systemd", "/var/cache", "/var/db", "/var/lib"),
+)
+_LIBRARY_NAMES = frozenset(map(os.fsencode, INSTALLATION_DIRECTORY_NAMES | {"__pycache__"}))
+
+
+class FileScope:
+    """Classifies absolute, normalised paths.
+
+    Args:
+        arguments: The program's. Below a path among them, and below the current directory, a file
+            is the user's even if that path is hidden or in a system directory.
+        excluded_directories: The runtime's, such as the output directory.
+    """
+
+    def __init__(self, arguments: Sequence[str], excluded_directories: Iterable[Path]) -> None:
+        self.working_prefix = os.path.join(os.getcwdb(), b"")
+        names = [".", *(argument.rpartition("=")[2] for argument in arguments)]
+        self._temporary_prefixes = _list_prefixes([tempfile.gettempdir()])
+        self._root_prefixes = tuple(set(_list_prefixes(names)) - {b"/", *self._temporary_prefixes})
+        installations = {sys.prefix, sys.base_prefix}
+        self._system_prefixes = _list_prefixes([*_SYSTEM_DIRECTORIES, *installations])
+        self._excluded_prefixes = _list_prefixes(
+            [
+                *("/proc", "/sys", "/dev/fd", Path(__file__).parents[2]),
+                *excluded_directories,
+                *list_cache_directories(),
+                *(Path(installation, "lib") for installation in installations),
+            ]
+        )
+        self._home = os.fsencode(Path.home())
+
+    def is_excluded(self, path: bytes) -> bool:
+        """Return whether `path` is the kernel's, the runtime's or the interpreter's."""
+        return path.startswith(self._excluded_prefixes)
+
+    def includes(self, path: bytes) -> bool:
+        """Return whether `path` is the user's."""
+        directory, _, name = path.rpartition(b"/")
+        is_setting = directory == self._home and name.startswith(b".")
+        if self.is_excluded(path) or directory == b"/dev" or is_setting:
+            return False
+        roots = [root for root in self._root_prefixes if (path + b"/").startswith(root)]
+        if not roots and (path.startswith(self._system_prefixes) or directory == b"/dev/shm"):
+            return False
+        # Libraries and tools keep their caches in hidden directories.
+        parts = directory[max(map(len, roots), default=0) :].split(b"/")
+        return not any(part.startswith(b".") or part in _LIBRARY_NAMES for part in parts)
+
+    def is_temporary(self, path: bytes) -> bool:
+        """Return whether `path` is in the temporary directory, and not for the user's choice."""
+        temporary_roots = [root for root in self._temporary_prefixes if path.startswith(root)]
+        return bool(temporary_roots) and not any(
+            (path + b"/").startswith(root) and not temporary_roots[0].startswith(root)
+            for root in self._root_prefixes
+        )
+
+    def describe(self, path: bytes) -> str:
+        """Return the quoted name of `path` for a message."""
+        return repr(path.removeprefix(self.working_prefix).decode(errors="backslashreplace"))
+
+
+def _list_prefixes(directories: Iterable[str | Path]) -> tuple[bytes, ...]:
+    functions = (os.path.abspath, os.path.realpath)
+    paths = {resolve(os.fsencode(name)) for name in directories for resolve in functions}
+    return tuple(os.path.join(path, b"") for path in paths)

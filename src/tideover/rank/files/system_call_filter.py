@@ -1,0 +1,207 @@
+"""Makes each system call that uses a file wait for another process's decision.
+
+This is seccomp's user notification (seccomp_unotify(2)). It needs no privilege, and covers native
+code and child processes. It guards against accidents and is no security boundary.
+"""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import os
+import platform
+import re
+import struct
+from typing import Literal, NamedTuple
+
+Action = Literal["open", "create", "remove", "replace"]
+
+WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+
+
+class _SystemCall(NamedTuple):
+    """`paths` has the argument indices of each path and of its directory descriptor.
+
+    `flags` applies if the call has no `flags_index`.
+    """
+
+    x86_64: int
+    aarch64: int | None
+    action: Action
+    paths: tuple[tuple[int, int | None], ...]
+    flags_index: int | None = None
+    mode_index: int | None = None
+    flags: int = os.O_WRONLY
+
+
+_SYSTEM_CALLS = {
+    "open": _SystemCall(2, None, "open", ((0, None),), flags_index=1, mode_index=2),
+    "openat": _SystemCall(257, 56, "open", ((1, 0),), flags_index=2, mode_index=3),
+    "creat": _SystemCall(85, None, "open", ((0, None),), flags=WRITE_FLAGS & ~os.O_RDWR),
+    "truncate": _SystemCall(76, 45, "open", ((0, None),), flags=os.O_WRONLY | os.O_TRUNC),
+    "execve": _SystemCall(59, 221, "open", ((0, None),), flags=os.O_RDONLY),
+    "mkdir": _SystemCall(83, None, "create", ((0, None),), mode_index=1),
+    "mkdirat": _SystemCall(258, 34, "create", ((1, 0),), mode_index=2),
+    "link": _SystemCall(86, None, "create", ((1, None),)),
+    "linkat": _SystemCall(265, 37, "create", ((3, 2),)),
+    "symlink": _SystemCall(88, None, "create", ((1, None),)),
+    "symlinkat": _SystemCall(266, 36, "create", ((2, 1),)),
+    "rmdir": _SystemCall(84, None, "remove", ((0, None),)),
+    "unlink": _SystemCall(87, None, "remove", ((0, None),)),
+    "unlinkat": _SystemCall(263, 35, "remove", ((1, 0),)),
+    "rename": _SystemCall(82, None, "replace", ((1, None), (0, None))),
+    "renameat": _SystemCall(264, 38, "replace", ((3, 2), (1, 0))),
+    "renameat2": _SystemCall(316, 276, "replace", ((3, 2), (1, 0))),
+}
+# The number of seccomp(2), and the AUDIT_ARCH value.
+_ARCHITECTURES = {"x86_64": (317, 0xC000003E), "aarch64": (277, 0xC00000B7)}
+_MACHINE = platform.machine()
+_CALLS_BY_NUMBER = {
+    number: call
+    for call in _SYSTEM_CALLS.values()
+    if (number := getattr(call, _MACHINE, None)) is not None
+}
+# A filter cannot read this call's flags. Its callers fall back to openat.
+_OPENAT2 = 437
+# An older kernel creates a listener, but cannot let a call continue.
+_MIN_KERNEL_VERSION = [5, 5]
+
+# From linux/filter.h, linux/seccomp.h, linux/prctl.h and linux/fcntl.h.
+_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
+_NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16
+_ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x00050000
+_SET_MODE_FILTER, _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE_RECV = 1, 4, 8, 32
+_RECEIVE, _SEND, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082104
+_CONTINUE = _SYNC_WAKE_UP = 1
+_PR_SET_NO_NEW_PRIVS = 38
+_AT_FDCWD = -100
+_INSTRUCTION = struct.Struct("HBBI")
+_NOTIFICATION = struct.Struct("QIIiIQ6Q")
+_RESPONSE = struct.Struct("QqiI")
+_IO_VECTOR = struct.Struct("PN")
+_MAX_PATH_BYTES = 4096
+
+# The calls are short, and a release of the GIL would cost more than they do.
+_libc = ctypes.PyDLL(None, use_errno=True)
+_libc.syscall.argtypes = [ctypes.c_void_p] * 4
+_libc.process_vm_readv.argtypes = [ctypes.c_int, *[ctypes.c_void_p] * 5]
+
+
+class FileRequest(NamedTuple):
+    """A waiting call of the thread `thread_id`.
+
+    `paths` are absolute and not normalised. Those of "replace" are the target and the source. The
+    list is empty if the caller's memory or directory cannot be read.
+    """
+
+    action: Action
+    paths: list[bytes]
+    flags: int = 0
+    mode: int = 0
+    thread_id: int = 0
+    request_id: int = 0
+
+
+def install_filter(*, includes_reads: bool) -> int:
+    """Filter this thread and its future threads and children. Return the listener's descriptor.
+
+    Raises:
+        OSError: The kernel cannot do it, or this process has a listener already (EBUSY).
+    """
+    release = platform.release()
+    version = list(map(int, re.findall(r"\d+", release)[:2]))
+    if _MACHINE not in _ARCHITECTURES or version < _MIN_KERNEL_VERSION:
+        raise OSError(errno.ENOSYS, f"this is Linux {release} on {_MACHINE}")
+    instructions = _compile_filter(includes_reads)
+    code = ctypes.create_string_buffer(b"".join(_INSTRUCTION.pack(*i) for i in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    # Without the first, Linux before 5.16 turns on mitigations that slow all computation down.
+    flags = _SPEC_ALLOW | _NEW_LISTENER
+    if version >= [5, 19]:  # A signal does not interrupt a call that the listener has received.
+        flags |= _WAIT_KILLABLE_RECV
+    number = _ARCHITECTURES[_MACHINE][0]
+    listener: int = _libc.syscall(number, _SET_MODE_FILTER, flags, program)
+    if listener < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    with contextlib.suppress(OSError):  # Since Linux 6.6, the listener runs on the caller's core.
+        fcntl.ioctl(listener, _SET_FLAGS, _SYNC_WAKE_UP)
+    return listener
+
+
+def receive_request(listener: int) -> FileRequest | None:
+    """Return the waiting call, or None if it was interrupted.
+
+    The listener must be readable, and this process an ancestor of the caller.
+    """
+    notification = bytearray(_NOTIFICATION.size)
+    try:
+        fcntl.ioctl(listener, _RECEIVE, notification)
+    except FileNotFoundError:
+        return None
+    request_id, thread_id, _, number, _, _, *arguments = _NOTIFICATION.unpack(notification)
+    call = _CALLS_BY_NUMBER[number]
+    try:
+        paths = [_read_path(thread_id, arguments, *indices) for indices in call.paths]
+    except OSError:
+        paths = []
+    flags = call.flags if call.flags_index is None else arguments[call.flags_index]
+    mode = 0 if call.mode_index is None else arguments[call.mode_index] & 0o777
+    return FileRequest(call.action, paths, flags, mode, thread_id, request_id)
+
+
+def answer_request(listener: int, request: FileRequest, *, is_allowed: bool) -> None:
+    """Let the call proceed, or fail it with EACCES."""
+    error, flags = (0, _CONTINUE) if is_allowed else (-errno.EACCES, 0)
+    response = _RESPONSE.pack(request.request_id, 0, error, flags)
+    while _libc.ioctl(listener, ctypes.c_ulong(_SEND), response):
+        if ctypes.get_errno() != errno.EINTR:  # ENOENT: the caller was interrupted or killed.
+            return
+
+
+def read_string(thread_id: int, address: int) -> bytes:
+    """Return a path from another process's memory. Raise `OSError` if that is not permitted."""
+    buffer = ctypes.create_string_buffer(_MAX_PATH_BYTES)
+    local = _IO_VECTOR.pack(ctypes.addressof(buffer), _MAX_PATH_BYTES)
+    # The next page may be unmapped, and a partial read ends only at the end of a vector.
+    head_bytes = _MAX_PATH_BYTES - address % _MAX_PATH_BYTES
+    remote = _IO_VECTOR.pack(address, head_bytes)
+    remote += _IO_VECTOR.pack(address + head_bytes, _MAX_PATH_BYTES - head_bytes)
+    if _libc.process_vm_readv(thread_id, local, 1, remote, 2, 0) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return buffer.value
+
+
+def _read_path(
+    thread_id: int, arguments: list[int], path_index: int, directory_index: int | None
+) -> bytes:
+    path = read_string(thread_id, arguments[path_index])
+    if path.startswith(b"/"):
+        return path
+    descriptor = _AT_FDCWD
+    if directory_index is not None:
+        descriptor = ctypes.c_int(arguments[directory_index]).value
+    link = b"cwd" if descriptor == _AT_FDCWD else b"fd/%d" % descriptor
+    return os.path.join(os.readlink(b"/proc/%d/%s" % (thread_id, link)), path)
+
+
+def _compile_filter(includes_reads: bool) -> list[tuple[int, int, int, int]]:
+    allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
+    instructions = [
+        (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
+        (_JUMP_IF_EQUAL, 1, 0, _ARCHITECTURES[_MACHINE][1]),
+        allow,
+        (_LOAD, 0, 0, _NUMBER_OFFSET),
+        (_JUMP_IF_EQUAL, 0, 1, _OPENAT2),
+        (_RETURN, 0, 0, _FAIL | errno.ENOSYS),
+    ]
+    for number, call in _CALLS_BY_NUMBER.items():
+        branch = [notify if includes_reads or call.flags else allow]
+        if call.flags_index is not None:
+            branch = [(_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * call.flags_index)]
+            if includes_reads:
+                branch += [(_JUMP_IF_ANY_BIT, 0, 1, os.O_DIRECTORY | os.O_PATH), allow, notify]
+            else:
+                branch += [(_JUMP_IF_ANY_BIT, 0, 1, WRITE_FLAGS), notify, allow]
+        instructions += [(_JUMP_IF_EQUAL, 0, len(branch), number), *branch]
+    return [*instructions, allow]
