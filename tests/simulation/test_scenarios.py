@@ -12,7 +12,7 @@ import pytest
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
 from tideover.analysis.summary import summarize
-from tideover.protocol import history
+from tideover.protocol import events, history, instructions
 
 SEED_COUNT = 6
 
@@ -331,3 +331,26 @@ def test_overlapping_notices_on_shared_links_repeat_no_step(notice_times):
         settings={"checkpoint_interval_seconds": 8.0, "pack_delay_seconds": None},
     )
     assert list_counts(worlds, "recomputed_step_count") == [0] * SEED_COUNT
+
+
+def test_own_record_counts_as_durable_only_after_its_append_has_returned():
+    """A survey can see a record whose directory is not synced yet."""
+    returned, early_survey_count = set(), 0
+    pending = {}
+
+    def observe(now, node_id, item):
+        nonlocal early_survey_count
+        match item:
+            case instructions.Append(record=record):
+                pending[node_id] = record
+            case events.SlotFilled(record=record):
+                returned.add((node_id, record.index))
+            case events.Surveyed(tail=tail) if tail == pending.get(node_id):
+                early_survey_count += (node_id, tail.index) not in returned
+            case history.RecordAppended():
+                assert (node_id, item.index) in returned
+
+    for seed in range(SEED_COUNT):
+        returned.clear()
+        run_scenario(Scenario(seed=seed, store_latency_seconds=0.6), observe)
+    assert early_survey_count

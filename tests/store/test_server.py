@@ -1,13 +1,15 @@
 import asyncio
 import hashlib
 import http.client
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from tests.store.servers import TOKEN, ScriptedServer, ServerThread
 from tideover.errors import ConfigurationError, StoreError
+from tideover.store import directory
 from tideover.store.base import RejectedRequestError
 from tideover.store.file_server import requests as server_requests
 from tideover.store.file_server import server
@@ -256,3 +258,26 @@ def test_only_the_newest_request_for_a_part_writes(tmp_path):
         upload.complete(2)
     upload.complete(1)
     assert bucket.store.get("a") == b"new"
+
+
+@pytest.mark.parametrize("method", ["create", "put", "put_guarded"])
+def test_readers_see_an_object_only_once_it_is_durable(file_server, monkeypatch, method):
+    store, is_syncing, may_sync = file_server.open_store(), threading.Event(), threading.Event()
+
+    def sync_slowly(path):
+        if path.name == "a":
+            is_syncing.set()
+            may_sync.wait()
+
+    monkeypatch.setattr(directory, "sync_path", sync_slowly)
+    arguments = ([b"1"], lambda: True) if method == "put_guarded" else (b"1",)
+    with ThreadPoolExecutor() as executor:
+        try:
+            executor.submit(getattr(store, method), "a/b", *arguments)
+            assert is_syncing.wait(60)
+            reads = [executor.submit(store.get, "a/b"), executor.submit(store.list_keys, "a")]
+            assert store.get("a/other") is None
+            assert not wait(reads, timeout=0.1).done
+        finally:
+            may_sync.set()
+    assert [read.result() for read in reads] == [b"1", ["a/b"]]

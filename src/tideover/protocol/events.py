@@ -37,7 +37,7 @@ class Disconnected(Event, frozen=True):
 
 
 class SlotFilled(Event, frozen=True):
-    """`record` is what the slot of an `Append` holds, whoever wrote it."""
+    """`record` is what the slot of an `Append` holds, whoever wrote it. An own one is durable."""
 
     record: Record
 

@@ -11,39 +11,39 @@ from tideover.store.base import Store
 
 Hint = TypeVar("Hint")
 
-_PREFIX = "heartbeats"
-_STATUS_KEY = "status.json"
+HEARTBEAT_PREFIX = "heartbeats/"
+STATUS_KEY = "status.json"
 
 
 def write_heartbeat(store: Store, heartbeat: StoreHeartbeat) -> None:
     """Replace the writer's heartbeat."""
-    store.put(f"{_PREFIX}/{heartbeat.node_id}", msgspec.json.encode(heartbeat))
+    store.put(HEARTBEAT_PREFIX + heartbeat.node_id, msgspec.json.encode(heartbeat))
 
 
 def delete_heartbeat(store: Store, node_id: str) -> None:
     """Delete a node's heartbeat. A live writer replaces it within a heartbeat period."""
-    store.delete(f"{_PREFIX}/{node_id}")
+    store.delete(HEARTBEAT_PREFIX + node_id)
 
 
 def list_heartbeat_writers(store: Store) -> list[str]:
     """Return the ids of the nodes that have a heartbeat, alive or not."""
-    return [key.removeprefix(f"{_PREFIX}/") for key in store.list_keys(_PREFIX)]
+    return [key.removeprefix(HEARTBEAT_PREFIX) for key in store.list_keys(HEARTBEAT_PREFIX)]
 
 
 def read_heartbeats(store: Store, node_ids: Iterable[str]) -> tuple[StoreHeartbeat, ...]:
     """Return the heartbeats of those nodes that have one."""
-    hints = (_read_hint(store, f"{_PREFIX}/{node_id}", StoreHeartbeat) for node_id in node_ids)
+    hints = (_read_hint(store, HEARTBEAT_PREFIX + node_id, StoreHeartbeat) for node_id in node_ids)
     return tuple(hint for hint in hints if hint)
 
 
 def write_status(store: Store, status: JobStatus) -> None:
     """Replace the job's status."""
-    store.put(_STATUS_KEY, msgspec.json.encode(status))
+    store.put(STATUS_KEY, msgspec.json.encode(status))
 
 
 def read_status(store: Store) -> JobStatus | None:
     """Return the status that a coordinator wrote last."""
-    return _read_hint(store, _STATUS_KEY, JobStatus)
+    return _read_hint(store, STATUS_KEY, JobStatus)
 
 
 def _read_hint(store: Store, key: str, hint_type: type[Hint]) -> Hint | None:

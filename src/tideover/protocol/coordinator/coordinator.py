@@ -181,11 +181,12 @@ class Coordinator:
                 self._remove_if_lost(members[event.connection_id])
             case events.Disconnected():
                 self._expected_hosts.handle(event)
-            case events.SlotFilled(record=record) | events.Surveyed(tail=record):
-                if isinstance(event, events.Surveyed):
-                    context.handle_survey(event)
-                if not context.log.observe(record):
-                    self.has_resigned, self.successor = True, record.leader
+            case events.SlotFilled(record=record):
+                context.log.confirm(record)
+                self._resign_if_deposed(record)
+            case events.Surveyed():
+                context.handle_survey(event)
+                self._resign_if_deposed(event.tail)
         self._pacer.note_change(now)
 
     def note_pause(self, now: float) -> None:
@@ -231,6 +232,10 @@ class Coordinator:
             if not self._delegate():
                 self._reconcile()
         context.poll_survey(self._list_retained_ids())
+
+    def _resign_if_deposed(self, record: Record) -> None:
+        if self._context.log.is_foreign(record):
+            self.has_resigned, self.successor = True, record.leader
 
     def _adopt(self) -> bool:
         """Wait for the nodes that run ranks, then take over their plan."""

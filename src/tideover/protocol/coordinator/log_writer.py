@@ -34,12 +34,17 @@ class LogWriter:
             instructions.Append(record),
         ]
 
-    def observe(self, record: Record) -> bool:
-        """Apply a record read from the log. Return False if another leader wrote it."""
-        if record.index <= self.tail.index:
-            return True
+    def is_foreign(self, record: Record) -> bool:
+        """Return whether another leader appended `record` after `tail`."""
+        return record.index > self.tail.index and record != self.pending
+
+    def confirm(self, record: Record) -> None:
+        """Make `pending` the tail if an append returned it.
+
+        A read proves nothing: a directory store shows a record before it is durable.
+        """
         if record != self.pending:
-            return False
+            return
         candidates = (*record.commits, *record.revoked, record.output)
         subject = next(
             (item for item in candidates if item and item.checkpoint_id == record.checkpoint_id),
@@ -55,7 +60,6 @@ class LogWriter:
                 level=subject.level if subject else None,
             )
         )
-        return True
 
     def list_cached_commits(self) -> list[Commit]:
         """Return the commits whose bundles nodes must keep and protect."""

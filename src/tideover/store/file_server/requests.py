@@ -146,7 +146,7 @@ class RequestHandler:
         raise RequestError(501, "NotImplemented", f"this {request.method} is not supported")
 
     async def _get_object(self, bucket: Bucket, key: str) -> web.StreamResponse:
-        file = await self._run(lambda: bucket.store.open_object(key))
+        file = await self._run(lambda: bucket.open_object(key))
         if file is None:
             raise RequestError(404, "NoSuchKey", f"{key!r} does not exist")
         try:

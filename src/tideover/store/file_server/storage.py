@@ -6,12 +6,14 @@ import os
 import re
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
+from io import FileIO
 from pathlib import Path
 
 from tideover.errors import StoreError
 from tideover.store.directory import DirectoryStore
+from tideover.store.heartbeats import HEARTBEAT_PREFIX
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -36,12 +38,17 @@ class RequestError(Exception):
 
 
 class Bucket:
-    """A job's directory. The client's staged objects are the directory's guarded staged files."""
+    """A job's directory. The client's staged objects are the directory's guarded staged files.
+
+    A file has its name before its directory is synced. Reads and listings wait for that sync, so
+    that no client acts on an object that a power loss would remove.
+    """
 
     def __init__(self, directory: Path, job_name: str) -> None:
         validate_job_name(job_name)
         self.store = DirectoryStore(directory / job_name)
         self._staging_store = DirectoryStore(self.store.staging_directory.path)
+        self._unsynced_keys: dict[threading.Event, str] = {}
 
     def check_root(self) -> None:
         """Raise unless the job's directory exists and is not a symbolic link."""
@@ -54,15 +61,22 @@ class Bucket:
         DirectoryStore(self.store.root.parent).check_root()
         self.store.create_root()
 
+    def open_object(self, key: str) -> FileIO | None:
+        """Open the object for reading, or return None if it does not exist."""
+        if (file := self.store.open_object(key)) is not None:
+            self._wait_until_synced([key])
+        return file
+
     def install_file(self, staged_path: Path, key: str, *, is_exclusive: bool = False) -> str:
         """Durably store a synced file as `key`, and return its ETag."""
         store, key = self._resolve(key)
         etag = get_etag(staged_path.stat())
-        if is_exclusive:
-            if not store.link_staged_file(staged_path, key):
-                raise RequestError(412, "PreconditionFailed", f"{key!r} exists")
-        elif not store.rename_staged_file(staged_path, key):
-            raise StoreError(f"the staged file of {key!r} was removed")
+        with self._track_write(key):
+            if is_exclusive:
+                if not store.link_staged_file(staged_path, key):
+                    raise RequestError(412, "PreconditionFailed", f"{key!r} exists")
+            elif not store.rename_staged_file(staged_path, key):
+                raise StoreError(f"the staged file of {key!r} was removed")
         return etag
 
     def move_staged_object(self, source_key: str, key: str) -> None:
@@ -70,8 +84,9 @@ class Bucket:
         store, name = self._resolve(source_key)
         if store is self.store:
             raise RequestError(501, "NotImplemented", "only a staged object can be copied")
-        if not self.store.rename_staged_file(store.root / name, key):
-            raise RequestError(404, "NoSuchKey", f"{source_key!r} does not exist")
+        with self._track_write(key):
+            if not self.store.rename_staged_file(store.root / name, key):
+                raise RequestError(404, "NoSuchKey", f"{source_key!r} does not exist")
 
     def delete_object(self, key: str) -> None:
         """Delete an object or a client's staged object."""
@@ -90,7 +105,25 @@ class Bucket:
             entries = self._add_status(self._walk(prefix, start_after, is_recursive))
         else:
             raise RequestError(501, "NotImplemented", f"prefix {prefix!r} does not end in '/'")
-        return list(itertools.islice(entries, entry_count))
+        page = dict(itertools.islice(entries, entry_count))
+        self._wait_until_synced(page)
+        return list(page.items())
+
+    @contextmanager
+    def _track_write(self, key: str) -> Iterator[None]:
+        is_synced = threading.Event()
+        self._unsynced_keys[is_synced] = key
+        try:
+            yield
+        finally:
+            del self._unsynced_keys[is_synced]
+            is_synced.set()
+
+    def _wait_until_synced(self, keys: Collection[str]) -> None:
+        for is_synced, key in self._unsynced_keys.copy().items():
+            # Heartbeats are hints and are rewritten all the time, so their readers do not wait.
+            if key in keys and not key.startswith(HEARTBEAT_PREFIX):
+                is_synced.wait()
 
     def _walk(self, prefix: str, start_after: str, is_recursive: bool) -> Iterator[str]:
         directory_names, file_names = self.store.list_entries(self.store.get_prefix_path(prefix))
