@@ -64,7 +64,7 @@ class MemoryStore(Store):
         self._record("create", key)
         return self.objects.setdefault(key, bytes(data))
 
-    def put_stream(self, key, parts):
+    def put_stream(self, key, parts, *, byte_count=0):
         self._record("put", key)
         self._write(key, b"".join(parts))
 

@@ -78,6 +78,15 @@ def test_large_file_is_published_again_after_enough_change_or_time(directory, st
     assert append_and_publish(3, is_final=True)
 
 
+def test_file_beyond_the_limit_of_a_guarded_write_waits_for_the_final_publication(directory, store):
+    store.max_guarded_bytes = 4
+    section = write_files(directory, {"small": b"1234", "large": b"12345"})
+    publish(store, section)
+    assert store.read_output() == {"small": b"1234"}
+    publish(store, section, is_final=True)
+    assert store.read_output() == {"small": b"1234", "large": b"12345"}
+
+
 def test_false_guard_writes_no_file(directory, store):
     Publisher(store).publish(0, write_files(directory, {"a": b"1"}), lambda: False, False)
     assert store.read_output() == {}

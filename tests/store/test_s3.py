@@ -163,3 +163,12 @@ def test_copy_of_a_deleted_staged_object_means_fenced(open_bucket, copy_response
     with ScriptedServer([(200, b""), *copy_responses, DELETED]) as server:
         assert not open_bucket(server).put_guarded("a", [b"1"], lambda: True)
     assert server.responses == []
+
+
+def test_parts_grow_so_that_a_large_object_has_few_enough(open_bucket, monkeypatch):
+    monkeypatch.setattr(s3, "MAX_PART_COUNT", 2)
+    document = b"<Result><UploadId>1</UploadId><ETag>1</ETag></Result>"
+    with ScriptedServer([(200, document)] * 4) as server:
+        open_bucket(server).put_stream("a", [bytes(PART_SIZE)] * 3, byte_count=3 * PART_SIZE)
+    sizes = [int(item.headers["Content-Length"]) for item in server.requests[1:-1]]
+    assert sorted(sizes) == [PART_SIZE, 2 * PART_SIZE]

@@ -84,6 +84,8 @@ class Publisher:
 
     def _is_due(self, entry: FileEntry) -> bool:
         previous, size = self._publications.get(entry.path), entry.size
+        if size > self._store.max_guarded_bytes:
+            return False
         if previous is None or size < MIN_DEFERRED_BYTES:
             return True
         new_bytes = sum(item.size for item in entry.chunks if item.digest not in previous.digests)
@@ -128,7 +130,7 @@ class Publisher:
             if not is_present:
                 parts = self._read_file(entry, section)
                 if guard is None:
-                    self._store.put_stream(key, parts)
+                    self._store.put_stream(key, parts, byte_count=entry.size)
                 elif not self._store.put_guarded(key, parts, guard):
                     is_refused.set()
                     return

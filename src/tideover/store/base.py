@@ -1,5 +1,6 @@
 """The interface that every store back end implements."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -30,7 +31,12 @@ class Store(ABC):
 
     A write is atomic, and durable when it returns. An unreachable store raises: it never
     looks empty.
+
+    Attributes:
+        max_guarded_bytes: The largest object that `put_guarded` can write.
     """
+
+    max_guarded_bytes: float = math.inf
 
     @abstractmethod
     def get(self, key: str) -> bytes | None:
@@ -49,8 +55,11 @@ class Store(ABC):
         """Write the object if it is absent. Return the bytes that `key` now durably holds."""
 
     @abstractmethod
-    def put_stream(self, key: str, parts: Iterable[Bytes]) -> None:
-        """Write or replace the object. An exception from `parts` leaves `key` unchanged."""
+    def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
+        """Write or replace the object. An exception from `parts` leaves `key` unchanged.
+
+        S3 needs the total `byte_count` for an object of more than 83 GB.
+        """
 
     @abstractmethod
     def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:

@@ -56,7 +56,9 @@ class CheckpointStore:
             if combine_part_digests(part_digests) != digest:
                 raise CorruptDataError(f"piece {index} of {key} does not match its digest")
 
-        self._store.put_stream(self._get_piece_key(key, index), iterate_parts())
+        self._store.put_stream(
+            self._get_piece_key(key, index), iterate_parts(), byte_count=len(data)
+        )
 
     def write_index(self, key: BundleKey, entries: Sequence[PieceEntry]) -> None:
         """Mark a bundle as complete, after all of its pieces were uploaded."""

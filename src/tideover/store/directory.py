@@ -106,7 +106,7 @@ class DirectoryStore(Store):
             raise StoreError(f"cannot create {self.root / key}: it exists but cannot be read")
         return existing_data
 
-    def put_stream(self, key: str, parts: Iterable[Bytes]) -> None:
+    def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
         if not self._put(key, parts, guard=None):
             raise StoreError(f"cannot write {self.root / key}: its staged file was removed")
 

@@ -2,6 +2,7 @@
 
 import errno
 import html
+import math
 import re
 import time
 import uuid
@@ -31,6 +32,8 @@ from tideover.store.s3_settings import (
 )
 from tideover.store.staging import GUARDED_PREFIX, view_bytes
 
+MAX_COPY_BYTES = 5_000_000_000
+MAX_PART_COUNT = 10_000
 _CONCURRENT_PART_COUNT = 4
 _DOWNLOAD_CHUNK_SIZE = 1 << 20
 _CONFLICT_DELAYS_SECONDS = [0, 0.02, 0.05, 0.1, 0.2, 0.4, 0.8]
@@ -65,6 +68,8 @@ class S3Store(Store):
     obstore's threads do not survive `fork`: do not use a store in the child of a process that
     has used one.
     """
+
+    max_guarded_bytes: float = MAX_COPY_BYTES
 
     def __init__(self, bucket: str, prefix: str, settings: S3Settings) -> None:
         self.name = f"s3://{bucket}/{prefix}"
@@ -138,14 +143,14 @@ class S3Store(Store):
                 return existing_data
         raise StoreError(f"cannot create {key!r} in {self.name}: concurrent writes conflict")
 
-    def put_stream(self, key: str, parts: Iterable[Bytes]) -> None:
-        self._upload(key, self._get_path(key), parts)
+    def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
+        self._upload(key, self._get_path(key), parts, self._choose_part_size(byte_count))
 
     def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
         """Upload to a staged object, evaluate `guard`, and copy the object to `key`.
 
         The fence deletes staged objects, so a later copy fails. On S3 it does not cancel a copy
-        that the service has already started, and a copy is limited to 5 GiB.
+        that the service has already started.
         """
         validate_key(key)
         staged_path = f"{self._prefix}{STAGING_DIRECTORY_NAME}/{GUARDED_PREFIX}{uuid.uuid4().hex}"
@@ -202,7 +207,12 @@ class S3Store(Store):
         )
         return replace(BULK_LIMITS, read_timeout_seconds=seconds)
 
-    def _upload(self, key: str, path: str, parts: Iterable[Bytes]) -> None:
+    def _choose_part_size(self, byte_count: int) -> int:
+        return PART_SIZE * max(1, math.ceil(byte_count / (MAX_PART_COUNT * PART_SIZE)))
+
+    def _upload(
+        self, key: str, path: str, parts: Iterable[Bytes], part_size: int = PART_SIZE
+    ) -> None:
         chunks = _split_into_chunks(parts)
         first_chunk = next(chunks, b"")
         if len(first_chunk) < PART_SIZE:
@@ -232,7 +242,7 @@ class S3Store(Store):
                     path,
                     generate_chunks(),
                     use_multipart=True,
-                    chunk_size=PART_SIZE,
+                    chunk_size=part_size,
                     max_concurrency=_CONCURRENT_PART_COUNT,
                 )
         except Exception:

@@ -8,7 +8,7 @@ from tideover.errors import ConfigurationError
 from tideover.store.keys import STAGING_DIRECTORY_NAME
 
 PART_SIZE = 8 << 20
-"""The size of every part of a multipart upload but the last."""
+"""The size of every part of a multipart upload but the last, unless S3 would need too many."""
 
 SMALL_OBJECT_SIZE = 128 << 10
 """Writes up to this size have a short timeout, and priority on the file server."""

@@ -1,14 +1,22 @@
 """The S3 client configured for the file server, where each job is a bucket."""
 
+import math
 from urllib.parse import urlsplit
 
 from tideover.store.file_server.signature import ACCESS_KEY_ID, derive_secret_key
 from tideover.store.s3 import S3Store
-from tideover.store.s3_settings import CREATE_JOB_KEY, MAX_UPLOAD_TIMEOUT_SECONDS, S3Settings
+from tideover.store.s3_settings import (
+    CREATE_JOB_KEY,
+    MAX_UPLOAD_TIMEOUT_SECONDS,
+    PART_SIZE,
+    S3Settings,
+)
 
 
 class FileServerStore(S3Store):
     """The directory `job_name` on the file server at `url`."""
+
+    max_guarded_bytes = math.inf  # The server's copy is a rename.
 
     def __init__(self, url: str, job_name: str, token: str) -> None:
         credential = {
@@ -49,3 +57,7 @@ class FileServerStore(S3Store):
     def create_root(self) -> None:
         """Create the job's directory on the server if it is missing."""
         self._upload("", CREATE_JOB_KEY, [])
+
+    def _choose_part_size(self, byte_count: int) -> int:
+        """The server derives a part's offset from its number, and accepts more parts than S3."""
+        return PART_SIZE

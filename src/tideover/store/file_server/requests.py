@@ -26,6 +26,7 @@ from tideover.store.commit_log import LOG_PREFIX
 from tideover.store.directory import MissingRootError
 from tideover.store.file_server.signature import AuthenticationError, verify_signature
 from tideover.store.file_server.storage import (
+    MAX_PART_COUNT,
     BodyWriter,
     Bucket,
     MultipartUpload,
@@ -40,7 +41,7 @@ from tideover.store.throttle import FairThrottle
 LIST_PAGE_SIZE = 1000
 _BODY_TIMEOUT_SECONDS = 120
 _SEND_TIMEOUT_SECONDS = 600
-_MAX_DOCUMENT_SIZE = 4 << 20
+_MAX_DOCUMENT_SIZE = 128 * MAX_PART_COUNT
 _DISK_BLOCK_SIZE = 1 << 20
 
 _Result = TypeVar("_Result")
@@ -212,7 +213,7 @@ class RequestHandler:
     async def _put_part(self, upload: MultipartUpload) -> web.Response:
         part_number = self._request.query.get("partNumber", "")
         size = self._request.content_length
-        if size is None or not re.fullmatch("[0-9]{1,5}", part_number):
+        if size is None or not re.fullmatch("[0-9]{1,9}", part_number):
             raise RequestError(400, "InvalidPart", "a part needs partNumber and Content-Length")
         writer = await self._run(lambda: upload.open_part(int(part_number), size))
         try:

@@ -23,7 +23,7 @@ from tideover.store.keys import (
 from tideover.store.s3_settings import PART_SIZE
 from tideover.store.staging import GUARDED_PREFIX, StagedFile
 
-MAX_PART_COUNT = 10_000
+MAX_PART_COUNT = 500_000
 _STAGING_PREFIX = f"{STAGING_DIRECTORY_NAME}/"
 _GUARDED_NAME = re.compile(rf"{GUARDED_PREFIX}[0-9a-f]{{32}}")
 
