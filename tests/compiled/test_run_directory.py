@@ -20,14 +20,34 @@ def restart_with_text(path, checkpoint_texts, restarted_text, *, is_open=False):
         monitor.record_tails(path.parent, [path] * is_open, ())
     monitor = HistoryMonitor(monitor.tails.values(), is_shared=False, is_fatal=True)
     path.write_text(restarted_text)
-    monitor.check_restart(path.parent)
+    monitor.check_restart(path.parent, [path] * is_open)
     return monitor
 
 
-@pytest.mark.parametrize(("texts", "is_open"), [(["1", "1 2", "1 2"], False), (["1"], True)])
+@pytest.mark.parametrize(
+    ("texts", "is_open"), [(["1", "1 2", "1 2"], False), (["", "1"], False), (["1"], True)]
+)
 def test_recreated_history_file_is_refused_with_the_checkpoint_intact(tmp_path, texts, is_open):
     with pytest.raises(ProgramError, match=r"overwrote 'history'.*checkpoint is intact"):
         restart_with_text(tmp_path / "history", texts, "3", is_open=is_open)
+
+
+def test_history_file_that_is_recreated_for_its_next_record_is_refused(tmp_path):
+    monitor = restart_with_text(tmp_path / "history", ["1", "1 2"], "1 2")
+    monitor.record_tails(tmp_path, (), ())
+    (tmp_path / "history").write_text("3")
+
+    with pytest.raises(ProgramError, match=r"overwrote 'history'.*checkpoint is intact"):
+        monitor.record_tails(tmp_path, (), ())
+
+
+def test_history_file_may_be_rotated_once_the_restart_has_appended_to_it(tmp_path):
+    monitor = restart_with_text(tmp_path / "history", ["1", "1 2"], "1 2 3")
+    (tmp_path / "history").write_text("4")
+
+    monitor.record_tails(tmp_path, (), ())
+
+    assert monitor.tails["history"].write_pattern == "rewritten"
 
 
 def test_recreated_file_of_unknown_use_is_refused_when_it_grows(tmp_path):

@@ -73,7 +73,7 @@ def agent(
 ) -> None:
     """Run one node of a real cluster. It finds the other nodes through the store."""
     import tempfile
-    from contextlib import ExitStack
+    from contextlib import ExitStack, closing
 
     from msgspec.structs import replace
 
@@ -86,6 +86,7 @@ def agent(
     from tideover.node.main import run_agent
     from tideover.node.settings import NoticeSettings, ProvisioningSettings
     from tideover.node.startup.cpu_features import probe_cpu_features
+    from tideover.removal_guard import RemovalGuard
 
     notice = provisioning = None
     if notice_source:
@@ -116,14 +117,16 @@ def agent(
     if options.is_fresh:
         _discard_previous_job(settings)
     host_name = socket.gethostname()
-    with ExitStack() as stack:
+    with closing(RemovalGuard()) as removal_guard, ExitStack() as stack:
 
         def create_directory(parent: str | None) -> str:
-            return stack.enter_context(
+            path = stack.enter_context(
                 tempfile.TemporaryDirectory(
                     prefix="tideover-node-", dir=parent, ignore_cleanup_errors=True
                 )
             )
+            removal_guard.add_path(path)
+            return path
 
         settings = replace(
             settings,

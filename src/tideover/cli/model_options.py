@@ -11,7 +11,7 @@ from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 from tideover.node.startup.executable import is_python_command
 from tideover.node.startup.program import Program
-from tideover.rank.compiled.placeholders import fill_placeholders
+from tideover.rank.compiled.patterns import fill_placeholders
 from tideover.rank.compiled.settings import ModelSettings
 
 _ELF_MAGIC = b"\x7fELF"

@@ -266,8 +266,8 @@ class JobOptions:
         typer.Option(
             "--flushed-files",
             metavar="PATTERN",
-            help="With --exec: NetCDF or HDF5 files that the model keeps open and flushes before "
-            "every marker or checkpoint. Repeatable.",
+            help="With --exec: files, such as NetCDF files, that the model keeps open and flushes "
+            "before every marker or checkpoint. Repeatable.",
         ),
     ] = None
     final_step: Annotated[

@@ -29,8 +29,11 @@ def begin_checkpoint(step: int, is_last: bool) -> Path | None:
 
 def end_checkpoint() -> None:
     """Report that the restart files are complete. Flushes Python's and C's open files."""
-    while path := _call_driver("end"):
-        OpenFileTracker(path.parent.resolve()).flush_files()
+    request = "end"
+    while path := _call_driver(request):
+        tracker = OpenFileTracker(path.parent.resolve())
+        files = [file for file in tracker.flush_files() if file.path == path.name]
+        request = "flushed" if all(map(tracker.has_flushed, files)) else "end"
 
 
 def _call_driver(request: str) -> Path | None:

@@ -1,7 +1,7 @@
 ! The Fortran 2008 client of `tideover run --exec`. Compile it with the model; nothing else is linked.
 !
 ! Every rank calls the same procedures with the same steps, from one thread. Without tideover they
-! do nothing. rank/compiled/client_channel.py describes the messages.
+! do nothing. rank/compiled/client_model.py describes the messages.
 module tideover
   use, intrinsic :: iso_c_binding, only: c_char, c_int, c_null_ptr, c_ptr, c_size_t
   use, intrinsic :: iso_fortran_env, only: int32, int64, output_unit
@@ -64,7 +64,8 @@ contains
     integer :: unit
     logical :: is_opened
     if (flush_c_streams(c_null_ptr) /= 0) error stop "tideover: fflush failed at a checkpoint"
-    do while (call_driver("end", path))
+    is_opened = .false.
+    do while (call_driver(trim(merge("flushed", "end    ", is_opened)), path))
       inquire (file=trim(path), opened=is_opened, number=unit)
       if (is_opened) flush (unit)
     end do

@@ -1,7 +1,7 @@
 /* The C and C++ client of `tideover run --exec`. Include it in any file; nothing is linked.
  *
  * Every rank calls the same functions with the same steps, from one thread. Without tideover they
- * do nothing. A returned path is valid until the next call. rank/compiled/client_channel.py
+ * do nothing. A returned path is valid until the next call. rank/compiled/client_model.py
  * describes the messages.
  */
 #ifndef TIDEOVER_H

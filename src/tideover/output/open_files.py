@@ -86,6 +86,11 @@ class OpenFileTracker:
         _libc.fflush(None)
         return files
 
+    def has_flushed(self, file: WritableFile) -> bool:
+        """Return whether `flush_files` has found the file's Python stream, and no compressor."""
+        descriptors = {get_descriptor(reference()) for reference in self._streams}
+        return file.descriptor in descriptors - self._compressed_descriptors
+
     def check_files(self) -> None:
         """Flush the logs. Raise `ProgramError` for a file that a rollback could not restore."""
         previous_paths, self._log_paths = self._log_paths, {}

@@ -7,7 +7,6 @@ same rollbacks and stop-and-copy takeovers as with Python ranks.
 
 import contextlib
 import os
-import shutil
 import signal
 import socket
 import sys
@@ -19,28 +18,18 @@ from typing import NoReturn
 from tideover.comm.shared_memory import fence_memory
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.directory import OutputDirectory
-from tideover.output.manifest import OutputSection
-from tideover.output.scanner import list_tree
 from tideover.rank import messages
 from tideover.rank.agent_link import Rollback
-from tideover.rank.compiled.client_channel import ClientModel
+from tideover.rank.compiled.client_model import ClientModel
 from tideover.rank.compiled.environment import create_model_environment
-from tideover.rank.compiled.history_files import FileTail, HistoryMonitor
 from tideover.rank.compiled.link import DriverLink
-from tideover.rank.compiled.marker_pipe import MarkerModel
-from tideover.rank.compiled.memory_directory import mount_memory_directory
-from tideover.rank.compiled.model_process import Boundary, ModelFailure, ModelProcess
-from tideover.rank.compiled.restart_files import (
-    Location,
-    RestartIndex,
-    RestartSection,
-    describe_files,
-    extract_files,
-)
-from tideover.rank.compiled.run_directory import RunDirectory, SharedRunDirectory
+from tideover.rank.compiled.marker_model import MarkerModel
+from tideover.rank.compiled.model_files import ModelFiles
+from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
 from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.start_hints import StartHints
 from tideover.rank.failures import describe_failure
-from tideover.rank.loading import open_piece, restore_output
+from tideover.rank.loading import open_piece
 from tideover.rank.main import STACK_DUMP_SIGNAL
 from tideover.rank.piece import PieceLabel, PieceWriter
 from tideover.rank.shared_words import (
@@ -78,17 +67,12 @@ class Driver:
         self._link = DriverLink(
             specification, socket.socket(fileno=channel), self._words, output, self._marker
         )
-        directory_type = SharedRunDirectory if settings.shared_directory else RunDirectory
-        self._run_directory = directory_type(specification, settings, self._link)
-        self._restart_directory = Path(specification.restart_directory)
-        self._restart_directory.mkdir(parents=True)
-        if settings.may_mount:
-            self._restart_directory = mount_memory_directory(self._restart_directory)
+        self._files = ModelFiles(specification, settings, self._link)
+        self._hints = StartHints(specification, settings, self._link)
         self._environment = create_model_environment(specification.is_loopback)
         self._model: ModelProcess | None = None
         self._step = 0
         self._is_beginning, self._is_final, self._is_written = True, False, True
-        self._history = self._create_history_monitor(())
         self._passed_limit = NO_LIMIT
         self._write_seconds = 0.0
         if specification.replay_bytes is None:
@@ -176,12 +160,13 @@ class Driver:
             raise self._explain_early_end(model)
         self._check_step(boundary, is_first)
         if is_first:
-            self._check_history_files()
+            self._hints.reach_first_boundary()
+            self._files.check_restart(model)
         if self._settings.restart_marker:
-            self._check_open_files(model, boundary.step)
+            self._files.check_open_files(model, boundary.step)
         if self._is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
-            self._record_history_files(boundary.step)
+            self._files.record_history(model, boundary.step)
         self._marker.end_step(step)
         self._words[STEP] = self._step = boundary.step
         self._is_beginning, self._is_final, self._is_written = False, boundary.is_final, False
@@ -203,12 +188,16 @@ class Driver:
             advice = "it must continue from the restart files"
             if self._settings.restart_marker:
                 advice += "; check that --restart-hook points it at them"
+            advice += self._hints.describe_missing_files()
         raise ProgramError(f"the model reported step {boundary.step} next, but {advice}")
 
     def _explain_early_end(self, model: ModelProcess) -> Exception:
         if not model.has_succeeded:
             hint = " (of your files, its working directory has only those given as --input)"
-            return ModelFailure(model.describe_end() + hint * self._is_beginning)
+            return ModelFailure(
+                model.describe_end()
+                + (hint if self._is_beginning else self._hints.describe_missing_files())
+            )
         if self._settings.restart_marker:
             expected = f"a restart marker for --final-step {self._settings.final_step}"
         else:
@@ -228,42 +217,27 @@ class Driver:
             if boundary.step != self._step:
                 raise ProgramError(f"the model reported step {boundary.step} after its last step")
             model.release()
-        if not model.has_succeeded:
+        is_early = model.has_skipped_finalize and self._specification.is_divergence_fatal
+        if is_early or not model.has_succeeded:
             text = f"the model {model.describe_end()} on its way from the last step to its exit"
+            if model.has_succeeded:
+                text = (
+                    "the model exited with code 0 without MPI_Finalize, or through _exit, so its "
+                    "last output may be missing. If it is complete, resume with --ignore-divergence"
+                )
             self._link.send(messages.Failed("crash", self._describe(text)))
             os._exit(1)
         self._kill_model()
         if is_launched:
-            self._check_history_files()
-        self._run_directory.finish()
-
-    def _check_history_files(self) -> None:
-        self._history.check_restart(self._link.output.path)
-
-    def _check_open_files(self, model: ModelProcess, step: int) -> None:
-        for root in (model.directory, self._restart_directory):
-            self._run_directory.check_open_datasets(root, model.list_writable_files([root]), step)
-
-    def _record_history_files(self, step: int) -> None:
-        root = self._link.output.path
-        open_paths = self._model.list_writable_files([root]) if self._model else ()
-        self._history.record_tails(
-            root, open_paths, self._run_directory.list_unpublished_paths(step)
-        )
-
-    def _create_history_monitor(self, tails: Sequence[FileTail]) -> HistoryMonitor:
-        return HistoryMonitor(
-            tails,
-            is_shared=self._settings.shared_directory is not None,
-            is_fatal=self._specification.is_divergence_fatal,
-        )
+            self._files.check_restart(None)
+        self._files.finish(self._step)
 
     def _release_or_launch(self) -> ModelProcess:
         link, model = self._link, self._model
         link.pass_step(self._step)
         if model is not None and model.world_id == link.world_id:
             if self._is_written:
-                self._run_directory.synchronize(f"captured-{self._step}")
+                self._files.run_directory.synchronize(f"captured-{self._step}")
             model.release()
             return model
         if model is not None:
@@ -272,31 +246,24 @@ class Driver:
         if not self._is_written:
             raise ModelFailure("has no restart files at the step where the ranks have moved")
         step = None if self._is_beginning else self._step
-        directory = self._run_directory.prepare_launch(step, self._environment)
-        arguments = (self._specification, link, self._command, directory, self._environment)
+        directory = self._files.run_directory.prepare_launch(step, self._environment)
+        launch = Launch(self._specification, link, self._command, directory, self._environment)
+        self._hints.start_launch(
+            lacks_files=not (step is None or self._files.has_restart_files(step))
+        )
         if self._settings.restart_marker:
-            self._model = MarkerModel(*arguments, self._settings)
+            self._model = MarkerModel(launch, self._settings)
         else:
-            self._model = ClientModel(*arguments, None if step is None else self._restart_directory)
+            self._model = ClientModel(
+                launch, None if step is None else self._files.restart_directory
+            )
+        if self._model.wait_for_mpi_init():
+            self._files.record_deletions()
         return self._model
 
     def _write_restart(self) -> None:
         start_time = time.monotonic()
-        # Deleted only now: a virtual machine returns idle pages to its host, and refaults slowly.
-        self._clear_restart_directory()
-        if self._model is not None:
-            self._model.write_restart(self._restart_directory)
-            if not self._settings.restart_marker:
-                self._check_open_files(self._model, self._step)
-        for directory in (self._restart_directory, self._link.output.path):
-            # Many models ignore write errors.
-            if not shutil.disk_usage(directory).free:
-                raise ProgramError(
-                    f"the file system of {directory} is full, so files there may be incomplete; "
-                    "see --restart-directory and --work-directory"
-                )
-        self._run_directory.synchronize(f"written-{self._step}")
-        self._record_history_files(self._step)
+        self._files.write_restart(self._model, self._step)
         self._is_written, self._write_seconds = True, time.monotonic() - start_time
 
     def _capture(self, request: messages.CaptureRequest, buffer: memoryview) -> None:
@@ -330,16 +297,15 @@ class Driver:
         )
 
     def _create_piece(self, checkpoint_id: str) -> PieceWriter:
-        specification, root = self._specification, self._restart_directory
-        run_files, output = self._run_directory.snapshot(self._step, self._is_beginning)
-        files = (*describe_files("restart", root, list_tree(root)), *run_files)
-        tails = tuple(self._history.tails.values())
-        index = RestartIndex(self._is_beginning, self._is_final, files, tails)
+        specification = self._specification
+        output, state = self._files.create_sections(
+            self._step, is_beginning=self._is_beginning, is_final=self._is_final
+        )
         return PieceWriter(
             PieceLabel(specification.job_id, checkpoint_id, specification.rank),
             self._step,
             output,
-            RestartSection(index, self._get_roots()),
+            state,
             self._marker.partial_line,
         )
 
@@ -351,21 +317,19 @@ class Driver:
         self._is_final, self._is_written = False, True
         self._kill_model()
         self._marker.abort_step(self._step)
-        self._clear_restart_directory()
+        self._files.clear_restart_directory()
         try:
             piece = open_piece(self._specification, request, buffer)
         except CorruptDataError as error:
             link.send(messages.LoadRefused("bundle", str(error)))
             return
         try:
-            self._run_directory.prepare_restore()
-            restore_output(self._specification, link, OutputSection(piece.output))
+            self._files.restore_output(piece)
         except CorruptDataError as error:
             link.send(messages.LoadRefused("output", str(error)))
             return
-        index = extract_files(piece.state, self._get_roots())
+        index = self._files.restore_restart_files(piece)
         self._is_beginning, self._is_final = index.is_beginning, index.is_final
-        self._history = self._create_history_monitor(index.tails)
         self._words[STEP] = self._step = piece.header.step
         self._marker.restore_partial_line(piece.header.partial_line)
         link.send(messages.Loaded(self._step, interrupted_step))
@@ -381,21 +345,15 @@ class Driver:
         location = "before its first step" if self._is_beginning else f"after step {self._step}"
         return f"rank {self._specification.rank} failed {location}: {text}"
 
-    def _get_roots(self) -> dict[Location, Path]:
-        return {"restart": self._restart_directory, "run": self._link.output.path}
-
     def _check_model_waits(self) -> None:
         if self._model is not None:
             self._model.check_still_waiting()
 
     def _kill_model(self) -> None:
+        self._hints.cancel()
         if self._model is not None:
             self._model.kill()
             self._model = None
-
-    def _clear_restart_directory(self) -> None:
-        shutil.rmtree(self._restart_directory)
-        self._restart_directory.mkdir()
 
     def _print_model_pid(self, *_: object) -> None:
         pid = self._model.mpi_pid if self._model else None

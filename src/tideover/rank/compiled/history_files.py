@@ -1,7 +1,8 @@
 """Detects a model that recreates a history file at a restart, which would lose earlier records.
 
 A model may also rewrite a file, such as a progress indicator. The checkpoints tell the two apart: a
-history file grows from one to the next, and keeps the bytes that it had.
+history file grows from one to the next, and keeps the bytes that it had. A model may open a file
+only when it has a record for it, so a restart is judged by its first change to each file.
 """
 
 import os
@@ -43,6 +44,8 @@ class HistoryMonitor:
         self.tails = {tail.path: tail for tail in tails}
         self._is_shared, self._is_fatal = is_shared, is_fatal
         self._signatures: dict[str, tuple[int, int]] = {}
+        self._unchanged_paths: set[str] = set()
+        self._deleted_paths: list[str] = []
 
     def record_tails(
         self, root: Path, open_paths: Collection[Path], ignored_paths: Collection[str]
@@ -62,40 +65,55 @@ class HistoryMonitor:
             tails[path] = _read_tail(root, path, status.st_size, pattern)
         self.tails, self._signatures = tails, signatures
 
-    def check_restart(self, root: Path) -> None:
+    def record_deletions(self, root: Path) -> None:
+        """Call in `MPI_Init`, when only the hook and a wrapper script have run."""
+        self._deleted_paths = [path for path in self.tails if not (root / path).exists()]
+
+    def check_restart(self, root: Path, open_paths: Collection[Path]) -> None:
         """Call at a launch's first boundary. Raise `ProgramError` if a history file was lost."""
-        self._signatures.clear()
-        for path, tail in list(self.tails.items()):
-            if tail.write_pattern == "rewritten" or not (root / path).is_file():
-                continue
-            if _is_intact(root, tail):
-                continue
-            if tail.write_pattern in ("open", "appended"):
+        for path in self._deleted_paths:
+            if not (root / path).exists():
                 self._report_loss(
-                    f"{path!r}, which had {tail.size} bytes at the checkpoint",
-                    "The checkpoint is intact",
+                    f"the restart deleted the output file {path!r} before MPI_Init; the hook and "
+                    "a wrapper script must keep earlier output. The checkpoint is intact"
                 )
-            if self._is_shared:
-                del self.tails[path]
-            else:
-                self.tails[path] = _read_tail(root, path, (root / path).stat().st_size, "recreated")
+        self._signatures.clear()
+        self._deleted_paths, self._unchanged_paths = [], set(self.tails)
+        for path, tail in list(self.tails.items()):
+            if not (root / path).is_file():
+                continue
+            size = (root / path).stat().st_size
+            if self._is_shared and not _is_intact(root, tail):
+                self._classify(root, self.tails.pop(path), size)
+            elif not self._is_shared:
+                self.tails[path] = _read_tail(root, path, size, self._classify(root, tail, size))
+        self._unchanged_paths -= {str(path.relative_to(root)) for path in open_paths}
 
     def _classify(self, root: Path, previous: FileTail, size: int) -> WritePattern:
-        if previous.write_pattern == "rewritten" or not _is_intact(root, previous):
-            return "rewritten"
-        if size == previous.size or not previous.size:
-            return previous.write_pattern
-        if previous.write_pattern == "recreated":
+        path, pattern = previous.path, previous.write_pattern
+        is_intact = _is_intact(root, previous)
+        if pattern == "rewritten" or (is_intact and size == previous.size):
+            return pattern
+        is_first_change = path in self._unchanged_paths
+        self._unchanged_paths.discard(path)
+        if is_intact:
+            if pattern == "recreated":
+                self._report_loss(
+                    f"the restarted model overwrote {path!r} and has appended to it since; it "
+                    "must append to that file after a restart. Its first records are lost"
+                )
+            return "appended"
+        if is_first_change and pattern in ("open", "appended"):
             self._report_loss(
-                f"{previous.path!r} and has appended to it since", "Its first records are lost"
+                f"the restarted model overwrote {path!r}, which had {previous.size} bytes at the "
+                "checkpoint; it must append to that file after a restart. The checkpoint is intact"
             )
-        return "appended"
+        return "recreated" if is_first_change else "rewritten"
 
-    def _report_loss(self, subject: str, consequence: str) -> None:
+    def _report_loss(self, message: str) -> None:
         if self._is_fatal:
             raise ProgramError(
-                f"the restarted model overwrote {subject}; it must append to that file after a "
-                f"restart. {consequence}. If the loss is harmless, resume with --ignore-divergence"
+                f"{message}. If the loss is harmless, resume with --ignore-divergence"
             )
 
 

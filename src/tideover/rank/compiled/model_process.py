@@ -1,11 +1,11 @@
 """The model's process of one rank, from its launch to its end."""
 
+import abc
 import contextlib
 import fcntl
 import os
 import selectors
 import signal
-import stat
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,12 +16,10 @@ import psutil
 from tideover.errors import ProgramError
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.pmi import PmiConnection
+from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS, iterate_writable_descriptors
+from tideover.rank.compiled.shared_segments import SharedSegments
 from tideover.rank.messages import RankSpecification
 from tideover.system_calls import open_process_descriptor
-
-_SEGMENT_PREFIX = "/dev/shm/mpich_"
-# From /proc/PID/fd. That of a zombie belongs to root.
-_ENDED_PROCESS_ERRORS = (FileNotFoundError, ProcessLookupError, PermissionError)
 
 
 class Boundary(NamedTuple):
@@ -31,11 +29,21 @@ class Boundary(NamedTuple):
     is_final: bool
 
 
+class Launch(NamedTuple):
+    """What both modes need to start a model's process."""
+
+    specification: RankSpecification
+    link: DriverLink
+    command: Sequence[str]
+    directory: Path
+    environment: dict[str, str]
+
+
 class ModelFailure(Exception):
     """The model's process is unusable, possibly because another rank is gone."""
 
 
-class ModelProcess:
+class ModelProcess(abc.ABC):
     """What the two modes share. A subclass sets `boundary` when the model waits at one.
 
     Attributes:
@@ -44,20 +52,30 @@ class ModelProcess:
         has_reached_boundary: It has done so at least once.
     """
 
-    def __init__(self, specification: RankSpecification, link: DriverLink) -> None:
+    def __init__(self, launch: Launch) -> None:
+        specification, link = launch.specification, launch.link
         self.world_id = link.world_id
+        self.directory = launch.directory
         self.boundary: Boundary | None = None
         self.mpi_pid: int | None = None
         self.has_reached_boundary = False
         self._specification = specification
         self._link = link
-        self._segments: set[str] = set()
+        self._segments = SharedSegments()
         self._cleanup = contextlib.ExitStack()
         self._pmi = PmiConnection(
-            specification, link, self._adopt_mpi_process, self._record_segments
+            specification,
+            link,
+            self._adopt_mpi_process,
+            lambda: self._segments.record(self.mpi_pid),
         )
         self._cleanup.callback(self._pmi.close)
         self._lifelines = [self._create_pipe(), self._create_pipe()]
+
+    @property
+    def pid(self) -> int:
+        """The MPI process, or else the process that was launched."""
+        return self.mpi_pid or self._process.pid
 
     @property
     def has_ended(self) -> bool:
@@ -69,6 +87,11 @@ class ModelProcess:
         """Whether the process has exited with 0."""
         return self._process.returncode == 0 and self._pmi.abort_code is None
 
+    @property
+    def has_skipped_finalize(self) -> bool:
+        """Whether the process has called `MPI_Init` and not `MPI_Finalize`."""
+        return self.mpi_pid is not None and not self._pmi.has_finalized
+
     def describe_end(self) -> str:
         """Describe how the process ended."""
         code = self._process.returncode
@@ -78,16 +101,25 @@ class ModelProcess:
             return f"exited with code {code}"
         return f"was killed by signal {-code} ({signal.strsignal(-code)})"
 
+    @abc.abstractmethod
     def write_restart(self, directory: Path) -> None:
         """Return when the restart files of the boundary are complete."""
-        raise NotImplementedError
 
+    @abc.abstractmethod
+    def has_flushed(self, path: Path) -> bool:
+        """Return whether the open file `path` is known to have no data in a buffer."""
+
+    @abc.abstractmethod
     def release(self) -> None:
         """Let the model go on from its boundary."""
-        raise NotImplementedError
 
-    def check_still_waiting(self) -> None:
+    def check_still_waiting(self) -> None:  # noqa: B027
         """Raise `ModelFailure` unless the files are certainly those of the boundary."""
+
+    def wait_for_mpi_init(self) -> bool:
+        """Return whether the model waits in `MPI_Init`, and has not gone on without that call."""
+        self._link.wait_until(lambda: bool(self.mpi_pid or self.boundary or self.has_ended))
+        return self.mpi_pid is not None
 
     def wait_for_boundary(self) -> Boundary | None:
         """Return the next boundary, or None if the process ends first."""
@@ -96,29 +128,27 @@ class ModelProcess:
             return None
         if not self.has_reached_boundary:
             self.has_reached_boundary = True
-            self._unlink_segments()
+            self._segments.unlink(self.mpi_pid)
         if self.mpi_pid is None and self._specification.rank_count > 1:
             raise create_no_pmi_error()
         return self.boundary
 
     def list_writable_files(self, directories: Sequence[Path]) -> list[Path]:
         """Return the files below `directories` that the process has open for writing."""
-        roots, paths = {item.resolve(): item for item in directories}, set()
+        roots = {item.resolve(): item for item in directories}
         try:
-            links = list(Path(f"/proc/{self.mpi_pid or self._process.pid}/fd").iterdir())
-        except _ENDED_PROCESS_ERRORS as error:
+            targets = {path for _, path in iterate_writable_descriptors(self.pid)}
+        except ENDED_PROCESS_ERRORS as error:
             raise ModelFailure("ended during a checkpoint") from error
-        for link in links:
-            with contextlib.suppress(*_ENDED_PROCESS_ERRORS):  # Or another thread has closed it.
-                # The link's own mode shows how the file was opened.
-                target, is_writable = link.readlink(), link.lstat().st_mode & stat.S_IWUSR
-                for root in filter(target.is_relative_to, roots if is_writable else ()):
-                    paths.add(roots[root] / target.relative_to(root))
-        return sorted(paths)
+        return sorted(
+            roots[root] / target.relative_to(root)
+            for target in targets
+            for root in filter(target.is_relative_to, roots)
+        )
 
     def kill(self) -> None:
         """End the process, and free its resources."""
-        self._unlink_segments()
+        self._segments.unlink(self.mpi_pid)
         self._process.kill()
         self._cleanup.close()
         self._process.wait()
@@ -129,18 +159,16 @@ class ModelProcess:
     def _start(
         self,
         command: Sequence[str],
-        directory: Path,
         environment: dict[str, str],
         descriptors: Sequence[int] = (),
         stdout: int | None = None,
     ) -> None:
-        self.directory = directory
         inherited = [self._pmi.model_end.fileno(), *(pipe[0] for pipe in self._lifelines)]
         try:
             self._process = subprocess.Popen(
                 command,
-                cwd=directory,
-                env={**environment, **self._pmi.get_environment(), "PWD": str(directory)},
+                cwd=self.directory,
+                env={**environment, **self._pmi.get_environment(), "PWD": str(self.directory)},
                 stdout=stdout,
                 pass_fds=[*inherited, *descriptors],
             )
@@ -178,19 +206,6 @@ class ModelProcess:
         for descriptor in pipe:
             self._cleanup.callback(os.close, descriptor)
         return pipe
-
-    def _unlink_segments(self) -> None:
-        """MPICH removes its shared memory only in `MPI_Finalize`, so SIGKILL would leak it."""
-        self._record_segments()
-        while self._segments:
-            Path(self._segments.pop()).unlink(missing_ok=True)
-
-    def _record_segments(self) -> None:
-        with contextlib.suppress(OSError):  # The process is gone, or has not called MPI_Init.
-            for line in Path(f"/proc/{self.mpi_pid}/maps").read_bytes().splitlines():
-                path = os.fsdecode(line.split(maxsplit=5)[-1])
-                if path.startswith(_SEGMENT_PREFIX):
-                    self._segments.add(path)
 
 
 def signal_on_activity(read_descriptor: int, pid: int, signal_number: int) -> None:

@@ -15,11 +15,12 @@ _CREDENTIALS = struct.Struct("iII")  # struct ucred: pid, uid, gid.
 class PmiConnection:
     """`handle_start` gets the process id of the MPI process before `MPI_Init` returns.
 
-    `handle_barrier` is called while that process waits in a barrier.
+    `handle_request` is called while that process waits for the reply to a `put` or a barrier.
 
     Attributes:
         model_end: The socket that the model inherits.
         abort_code: The argument of `MPI_Abort`, if the process has called it.
+        has_finalized: The process has called `MPI_Finalize`. MPICH 5 reports that only in `exit`.
     """
 
     def __init__(
@@ -27,15 +28,16 @@ class PmiConnection:
         specification: RankSpecification,
         link: DriverLink,
         handle_start: Callable[[int], None],
-        handle_barrier: Callable[[], None],
+        handle_request: Callable[[], None],
     ) -> None:
         self._connection, self.model_end = socket.socketpair()
         self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
         self.abort_code: str | None = None
+        self.has_finalized = False
         self._specification = specification
         self._link = link
         self._handle_start = handle_start
-        self._handle_barrier = handle_barrier
+        self._handle_request = handle_request
         self._partial_line = b""
         self._barrier_count = 0
         self._new_entries: dict[str, str] = {}
@@ -96,6 +98,7 @@ class PmiConnection:
                 # MPICH derives the names of its shared-memory segments from this name.
                 self._reply(f"my_kvsname kvsname=tideover_{self._link.world_id}")
             case "put":
+                self._handle_request()
                 self._new_entries[fields["key"]] = self._entries[fields["key"]] = value
                 self._reply("put_result rc=0 msg=success")
             case "get" if fields["key"] in self._entries:
@@ -104,10 +107,11 @@ class PmiConnection:
                 self._reply("get_result rc=-1 msg=key_not_found value=unknown")
             case "barrier_in":
                 self._barrier_count += 1
-                self._handle_barrier()
+                self._handle_request()
                 entries, self._new_entries = self._new_entries, {}
                 self._link.enter_fence(f"pmi-{self._barrier_count}", entries, self._leave_barrier)
             case "finalize":
+                self.has_finalized = True
                 self._reply("finalize_ack")
             case "abort":
                 self.abort_code = fields.get("exitcode", "unknown")

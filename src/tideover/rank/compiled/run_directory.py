@@ -1,24 +1,19 @@
 """The model's working directory, and which of its files are input, restart state and output."""
 
-import contextlib
-import fnmatch
 import os
-import secrets
-import shlex
 import shutil
 import stat
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 from tideover.errors import ProgramError
-from tideover.output.directory import OutputDirectory, OutputSnapshot
+from tideover.output.directory import OutputSnapshot
 from tideover.output.scanner import list_tree
-from tideover.rank.compiled.dataset_files import is_dataset_file
 from tideover.rank.compiled.link import DriverLink
-from tideover.rank.compiled.placeholders import fill_placeholders
+from tideover.rank.compiled.patterns import fill_placeholders, match_paths
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
-from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
+from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.messages import RankSpecification
 
 # Even a read-only input is copied up to this size, since hooks edit files such as namelists.
@@ -52,7 +47,7 @@ class RunDirectory:
             is_large = path.stat().st_size > MAX_SMALL_INPUT_BYTES
             if is_large:
                 self._large_input_versions.setdefault(path, _read_version(path))
-            is_restart_file = _matches_any(path.name, self._list_patterns(restart_step or 0))
+            is_restart_file = self._match_restart_paths({path.name: path.stat()}, restart_step or 0)
             # A link is safe only if the model cannot write through it to the original.
             if is_large and not is_restart_file and not os.access(path, os.W_OK):
                 (root / path.name).symlink_to(path)
@@ -78,15 +73,10 @@ class RunDirectory:
         """Divide the files into restart state, which includes symbolic links, and output."""
         output = self._link.output
         tree = list_tree(output.path)
-        patterns = self._list_patterns(step)
         self._check_large_inputs()
         temporary_paths = set(self._iterate_temporary_paths(tree))
-        matching_paths = {
-            path
-            for path, status in tree.items()
-            if not stat.S_ISDIR(status.st_mode) and _matches_any(path, patterns)
-        }
-        if patterns and not (matching_paths or is_beginning or self._rank):
+        matching_paths = self._match_restart_paths(tree, step)
+        if self._settings.restart_patterns and not (matching_paths or is_beginning or self._rank):
             raise ProgramError(
                 f"no file matches --restart-files {self._settings.restart_patterns[0]!r} at step "
                 f"{step}; the run directory has {', '.join(sorted(tree)[:8]) or 'no file'}"
@@ -100,25 +90,14 @@ class RunDirectory:
         files = list(describe_files("run", output.path, restart_tree))
         return files, output.snapshot(temporary_paths | restart_tree.keys())
 
+    def list_restart_paths(self, step: int) -> set[str]:
+        """Return the files that `--restart-files` matches."""
+        return self._match_restart_paths(list_tree(self._link.output.path), step)
+
     def list_unpublished_paths(self, step: int) -> set[str]:
         """Return the temporary files and the restart files."""
-        tree, patterns = list_tree(self._link.output.path), self._list_patterns(step)
-        restart_paths = {path for path in tree if _matches_any(path, patterns)}
-        return restart_paths.union(self._iterate_temporary_paths(tree))
-
-    def check_open_datasets(self, root: Path, open_paths: Sequence[Path], step: int) -> None:
-        """Refuse a NetCDF or HDF5 file among `open_paths`, unless it is declared as flushed."""
-        patterns = self._expand_patterns(self._settings.flushed_patterns, step)
-        call = "the restart marker" if self._settings.restart_marker else "tideover_end_checkpoint"
-        for path in open_paths:
-            name = str(path.relative_to(root))
-            if not _matches_any(name, patterns) and is_dataset_file(path):
-                raise ProgramError(
-                    f"the NetCDF or HDF5 file {name!r} is open for writing at step {step}, so a "
-                    "restart would lose the data in its library's buffers; close the file before "
-                    f"{call}. If the model always flushes it there, as with nf_sync or H5Fflush, "
-                    f"add --flushed-files {shlex.quote(name)}"
-                )
+        tree = list_tree(self._link.output.path)
+        return self._match_restart_paths(tree, step).union(self._iterate_temporary_paths(tree))
 
     def finish(self) -> None:
         """Leave only what is to be published, after the model has exited."""
@@ -136,16 +115,9 @@ class RunDirectory:
                     f"--input {path} was modified while the job ran; restore its content to resume"
                 )
 
-    def _list_patterns(self, step: int) -> list[str]:
-        return self._expand_patterns(self._settings.restart_patterns, step)
-
-    def _expand_patterns(self, templates: Sequence[str], step: int) -> list[str]:
-        """A pattern that matches a directory covers the files below it."""
-        return [
-            fill_placeholders(item, step, self._rank) + suffix
-            for item in templates
-            for suffix in ("", "/*")
-        ]
+    def _match_restart_paths(self, tree: dict[str, os.stat_result], step: int) -> set[str]:
+        paths = [path for path, status in tree.items() if not stat.S_ISDIR(status.st_mode)]
+        return match_paths(paths, self._settings.restart_patterns, step, self._rank)
 
     def _iterate_temporary_paths(self, tree: dict[str, os.stat_result]) -> Iterator[str]:
         for path, signature in self._temporary_signatures.items():
@@ -168,73 +140,6 @@ class RunDirectory:
             )
         except (OSError, subprocess.CalledProcessError) as error:
             raise ProgramError(f"--restart-hook failed for step {step}: {error}") from error
-
-
-class SharedRunDirectory(RunDirectory):
-    """One directory for all ranks, on a shared file system. It is rank 0's output directory.
-
-    Each restore uses a new copy, so that a process of an earlier launch, on a node that is merely
-    cut off, cannot write to it.
-    """
-
-    def __init__(
-        self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
-    ) -> None:
-        super().__init__(specification, settings, link)
-        self._parent = get_shared_job_directory(
-            settings.shared_directory or "", specification.job_id
-        )
-        self._local_path = Path(specification.output_directory)
-        self._has_directory = False
-
-    def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
-        if self._rank:
-            path = self._parent / self._link.pass_fence("launch")["directory"]
-            if not path.is_dir():
-                raise ProgramError(
-                    f"rank 0's run directory {path} does not exist on this node; "
-                    "--shared-directory must be on a file system that all nodes mount"
-                )
-            return path
-        if not self._has_directory:
-            self.prepare_restore()
-        path = super().prepare_launch(restart_step, environment)
-        # Only a launch that all ranks join after this listing may delete what it shows.
-        stale_paths = [item for item in self._parent.iterdir() if item != path]
-        self._link.pass_fence("launch", {"directory": path.name})
-        for stale_path in stale_paths:
-            shutil.rmtree(stale_path, ignore_errors=True)
-        return path
-
-    def prepare_restore(self) -> None:
-        super().prepare_restore()
-        if self._rank:
-            return
-        previous, path = self._link.output, self._parent / secrets.token_hex(8)
-        self._link.output = OutputDirectory(path)
-        # The restore verifies the copy, and fetches what it lacks.
-        with contextlib.suppress(OSError):
-            shutil.copytree(previous.path, path, symlinks=True, dirs_exist_ok=True)
-        shutil.rmtree(previous.path, ignore_errors=True)
-        self._local_path.unlink(missing_ok=True)
-        self._local_path.symlink_to(path)  # The agent serves a replacement from this path.
-        self._has_directory = True
-
-    def synchronize(self, key: str) -> None:
-        self._link.pass_fence(key)
-
-    def finish(self) -> None:
-        self.synchronize("exit")
-        if not self._rank:
-            super().finish()
-            self._local_path.unlink()
-            shutil.move(self._link.output.path, self._local_path)
-            with contextlib.suppress(OSError):
-                self._parent.rmdir()
-
-
-def _matches_any(path: str, patterns: list[str]) -> bool:
-    return any(fnmatch.fnmatchcase(path, pattern) for pattern in patterns)
 
 
 def _copy_input(path: Path, root: Path) -> None:

@@ -14,7 +14,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         input_files: Copied or linked into the run directory under their base names.
         restart_patterns: Glob patterns, relative to the run directory, with `{step}` and `{rank}`.
-        flushed_patterns: Likewise, for NetCDF and HDF5 files that may be open at a checkpoint.
+        flushed_patterns: Likewise, for open files that the model flushes itself.
         restart_marker: A regular expression whose first group is the step.
         final_step: The step of the last marker.
         restart_hook: A command, with `{step}` and `{rank}`, that precedes each restart.

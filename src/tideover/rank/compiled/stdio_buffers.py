@@ -3,12 +3,14 @@
 import contextlib
 import ctypes
 import functools
+import io
 import os
 import re
-import stat
 import struct
 from collections.abc import Iterator
 from pathlib import Path
+
+from tideover.rank.compiled.process_files import iterate_writable_descriptors, list_mappings
 
 # glibc's `struct _IO_FILE` (bits/types/struct_FILE.h): _IO_write_base, _IO_write_ptr, _chain and
 # _fileno. The layout is part of the 64-bit ABI.
@@ -21,6 +23,8 @@ _POINTER = struct.Struct("Q")
 _SEARCH_BYTES = 1 << 20
 # The search stops at this offset in each mapping, so that it does not read the model's arrays.
 _MAX_SEARCH_OFFSET = 64 << 20
+# The memory of a process that has just died reads as empty.
+_INSPECTION_ERRORS = (OSError, LookupError, ValueError, struct.error)
 
 
 def find_unflushed_file(pid: int, directory: Path) -> str | None:
@@ -28,24 +32,29 @@ def find_unflushed_file(pid: int, directory: Path) -> str | None:
 
     Only a process with the same C library as this one, and whose memory is readable, is examined.
     """
-    prefix = f"{directory.resolve()}/"
-    with (
-        # The memory of a process that has just died reads as empty.
-        contextlib.suppress(OSError, LookupError, ValueError, struct.error),
-        open(f"/proc/{pid}/mem", "rb", buffering=0) as file,
-    ):
-        for address, start, end, descriptor in _iterate_streams(pid, file.fileno()):
-            link = Path(f"/proc/{pid}/fd/{descriptor}")
-            if descriptor < 0 or not link.is_symlink():
-                continue
-            path = os.readlink(link)
-            if not (path.startswith(prefix) and link.lstat().st_mode & stat.S_IWUSR):
+    root = directory.resolve()
+    with contextlib.suppress(*_INSPECTION_ERRORS), _open_memory(pid) as memory:
+        paths = dict(iterate_writable_descriptors(pid))
+        for address, start, end, descriptor in _iterate_streams(pid, memory.fileno()):
+            if (path := paths.get(descriptor)) is None or not path.is_relative_to(root):
                 continue
             if end > start or (
-                not start and _has_unflushed_owner(pid, file.fileno(), address, path)
+                not start and _has_unflushed_owner(pid, memory.fileno(), address, path)
             ):
-                return path.removeprefix(prefix)
+                return str(path.relative_to(root))
     return None
+
+
+def list_stream_paths(pid: int) -> set[Path]:
+    """Return the files that `find_unflushed_file` can examine."""
+    with contextlib.suppress(*_INSPECTION_ERRORS), _open_memory(pid) as memory:
+        descriptors = {stream[-1] for stream in _iterate_streams(pid, memory.fileno())}
+        return {path for item, path in iterate_writable_descriptors(pid) if item in descriptors}
+    return set()
+
+
+def _open_memory(pid: int) -> io.FileIO:
+    return io.FileIO(f"/proc/{pid}/mem")
 
 
 def _iterate_streams(pid: int, memory: int) -> Iterator[tuple[int, int, int, int]]:
@@ -61,7 +70,7 @@ def _iterate_streams(pid: int, memory: int) -> Iterator[tuple[int, int, int, int
         address = next_address
 
 
-def _has_unflushed_owner(pid: int, memory: int, file_address: int, path: str) -> bool:
+def _has_unflushed_owner(pid: int, memory: int, file_address: int, path: Path) -> bool:
     for address in _find_pointers(pid, file_address, path):
         with contextlib.suppress(OSError, struct.error):  # Not every pointer is in a filebuf.
             data = os.pread(memory, _FILE_BUFFER.size, address - _FILE_POINTER_OFFSET)
@@ -72,32 +81,26 @@ def _has_unflushed_owner(pid: int, memory: int, file_address: int, path: str) ->
 
 
 @functools.lru_cache(maxsize=1024)
-def _find_pointers(pid: int, target: int, _path: str) -> list[int]:
+def _find_pointers(pid: int, target: int, _path: Path) -> list[int]:
     """Search the stack, the heap and the static data. `_path` is part of the cache's key."""
     addresses, executable, previous_name = [], os.readlink(f"/proc/{pid}/exe"), ""
     pattern = re.compile(re.escape(_POINTER.pack(target)))
-    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        for line in os.fsdecode(Path(f"/proc/{pid}/maps").read_bytes()).splitlines():
-            bounds, permissions, _, _, _, name = [*line.split(maxsplit=5), ""][:6]
+    with _open_memory(pid) as memory:
+        for start, end, permissions, name in list_mappings(pid):
             # The unnamed mapping after the executable holds its zero-initialised data.
             is_searched = (name or previous_name) in ("[stack]", "[heap]", executable)
             previous_name = name
             if not (is_searched and "w" in permissions):
                 continue
-            start, end = (int(item, 16) for item in bounds.split("-"))
             for offset in range(start, min(end, start + _MAX_SEARCH_OFFSET), _SEARCH_BYTES):
                 data = os.pread(memory.fileno(), min(_SEARCH_BYTES, end - offset), offset)
                 addresses += [offset + match.start() for match in pattern.finditer(data)]
     return addresses
 
 
-def _read_libc_bases(pid: int) -> dict[bytes, int]:
-    bases: dict[bytes, int] = {}
-    for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines():
-        if (
-            (path := line.split(maxsplit=5)[-1])
-            .rpartition(b"/")[2]
-            .startswith((b"libc.", b"libc-"))
-        ):
-            bases.setdefault(path, int(line.partition(b"-")[0], 16))
+def _read_libc_bases(pid: int) -> dict[str, int]:
+    bases: dict[str, int] = {}
+    for mapping in list_mappings(pid):
+        if os.path.basename(mapping.name).startswith(("libc.", "libc-")):
+            bases.setdefault(mapping.name, mapping.start)
     return bases

@@ -5,29 +5,29 @@ cannot touch a file between its marker and the driver's SIGCONT, however late th
 """
 
 import contextlib
+import functools
 import os
 import re
 import select
 import selectors
 import signal
-from collections.abc import Sequence
 from pathlib import Path
 
 import psutil
 
 from tideover.errors import ProgramError
-from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_process import (
     Boundary,
+    Launch,
     ModelFailure,
     ModelProcess,
     create_no_pmi_error,
     signal_on_activity,
     wait_for_status,
 )
+from tideover.rank.compiled.process_files import list_mappings
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.stdio_buffers import find_unflushed_file
-from tideover.rank.messages import RankSpecification
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 
 _READ_BYTES = 1 << 20
@@ -44,17 +44,9 @@ _STOPPED_STATUSES = (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
 class MarkerModel(ModelProcess):
     """Passes the model's lines on, and keeps it stopped at each marker."""
 
-    def __init__(
-        self,
-        specification: RankSpecification,
-        link: DriverLink,
-        command: Sequence[str],
-        directory: Path,
-        environment: dict[str, str],
-        settings: ModelSettings,
-    ) -> None:
-        super().__init__(specification, link)
-        self._directory = directory
+    def __init__(self, launch: Launch, settings: ModelSettings) -> None:
+        super().__init__(launch)
+        link = launch.link
         self._pattern = re.compile(settings.restart_marker or "")
         self._final_step = settings.final_step or 0
         self._partial_line = b""
@@ -66,11 +58,14 @@ class MarkerModel(ModelProcess):
         link.handle_idle = self._continue_if_idle
         self._cleanup.callback(setattr, link, "handle_idle", lambda: None)
         signal.signal(signal.SIGCONT, self._note_continuation)
-        environment = {**_UNBUFFERED_VARIABLES, **environment}
-        self._start(["stdbuf", "-oL", *command], directory, environment, stdout=model_end)
+        environment = {**_UNBUFFERED_VARIABLES, **launch.environment}
+        self._start(["stdbuf", "-oL", *launch.command], environment, stdout=model_end)
 
     def write_restart(self, directory: Path) -> None:
         self.check_still_waiting()
+
+    def has_flushed(self, path: Path) -> bool:
+        return self._has_unbuffered_runtime
 
     def release(self) -> None:
         self.boundary = None
@@ -84,6 +79,13 @@ class MarkerModel(ModelProcess):
         if (boundary := super().wait_for_boundary()) is None:
             self._copy_text()
         return boundary
+
+    @functools.cached_property
+    def _has_unbuffered_runtime(self) -> bool:
+        """gfortran's buffers are turned off. NumPy maps that library too, for its BLAS."""
+        names = {os.path.basename(mapping.name) for mapping in list_mappings(self.pid)}
+        is_python = any(name.startswith(("python", "libpython")) for name in names)
+        return not is_python and any(name.startswith("libgfortran") for name in names)
 
     def _adopt_mpi_process(self, pid: int) -> None:
         super()._adopt_mpi_process(pid)
@@ -124,7 +126,7 @@ class MarkerModel(ModelProcess):
                 "model buffers its standard output and its files may have changed since; the "
                 "model must flush standard output after the marker, or use the client"
             )
-        if path := find_unflushed_file(self.mpi_pid, self._directory):
+        if path := find_unflushed_file(self.mpi_pid, self.directory):
             raise ProgramError(
                 f"the model printed its restart marker while data for {path!r} was still in a "
                 "stream's buffer, so a restart would lose that data; the model must flush or close "

@@ -3,73 +3,70 @@
 | Request | Reply |
 | `restart` | The directory of the restart files, or `-` at the beginning of the job |
 | `step N IS_LAST` | The directory in which to write, or `-` |
-| `end` | An open file to flush before the client repeats the request, or `-` |
+| `end` | An open file to flush, or `-` |
+| `flushed`, or `end` if the client has no stream for that file | The next open file, or `-` |
 """
 
 import os
 import selectors
 import socket
-from collections.abc import Sequence
 from pathlib import Path
 
 from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES
 from tideover.errors import ProgramError
-from tideover.rank.compiled.link import DriverLink
-from tideover.rank.compiled.model_process import Boundary, ModelFailure, ModelProcess
+from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
 from tideover.rank.compiled.stdio_buffers import find_unflushed_file
-from tideover.rank.messages import RankSpecification
 
 
 class ClientModel(ModelProcess):
     """`restart_directory` is None if the model starts from the beginning."""
 
-    def __init__(
-        self,
-        specification: RankSpecification,
-        link: DriverLink,
-        command: Sequence[str],
-        directory: Path,
-        environment: dict[str, str],
-        restart_directory: Path | None,
-    ) -> None:
-        super().__init__(specification, link)
-        self._directory = directory
+    def __init__(self, launch: Launch, restart_directory: Path | None) -> None:
+        super().__init__(launch)
+        link = launch.link
         self._restart_directory = restart_directory
-        self._has_asked_for_restart = self._is_writing = self._has_ended_write = False
+        self._has_asked_for_restart = self._is_writing = False
+        self._write_request: bytes | None = None
+        self._flushed_paths: set[Path] = set()
         self._connection, model_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._cleanup.enter_context(self._connection)
         self._cleanup.enter_context(model_end)
         link.selector.register(self._connection, selectors.EVENT_READ, self._read_request)
         self._cleanup.callback(link.selector.unregister, self._connection)
-        environment = {**environment, DESCRIPTOR_VARIABLE: str(model_end.fileno())}
+        environment = {**launch.environment, DESCRIPTOR_VARIABLE: str(model_end.fileno())}
         # With both ends, the client reports no closed connection just before its process is killed.
         descriptors = [model_end.fileno(), self._connection.fileno()]
-        self._start(command, directory, environment, descriptors)
+        self._start(launch.command, environment, descriptors)
 
     def write_restart(self, directory: Path) -> None:
         self._is_writing = True
         self._reply_and_wait(directory)
-        open_paths = self.list_writable_files((self._directory, directory))
-        for path in open_paths:
-            self._reply_and_wait(path)
+        open_paths = self.list_writable_files((self.directory, directory))
+        self._flushed_paths = {
+            path for path in open_paths if self._reply_and_wait(path) == b"flushed"
+        }
         self._is_writing = False
-        for root in (self._directory, directory) if open_paths else ():
-            if name := find_unflushed_file(self.mpi_pid or self._process.pid, root):
+        for root in (self.directory, directory) if open_paths else ():
+            if name := find_unflushed_file(self.pid, root):
                 raise ProgramError(
                     f"data for {name!r} was still in a stream's buffer, so a restart would lose "
                     "it; flush or close C++ streams before tideover_end_checkpoint"
                 )
 
+    def has_flushed(self, path: Path) -> bool:
+        return path in self._flushed_paths
+
     def release(self) -> None:
         self.boundary = None
         self._reply(None)
 
-    def _reply_and_wait(self, path: Path) -> None:
-        self._has_ended_write = False
+    def _reply_and_wait(self, path: Path) -> bytes:
+        self._write_request = None
         self._reply(path)
-        self._link.wait_until(lambda: self._has_ended_write or self.has_ended)
-        if not self._has_ended_write:
+        self._link.wait_until(lambda: self._write_request is not None or self.has_ended)
+        if self._write_request is None:
             raise ModelFailure(f"{self.describe_end()} before it called tideover_end_checkpoint")
+        return self._write_request
 
     def _read_request(self) -> None:
         match self._connection.recv(MAX_MESSAGE_BYTES).split():
@@ -80,8 +77,8 @@ class ClientModel(ModelProcess):
                         "tideover_begin_checkpoint"
                     )
                 self.boundary = Boundary(int(step), is_last == b"1")
-            case [b"end"] if self._is_writing:
-                self._has_ended_write = True
+            case [b"end" | b"flushed" as name] if self._is_writing:
+                self._write_request = name
             case [b"restart"] if not self.has_reached_boundary:
                 self._has_asked_for_restart = True
                 self._reply(self._restart_directory)

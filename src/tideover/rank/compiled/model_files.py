@@ -1,0 +1,138 @@
+"""A compiled rank's state, which is its files: checks them, saves them and restores them."""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+from tideover.errors import ProgramError
+from tideover.output.directory import OutputSnapshot
+from tideover.output.manifest import OutputSection
+from tideover.output.scanner import list_tree
+from tideover.rank.compiled.history_files import FileTail, HistoryMonitor
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.memory_directory import mount_memory_directory
+from tideover.rank.compiled.model_process import ModelProcess
+from tideover.rank.compiled.open_files import check_open_files
+from tideover.rank.compiled.restart_files import (
+    Location,
+    RestartIndex,
+    RestartSection,
+    describe_files,
+    extract_files,
+)
+from tideover.rank.compiled.run_directory import RunDirectory
+from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.shared_run_directory import SharedRunDirectory
+from tideover.rank.loading import restore_output
+from tideover.rank.messages import RankSpecification
+from tideover.rank.piece import PieceReader
+
+
+class ModelFiles:
+    """The run directory, and the directory to which the client writes its restart files."""
+
+    def __init__(
+        self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
+    ) -> None:
+        directory_type = SharedRunDirectory if settings.shared_directory else RunDirectory
+        self.run_directory = directory_type(specification, settings, link)
+        self.restart_directory = Path(specification.restart_directory)
+        self.restart_directory.mkdir(parents=True)
+        if settings.may_mount:
+            self.restart_directory = mount_memory_directory(self.restart_directory)
+        self._specification = specification
+        self._settings = settings
+        self._link = link
+        self._history = self._create_history_monitor(())
+
+    def has_restart_files(self, step: int) -> bool:
+        """Return whether this rank can see any restart file of `step`."""
+        return bool(
+            self._settings.shared_directory
+            or any(self.restart_directory.iterdir())
+            or self.run_directory.list_restart_paths(step)
+        )
+
+    def record_deletions(self) -> None:
+        """Call when a model waits in `MPI_Init`."""
+        self._history.record_deletions(self._link.output.path)
+
+    def check_restart(self, model: ModelProcess | None) -> None:
+        """Call at a launch's first boundary, or at its exit if there was none."""
+        self._history.check_restart(self._link.output.path, self._list_open_paths(model))
+
+    def check_open_files(self, model: ModelProcess, step: int) -> None:
+        """Refuse an open file whose data may be in a buffer that the driver cannot examine."""
+        for root in (model.directory, self.restart_directory):
+            check_open_files(model, root, self._settings, step, self._specification.rank)
+
+    def record_history(self, model: ModelProcess | None, step: int) -> None:
+        """Note how the output files have changed, and refuse a loss of their records."""
+        self._history.record_tails(
+            self._link.output.path,
+            self._list_open_paths(model),
+            self.run_directory.list_unpublished_paths(step),
+        )
+
+    def write_restart(self, model: ModelProcess | None, step: int) -> None:
+        """Return when the files of all ranks that share a directory are those of `step`."""
+        # Deleted only now: a virtual machine returns idle pages to its host, and refaults slowly.
+        self.clear_restart_directory()
+        if model is not None:
+            model.write_restart(self.restart_directory)
+            if not self._settings.restart_marker:
+                self.check_open_files(model, step)
+        for directory in self._get_roots().values():
+            # Many models ignore write errors.
+            if not shutil.disk_usage(directory).free:
+                raise ProgramError(
+                    f"the file system of {directory} is full, so files there may be incomplete; "
+                    "see --restart-directory and --work-directory"
+                )
+        self.run_directory.synchronize(f"written-{step}")
+        self.record_history(model, step)
+
+    def create_sections(
+        self, step: int, *, is_beginning: bool, is_final: bool
+    ) -> tuple[OutputSnapshot, RestartSection]:
+        """Return the output section and the state section of a piece."""
+        root = self.restart_directory
+        run_files, output = self.run_directory.snapshot(step, is_beginning)
+        files = (*describe_files("restart", root, list_tree(root)), *run_files)
+        index = RestartIndex(is_beginning, is_final, files, tuple(self._history.tails.values()))
+        return output, RestartSection(index, self._get_roots())
+
+    def restore_output(self, piece: PieceReader) -> None:
+        """Raise `CorruptDataError` if output data of `piece` has no valid copy."""
+        self.run_directory.prepare_restore()
+        restore_output(self._specification, self._link, OutputSection(piece.output))
+
+    def restore_restart_files(self, piece: PieceReader) -> RestartIndex:
+        """Call after `clear_restart_directory` and `restore_output`."""
+        index = extract_files(piece.state, self._get_roots())
+        self._history = self._create_history_monitor(index.tails)
+        return index
+
+    def finish(self, step: int) -> None:
+        """Leave only what is to be published, after the model has exited."""
+        self.run_directory.synchronize("exit")
+        self.record_history(None, step)
+        self.run_directory.finish()
+
+    def clear_restart_directory(self) -> None:
+        """Delete the client's files."""
+        shutil.rmtree(self.restart_directory)
+        self.restart_directory.mkdir()
+
+    def _list_open_paths(self, model: ModelProcess | None) -> list[Path]:
+        return model.list_writable_files([self._link.output.path]) if model else []
+
+    def _create_history_monitor(self, tails: Sequence[FileTail]) -> HistoryMonitor:
+        return HistoryMonitor(
+            tails,
+            is_shared=self._settings.shared_directory is not None,
+            is_fatal=self._specification.is_divergence_fatal,
+        )
+
+    def _get_roots(self) -> dict[Location, Path]:
+        return {"restart": self.restart_directory, "run": self._link.output.path}

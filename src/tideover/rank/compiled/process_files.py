@@ -1,0 +1,43 @@
+"""The files that another process has open or mapped, from /proc."""
+
+import contextlib
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+# From /proc/PID/fd. That of a zombie belongs to root.
+ENDED_PROCESS_ERRORS = (FileNotFoundError, ProcessLookupError, PermissionError)
+
+
+class Mapping(NamedTuple):
+    """One line of /proc/PID/maps. `name` is a path, a name in brackets, or empty."""
+
+    start: int
+    end: int
+    permissions: str
+    name: str
+
+
+def list_mappings(pid: int | None) -> list[Mapping]:
+    """Return the mappings in the order of their addresses, or none if there is no such process."""
+    mappings = []
+    with contextlib.suppress(*ENDED_PROCESS_ERRORS):
+        for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines():
+            bounds, permissions, _, _, _, name = [*os.fsdecode(line).split(maxsplit=5), ""][:6]
+            start, _, end = bounds.partition("-")
+            mappings.append(Mapping(int(start, 16), int(end, 16), permissions, name))
+    return mappings
+
+
+def iterate_writable_descriptors(pid: int) -> Iterator[tuple[int, Path]]:
+    """Yield each descriptor that is open for writing, and its path.
+
+    Raise one of `ENDED_PROCESS_ERRORS` if the process has ended.
+    """
+    for link in list(Path(f"/proc/{pid}/fd").iterdir()):
+        with contextlib.suppress(*ENDED_PROCESS_ERRORS):  # Or another thread has closed it.
+            # The link's own mode shows how the file was opened.
+            if link.lstat().st_mode & stat.S_IWUSR:
+                yield int(link.name), link.readlink()

@@ -1,0 +1,33 @@
+"""MPICH's files in /dev/shm. It removes them only in `MPI_Finalize`, so SIGKILL would leak them."""
+
+from pathlib import Path
+
+from tideover.rank.compiled.process_files import list_mappings
+from tideover.removal_guard import RemovalGuard
+
+_SEGMENT_PREFIX = "/dev/shm/mpich_"
+
+
+class SharedSegments:
+    """The segments of one MPI process, which keep their names until all ranks have mapped them."""
+
+    def __init__(self) -> None:
+        self._paths: set[str] = set()
+        self._guard: RemovalGuard | None = RemovalGuard()
+
+    def record(self, pid: int | None) -> None:
+        """Remember the segments that `pid` has mapped, also in case the whole node is killed."""
+        for path in {mapping.name for mapping in list_mappings(pid)} - self._paths:
+            if path.startswith(_SEGMENT_PREFIX) and not path.endswith(" (deleted)"):
+                self._paths.add(path)
+                if self._guard is not None:
+                    self._guard.add_path(path)
+
+    def unlink(self, pid: int | None) -> None:
+        """Remove the names of all segments. The mappings stay valid."""
+        self.record(pid)
+        while self._paths:
+            Path(self._paths.pop()).unlink(missing_ok=True)
+        if self._guard is not None:
+            self._guard.close()
+            self._guard = None

@@ -1,0 +1,44 @@
+"""A model of 3 steps with the defects that its arguments name.
+
+marker: it uses markers in place of the client.
+crash: the last rank dies once, after the last step, so that the model is restarted.
+early_exit: the last rank exits with 0 once, after the last step and before its last write.
+open_file, open_gzip: a file stays open.
+"""
+
+import gzip
+import os
+import sys
+from pathlib import Path
+
+from mpi4py import MPI
+
+from tideover import client
+
+FINAL_STEP = 3
+defects, comm = sys.argv[1:], MPI.COMM_WORLD
+restart_path = Path(f"restart.{comm.rank}")
+
+
+def exit_once(defect, exit_code):
+    path = Path(os.environ["CONTROL_DIRECTORY"], f".{defect}")
+    if defect in defects and comm.rank == comm.size - 1 and not path.exists():
+        path.touch()
+        os._exit(exit_code)
+
+
+client.get_restart_directory()
+start_step = int(restart_path.read_text()) if restart_path.exists() else 0
+if "open_file" in defects or "open_gzip" in defects:
+    log = (gzip.open if "open_gzip" in defects else open)(f"log.{comm.rank}", "at")
+for step in range(start_step + 1, FINAL_STEP + 1):
+    comm.barrier()
+    Path(f"record.{step}.{comm.rank}").write_text(str(step))
+    restart_path.write_text(str(step))
+    if "marker" in defects:
+        print(f"step {step}")
+    elif client.begin_checkpoint(step, step == FINAL_STEP):
+        client.end_checkpoint()
+exit_once("crash", 1)
+exit_once("early_exit", 0)
+Path(f"summary.{comm.rank}").write_text("complete")

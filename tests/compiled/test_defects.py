@@ -1,0 +1,69 @@
+"""A defect of a model or of its wrapper script is repaired or named, and loses no data."""
+
+import queue
+import sys
+from unittest.mock import Mock
+
+import pytest
+
+from tests.compiled import builds
+from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files
+from tideover.rank.compiled import start_hints
+from tideover.rank.compiled.settings import ModelSettings
+
+MARKER = ["--restart-marker", "step ([0-9]+)", "--final-step", 3]
+
+
+def start_model(job, *defects, prologue=""):
+    """The wrapper script hides the model's exit code."""
+    job.environment["CONTROL_DIRECTORY"] = str(job.directory)
+    script = job.directory / "wrapper.sh"
+    model_path = builds.MODELS / "defects.py"
+    script.write_text(f'#!/bin/sh\n{prologue}\n{sys.executable} {model_path} "$@"\nexit 0\n')
+    script.chmod(0o755)
+    return job.start(
+        *("--nodes", 1, "--ranks-per-node", 2, "--spares", 0, "--restart-files", "restart*"),
+        *(*MARKER * ("marker" in defects), "--exec", script, *defects),
+    )
+
+
+def test_exit_before_the_last_write_is_repeated(job):
+    start_model(job, "crash", "early_exit", "open_file")
+
+    assert job.finish()["relaunch_count"] == 2
+    assert read_files(job.output_path)["summary.1"] == b"complete"
+
+
+@pytest.mark.parametrize("defects", [("marker", "open_file"), ("open_gzip",)], ids="-".join)
+def test_open_file_with_an_unknown_buffer_is_refused(job, defects):
+    launcher = start_model(job, *defects)
+
+    assert launcher.wait() == 1
+    assert "is open for writing at step" in launcher.stderr
+    assert "add --flushed-files log." in launcher.stderr
+
+
+def test_wrapper_that_deletes_earlier_output_is_refused(job):
+    launcher = start_model(job, "crash", prologue="rm -f record.*")
+
+    assert launcher.wait() == 1
+    assert "the restart deleted the output file 'record." in launcher.stderr
+
+
+@pytest.mark.parametrize(
+    ("rank", "expected"),
+    [(0, "unless all ranks print the --restart-marker"), (1, "needs --shared-directory")],
+    ids=["marker_on_rank_0", "restart_file_on_rank_0"],
+)
+def test_cause_of_a_hang_is_named(monkeypatch, rank, expected):
+    messages = queue.SimpleQueue()
+    monkeypatch.setattr(start_hints, "DELAY_SECONDS", 0)
+    monkeypatch.setattr(start_hints, "print_message", messages.put)
+    settings = ModelSettings(restart_marker="step (.)")
+    hints = start_hints.StartHints(Mock(rank=rank, rank_count=2), settings, Mock())
+
+    hints.start_launch(lacks_files=bool(rank))
+    if not rank:
+        hints.reach_first_boundary()
+
+    assert expected in messages.get(timeout=TIMEOUT_SECONDS)
