@@ -28,6 +28,8 @@ EXPECTED_ERRORS = {
     "direct write": "created ['heat'] in own.nc directly",
     "attribute": "UserSetup.visited cannot be saved in a checkpoint",
     "constant": "a step assigned UserSetup.table",
+    "class attribute": "a step changed UserSetup.history, which no checkpoint saves",
+    "module variable": "a step changed __main__.call_count",
     "diagnostic": "removed or replaced an entry of state.diagnostics",
     "variable": "differ in the entries ['temp'] of state.variables",
     "float type": "float_type is 'float32', but the checkpoint was computed with 'float64'",
@@ -64,7 +66,9 @@ def test_the_documented_code_runs_and_its_job_can_be_extended(job):
     assert (job.output_path / "acc_0021.restart.h5").is_file()
     assert "Writing snapshot" not in job.launcher.stdout
     paths = [job.store_path / name / "output" / "acc.snapshot.nc" for name in ("ocean", "job")]
-    assert paths[0].read_bytes() == paths[1].read_bytes()
+    source, extended = (xarray.load_dataset(path, decode_timedelta=False) for path in paths)
+    settings = json.loads(source.attrs["setup_settings"]) | {"runlen": 10.5 * 86400}
+    assert extended.identical(source.assign_attrs(setup_settings=json.dumps(settings)))
 
 
 def test_the_example_runs_under_mpiexec_and_keeps_an_earlier_runs_files(job):

@@ -3,20 +3,22 @@
 from collections.abc import Collection, Mapping
 from typing import Any
 
-import numpy as np
 from veros import runtime_settings
 
 from tideover.errors import ProgramError
 from tideover.rank.state.codec import encode_state
 from tideover.rank.state.origins import StateOrigins
+from tideover.veros.unsaved_variables import (
+    CONSTANTS_ATTRIBUTE,
+    SCALAR_TYPES,
+    UnsavedVariables,
+    get_constant_names,
+)
 
-# A class attribute of a set-up or a diagnostic: the names of attributes that no step changes.
-CONSTANTS_ATTRIBUTE = "tideover_constants"
 _SETUP_INTERNALS = ("state", "override_settings", "_plugin_interfaces", "_setup_done")
 _DIAGNOSTIC_INTERNALS = ("variables", "var_meta")
 # These affect the results, and Veros reads most of them from each node's environment.
 _RUNTIME_SETTING_NAMES = ("num_proc", "float_type", "pyom_compatibility_mode", "diskless_mode")
-_SCALAR_TYPES = (type(None), bool, int, float, str, np.bool_, np.number)
 
 
 class ModelState:
@@ -36,8 +38,10 @@ class ModelState:
             name: _Attributes(diagnostic, _DIAGNOSTIC_INTERNALS)
             for name, diagnostic in self._diagnostics.items()
         }
+        self.unsaved_variables = UnsavedVariables([setup, *self._diagnostics.values()])
 
     def state_dict(self) -> dict[str, Any]:
+        self.unsaved_variables.check()
         if self._state.diagnostics != self._diagnostics:
             raise ProgramError(
                 "a step added, removed or replaced an entry of state.diagnostics; create all "
@@ -86,16 +90,14 @@ class _Attributes:
     """The instance attributes of a set-up or a diagnostic, without `internal_names`."""
 
     def __init__(self, owner: object, internal_names: Collection[str]) -> None:
-        constant_names = getattr(owner, CONSTANTS_ATTRIBUTE, ())
-        if isinstance(constant_names, str):
-            constant_names = (constant_names,)
+        constant_names = get_constant_names(owner)
         self._owner = owner
         self._excluded_names = {*internal_names, *constant_names}
         self._constants = {name: getattr(owner, name, None) for name in constant_names}
         self._initial_scalars = {
             name: value
             for name, value in self._get_values().items()
-            if isinstance(value, _SCALAR_TYPES)
+            if isinstance(value, SCALAR_TYPES)
         }
         self._check_values()
 
@@ -143,7 +145,7 @@ def _omit_initial(values: Mapping[str, Any], initial: Mapping[str, Any]) -> dict
     return {
         name: value
         for name, value in values.items()
-        if not (isinstance(value, _SCALAR_TYPES) and name in initial)
+        if not (isinstance(value, SCALAR_TYPES) and name in initial)
         or repr(value) != repr(initial[name])
     }
 

@@ -7,6 +7,7 @@ Every rank runs Veros's own output code. Where that code assigns the rank's tile
 import contextlib
 import datetime
 import io
+import json
 import os
 import shutil
 from collections.abc import Iterator
@@ -54,6 +55,20 @@ class OutputFiles:
         netcdf.datetime = SimpleNamespace(datetime=SimpleNamespace(today=lambda: CREATION_DATE))
         if not self._is_writer:
             netcdf.initialize_variable = netcdf.advance_time = lambda *_, **__: None
+
+    def update_run_length(self, state: Any) -> None:
+        """A file that continues one of the source of `--restart-from` has that job's `runlen`."""
+        for diagnostic in state.diagnostics.values() if self._is_writer else ():
+            if not (diagnostic.output_path and diagnostic.output_variables):
+                continue
+            if not os.path.isfile(path := diagnostic.get_output_file_name(state)):
+                continue
+            with h5netcdf.File(path, "r") as file:
+                settings = json.loads(file.attrs.get("setup_settings", "{}"))
+            if settings.get("runlen", state.settings.runlen) != state.settings.runlen:
+                with h5netcdf.File(path, "r+") as file:
+                    settings["runlen"] = state.settings.runlen
+                    file.attrs["setup_settings"] = json.dumps(settings)
 
     def remove_markers(self) -> None:
         if not self._is_writer and self._directory.exists():

@@ -35,12 +35,20 @@ def run_setup(setup: Any) -> None:
     setup.setup()
 
     state = setup.state
-    start_time = float(state.variables.time)
+    start_time, run_seconds = float(state.variables.time), state.settings.runlen
+
+    def advance(model_state: ModelState, step: int) -> None:
+        setup.step(state)
+        if step == 0:
+            model_state.unsaved_variables.record()
+
     job.run(
-        lambda _model_state, _step: setup.step(state),
+        advance,
         ModelState(setup),
         until=lambda _model_state: state.variables.time - start_time >= state.settings.runlen,
     )
+    if state.settings.runlen == run_seconds:
+        output_files.update_run_length(state)
     restart.write_restart(state, force=True)
     output_files.remove_markers()
 

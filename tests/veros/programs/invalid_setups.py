@@ -28,7 +28,7 @@ from tideover.veros.runner import choose_decomposition  # noqa: E402
 
 
 def create_setup(override=(), **members):
-    kind = type("UserSetup", (ACCBasicSetup,), members)
+    kind = type("UserSetup", (ACCBasicSetup,), {"__module__": __name__, **members})
     return kind(override={"nx": 6, "runlen": 0, "enable_streamfunction": False, **dict(override)})
 
 
@@ -66,6 +66,7 @@ def change_model(change, **members):
     set_runtime_setting("diskless_mode", True)
     setup.setup()
     model_state = ModelState(setup)
+    model_state.unsaved_variables.record()
     saved = model_state.state_dict()
     change(setup, saved)
     model_state.state_dict()
@@ -99,6 +100,8 @@ CASES = {
     "constant": lambda: change_model(
         lambda setup, saved: setattr(setup, "table", [1]), tideover_constants="table"
     ),
+    "class attribute": lambda: change_model(lambda setup, _: setup.history.append(1), history=[]),
+    "module variable": lambda: change_model(lambda *_: globals().update(call_count=1)),
     "diagnostic": lambda: change_model(lambda setup, saved: setup.state.diagnostics.pop("energy")),
     "variable": lambda: change_model(lambda setup, saved: saved["variables"].pop("temp")),
     "float type": lambda: change_model(lambda *_: set_runtime_setting("float_type", "float32")),
