@@ -5,9 +5,10 @@ from msgspec.structs import replace
 from tests.simulation.ranks import Instance
 from tideover.protocol.cache import CacheState
 from tideover.protocol.coordinator.checkpoints import Checkpoints
-from tideover.protocol.coordinator.coordinator import Coordinator
+from tideover.protocol.coordinator.cut_schedule import CutSchedule
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
+from tideover.protocol.coordinator.retention import Retention
 from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.instance import InstanceState
@@ -26,7 +27,7 @@ def commit_on_one_copy(monkeypatch):
 
 def release_early(monkeypatch):
     """Release the newest commit as soon as the next checkpoint is captured."""
-    list_retained_ids = Coordinator._list_retained_ids
+    list_retained_ids = Retention.list_ids
 
     def list_fewer_ids(self):
         attempt, newest = self._checkpoints.attempt, self._context.log.tail.newest_commit
@@ -36,7 +37,7 @@ def release_early(monkeypatch):
             item for item in retained_ids if not (is_released and item == newest.checkpoint_id)
         )
 
-    monkeypatch.setattr(Coordinator, "_list_retained_ids", list_fewer_ids)
+    monkeypatch.setattr(Retention, "list_ids", list_fewer_ids)
 
 
 def skip_epoch_check(monkeypatch):
@@ -89,11 +90,11 @@ def restore_older_commit(monkeypatch):
             context.setattr(Record, "newest_commit", older_commit)
             advance(self)
 
-    list_retained_ids = Coordinator._list_retained_ids
+    list_retained_ids = Retention.list_ids
     monkeypatch.setattr(Recovery, "advance", advance_with_older_commit)
     monkeypatch.setattr(
-        Coordinator,
-        "_list_retained_ids",
+        Retention,
+        "list_ids",
         lambda self: (*list_retained_ids(self), *self._context.log.list_referenced_ids()),
     )
 
@@ -124,14 +125,14 @@ def publish_before_commit(monkeypatch):
 
 def relaunch_on_notice(monkeypatch):
     """Restart all ranks in place of a takeover."""
-    schedule = Coordinator._schedule_checkpoints
+    schedule = CutSchedule.advance
 
     def schedule_relaunch(self):
         if self._map.standbys:
             self._takeovers.relaunch_reason = "injected"
         schedule(self)
 
-    monkeypatch.setattr(Coordinator, "_schedule_checkpoints", schedule_relaunch)
+    monkeypatch.setattr(CutSchedule, "advance", schedule_relaunch)
 
 
 def never_checkpoint_again(monkeypatch):

@@ -94,6 +94,28 @@ def test_request_rate_of_nodes_without_a_coordinator_is_bounded(group_count, has
     assert 0 < counts[instructions.WriteHeartbeat] <= max_heartbeat_count
 
 
+@pytest.mark.parametrize(("group_count", "expected_seconds"), [(2, 5.0), (1000, 14.5)])
+def test_leader_that_knows_no_host_waits_until_all_have_read_the_store(
+    group_count, expected_seconds
+):
+    """A spare wins the election. Most hosts of a large job read the store only every 10 s."""
+    parameters = Parameters(group_count=group_count, group_size=1)
+    tail = Record(index=5, kind="leader", leader=Leader((1, 0), "lost-node", "lost-address"))
+    node = Node(NodeDescription("spare", "address", "domain", 1), parameters, None)
+    times = {}
+    for tick in range(600):
+        now = tick / 10
+        for item in node.poll(now):
+            times.setdefault(type(item), now)
+            if isinstance(item, instructions.Survey):
+                node.handle(events.Surveyed(item.survey_id, tail, (), ()), now)
+            elif isinstance(item, instructions.Append):
+                node.handle(events.SlotFilled(tail := item.record), now)
+    # The lost leader is recorded when its successor stops waiting.
+    waited_seconds = times[history.NodeLost] - times[history.CoordinatorStarted]
+    assert waited_seconds == pytest.approx(expected_seconds, abs=0.25)
+
+
 def test_continuous_reports_cause_a_bounded_number_of_rounds():
     pacer, round_count = RoundPacer(heartbeat_seconds=0.5, now=0.0), 0
     for millisecond in range(10_000):

@@ -72,6 +72,11 @@ class Context:
         return compute_commit_latency(self.costs)
 
     @property
+    def transfer_timeout_seconds(self) -> float:
+        """The time after which a checkpoint's copies, or a shadow at its hold, count as stuck."""
+        return 2 * self.latency_seconds + self.parameters.heartbeat_seconds
+
+    @property
     def is_store_unreachable(self) -> bool:
         """Whether a survey has had no answer for a whole failure timeout."""
         timeout = self.parameters.failure_timeout_seconds

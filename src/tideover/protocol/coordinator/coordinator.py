@@ -7,9 +7,11 @@ the number of rounds.
 
 import math
 
-from tideover.protocol import events, history, instructions
+from tideover.protocol import events, history
+from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoints import Checkpoints
 from tideover.protocol.coordinator.context import Context
+from tideover.protocol.coordinator.cut_schedule import CutSchedule
 from tideover.protocol.coordinator.directives import Directives
 from tideover.protocol.coordinator.drains import Drains
 from tideover.protocol.coordinator.expected_hosts import ExpectedHosts
@@ -19,6 +21,7 @@ from tideover.protocol.coordinator.pacing import RoundPacer
 from tideover.protocol.coordinator.rank_map import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
+from tideover.protocol.coordinator.retention import Retention
 from tideover.protocol.coordinator.save_requests import SaveRequests
 from tideover.protocol.coordinator.status import create_status
 from tideover.protocol.coordinator.takeovers import Takeovers
@@ -81,6 +84,11 @@ class Coordinator:
         self._flush = Flush(context)
         self._drains = Drains(context, self._map)
         self._save_requests = SaveRequests(context, self._map, self._checkpoints)
+        self._cut_schedule = CutSchedule(
+            context, self._map, self._checkpoints, self._takeovers, self._save_requests
+        )
+        self._retention = Retention(context, self._map, self._checkpoints)
+        self._capacity = CapacityWait(context, self._recovery, self._takeovers)
         self._watchdog = Watchdog(
             context, self._map, self._checkpoints, self._recovery, self._takeovers
         )
@@ -97,9 +105,6 @@ class Coordinator:
         self._has_adopted = False
         self._pacer = RoundPacer(parameters.heartbeat_seconds, now)
         self._pinged_at = -math.inf
-        self._kept_in_store: tuple[str, ...] | None = None
-        self._is_waiting = False
-        self._waiting_since: float | None = None
         self._has_ended = False
         output.append(history.CoordinatorStarted(ballot=leader.ballot))
         if delegation and delegation.pending:
@@ -231,7 +236,7 @@ class Coordinator:
             self._drains.poll()
             if not self._delegate():
                 self._reconcile()
-        context.poll_survey(self._list_retained_ids())
+        context.poll_survey(self._retention.list_ids())
 
     def _resign_if_deposed(self, record: Record) -> None:
         if self._context.log.is_foreign(record):
@@ -331,16 +336,16 @@ class Coordinator:
         newest = context.log.tail.newest_commit
         # A spare can find a new coordinator a little later than the nodes that run ranks.
         has_met_spares = context.now - self._started_at >= context.parameters.heartbeat_seconds
-        is_paused = self._is_waiting and checkpoints.attempt is None and has_met_spares
+        is_paused = self._capacity.is_waiting and checkpoints.attempt is None and has_met_spares
         self._flush.advance(
             is_urgent=self._save_requests.needs_flush() or is_paused,
             is_last=context.outcome is not None or (newest is not None and newest.is_final),
         )
         self._orders.order_uploads(self._flush)
         self._transfers.finish_round()
-        self._collect_garbage()
+        self._retention.collect_garbage()
         self._record_outcome()
-        self._directives.send(self._list_retained_ids(), may_return=self._recovery.is_returning)
+        self._directives.send(self._retention.list_ids(), may_return=self._recovery.is_returning)
 
     def _advance_ranks(self) -> None:
         context, takeovers, recovery = self._context, self._takeovers, self._recovery
@@ -363,65 +368,13 @@ class Coordinator:
                 self._advance_finish(newest)
             else:
                 takeovers.assign_standbys()
-                self._schedule_checkpoints()
+                self._cut_schedule.advance()
         if self._map.header.state != "running":
             takeovers.paused_since = None
             takeovers.shadows.advance(None)
             if self._map.header.state == "launching" and recovery.is_first_start:
                 takeovers.is_rehearsal_due = context.parameters.takeover_method != "copy"
-        self._record_capacity()
-
-    def _record_capacity(self) -> None:
-        """Record a wait for nodes, but not before the spares have found this coordinator."""
-        context, recovery = self._context, self._recovery
-        is_waiting = self._takeovers.paused_since is not None or (
-            recovery.waiting_since is not None and not recovery.is_first_start
-        )
-        if not is_waiting:
-            self._waiting_since = None
-        elif self._waiting_since is None:
-            self._waiting_since = context.now
-        is_settled = context.now - self._started_at > context.parameters.reconnection_seconds
-        if is_settled and is_waiting != self._is_waiting:
-            self._is_waiting, since = is_waiting, self._waiting_since
-            waited_seconds = 0.0 if since is None else context.now - since
-            context.output.append(history.CapacityChanged(is_waiting, waited_seconds))
-
-    def _schedule_checkpoints(self) -> None:
-        context, checkpoints, takeovers = self._context, self._checkpoints, self._takeovers
-        attempt = checkpoints.attempt
-        is_standby_ready = bool(takeovers.list_ready_groups())
-        if (
-            is_standby_ready
-            or takeovers.must_pause()
-            or takeovers.relaunch_reason
-            or context.is_stop_requested
-        ):
-            # An attempt that is still being copied is worth finishing, unless it is stuck or late.
-            overdue_seconds = 2 * context.latency_seconds + context.parameters.heartbeat_seconds
-            if checkpoints.hold is None and (
-                attempt is None
-                or attempt.is_saved
-                or not attempt.is_captured
-                or takeovers.is_last_hold_due()
-                or (is_standby_ready and context.now - attempt.started_at > overdue_seconds)
-            ):
-                checkpoints.start(is_hold=True)
-            return
-        if checkpoints.hold is not None:
-            checkpoints.release_ranks()
-        if checkpoints.attempt is not None or context.log.pending is not None:
-            return
-        instances = self._map.list_instances()
-        is_due = context.now - checkpoints.started_at >= checkpoints.get_interval()
-        if (
-            context.log.tail.newest_commit is None
-            or (is_due and not takeovers.shadows.is_deferring_checkpoint())
-            or takeovers.needs_early_checkpoint()
-            or self._save_requests.needs_checkpoint()
-            or any(instance and instance.end_step is not None for instance in instances)
-        ):
-            checkpoints.start(is_hold=False)
+        self._capacity.update(context.now - self._started_at)
 
     def _advance_finish(self, commit: Commit) -> None:
         """Let `job.run` return, and capture the output directories after all ranks have exited."""
@@ -451,37 +404,6 @@ class Coordinator:
             return
         if self._restore_point.is_settled() and not self._flush.is_behind():
             context.append(context.log.tail.with_outcome(context.outcome))
-
-    def _collect_garbage(self) -> None:
-        """Delete from the store what no record names and no upload is adding to."""
-        context = self._context
-        tail = context.log.tail
-        referenced_ids = context.log.list_referenced_ids()
-        kept_ids = tuple(dict.fromkeys([*referenced_ids, *self._list_retained_ids()]))
-        context.forget_other_checkpoints(kept_ids)
-        marker = (
-            *(
-                item.checkpoint_id
-                for item in (*tail.commits, *tail.revoked)
-                if item.level == "store"
-            ),
-            self._map.header.launch_id or "",
-        )
-        if marker != self._kept_in_store and tail.leader == self.leader:
-            self._kept_in_store = marker
-            context.output.append(instructions.CollectGarbage(kept_ids, context.create_epoch()))
-
-    def _list_retained_ids(self) -> tuple[str, ...]:
-        log, checkpoints = self._context.log, self._checkpoints
-        subjects = (
-            *log.list_cached_commits(),
-            *log.tail.revoked,
-            checkpoints.attempt,
-            checkpoints.hold,
-            self._flush.commit,
-        )
-        checkpoint_ids = [subject.checkpoint_id for subject in subjects if subject is not None]
-        return tuple(sorted(filter(None, {*checkpoint_ids, self._map.header.launch_id})))
 
     def _remove_if_lost(self, member: Member) -> None:
         context, timeout = self._context, self._context.parameters.failure_timeout_seconds
@@ -518,7 +440,7 @@ class Coordinator:
             return "stopping"
         if self._recovery.is_returning or (context.log.tail.output and state == "waiting"):
             return "finishing"
-        if self._is_waiting:
+        if self._capacity.is_waiting:
             return "paused"
         if state == "running":
             return "running"

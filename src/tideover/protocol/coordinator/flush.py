@@ -29,11 +29,6 @@ class Flush:
         self._is_timed = False
         self._missing_since: float | None = None
 
-    @property
-    def commit(self) -> Commit | None:
-        """The checkpoint that is being uploaded."""
-        return self._context.log.flush
-
     def get_interval(self) -> float:
         """Return the time between the starts of flushes."""
         parameters, newest = self._context.parameters, self._context.log.tail.newest_commit

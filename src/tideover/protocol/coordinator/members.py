@@ -62,6 +62,7 @@ class Members:
     """An index of the members by node, connection and bundle.
 
     Attributes:
+        ordered: All members, in natural order of their ids.
         state_version: Rises when a member's state changes.
         loss_version: Rises when a verified copy ceases to exist.
     """
@@ -71,18 +72,18 @@ class Members:
         self.by_node: dict[str, Member] = {}
         self.by_connection: dict[str, Member] = {}
         self._copies: dict[BundleKey, dict[Member, str | None]] = {}
-        self._ordered: list[Member] = []
+        self.ordered: list[Member] = []
 
     def add(self, member: Member) -> None:
         """Add a member that has reported nothing yet."""
         self.by_node[member.node_id] = self.by_connection[member.connection_id] = member
-        bisect.insort(self._ordered, member, key=lambda item: (len(item.node_id), item.node_id))
+        bisect.insort(self.ordered, member, key=lambda item: (len(item.node_id), item.node_id))
 
     def remove(self, member: Member) -> None:
         """Remove a member and its copies."""
         self._set_state(member, NodeState())
         del self.by_node[member.node_id], self.by_connection[member.connection_id]
-        self._ordered.remove(member)
+        self.ordered.remove(member)
 
     def update(self, member: Member, report: Report, now: float) -> None:
         """Apply a report."""
@@ -100,7 +101,7 @@ class Members:
 
     def list_safe(self) -> list[Member]:
         """Return the safe members, in natural order of their ids."""
-        return [member for member in self._ordered if member.is_safe]
+        return [member for member in self.ordered if member.is_safe]
 
     def get_copies(self, key: BundleKey) -> dict[Member, str | None]:
         """Return the digest per holder; None where the bundle is still being produced."""

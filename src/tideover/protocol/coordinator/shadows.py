@@ -80,8 +80,8 @@ class Shadows:
                 self._waiting_since[key] = previous_times.get(key, context.now)
             waited_seconds = context.now - self._waiting_since.get(key, context.now)
             is_late = state == "starting" and self._get_spare_seconds(owner) <= 0
-            timeout_seconds = 2 * context.latency_seconds + context.parameters.heartbeat_seconds
-            if state in ("failed", "diverged") or is_late or waited_seconds > timeout_seconds:
+            is_stuck = waited_seconds > context.transfer_timeout_seconds
+            if state in ("failed", "diverged") or is_late or is_stuck:
                 self._shadow_ids[key] = None
 
     def is_deferring_checkpoint(self) -> bool:

@@ -84,9 +84,6 @@ def _list_nodes(
         is_drain = member.state.notice_seconds is None
         return None if member.deadline is None or is_drain else member.deadline - now
 
-    members = sorted(
-        context.members.by_node.values(), key=lambda item: (len(item.node_id), item.node_id)
-    )
     return tuple(
         NodeStatus(
             id=member.node_id,
@@ -102,5 +99,5 @@ def _list_nodes(
             is_in_store=is_in_store(owned[member.node_id]),
             state_bytes=sum(group_bytes.get(item, 0) for item in owned[member.node_id]),
         )
-        for member in members
+        for member in context.members.ordered
     )

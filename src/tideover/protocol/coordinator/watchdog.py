@@ -49,7 +49,7 @@ class Watchdog:
     def poll(self, *, is_sampling: bool) -> None:
         """Act on failed ranks and, with `is_sampling`, on hung and deadlocked ones."""
         is_running = self._map.header.state == "running"
-        if is_running and self._attempt_count and self._get_job_step() > self._failed_step + 1:
+        if is_running and self._attempt_count and self._map.get_job_step() > self._failed_step + 1:
             self._attempt_count = 0
         self._check_broken_links()
         self._check_failures()
@@ -198,7 +198,8 @@ class Watchdog:
 
     def _retry(self, message: str, lost_groups: tuple[int, ...]) -> None:
         """Roll back, unless the job has failed too often without passing the failing step."""
-        self._failed_step = max(self._get_job_step(), self._failed_step * bool(self._attempt_count))
+        previous_step = self._failed_step if self._attempt_count else 0
+        self._failed_step = max(self._map.get_job_step(), previous_step)
         self._attempt_count += 1
         if self._attempt_count >= MAX_ATTEMPTS:
             self._context.end_job(
@@ -207,7 +208,3 @@ class Watchdog:
         else:
             self._context.report_problem(message)
             self._recovery.start(message, lost_groups)
-
-    def _get_job_step(self) -> int:
-        commit = self._context.log.tail.newest_commit
-        return max(self._map.get_lowest_step(), commit.step if commit else 0)
