@@ -1,5 +1,6 @@
 """A defect of a model or of its wrapper script is repaired or named, and loses no data."""
 
+import os
 import queue
 import sys
 from unittest.mock import Mock
@@ -27,10 +28,12 @@ def start_model(job, *defects, prologue=""):
     )
 
 
-def test_exit_before_the_last_write_is_repeated(job):
-    start_model(job, "crash", "early_exit", "open_file")
+def test_kill_in_start_up_leaks_nothing_and_an_early_exit_is_repeated(job):
+    start_model(job, "kill_node", "early_exit", "open_file")
 
-    assert job.finish()["relaunch_count"] == 2
+    job.finish()
+    (segment,) = set((job.directory / "segments").read_text().split())
+    assert not os.path.exists(segment)
     assert read_files(job.output_path)["summary.1"] == b"complete"
 
 

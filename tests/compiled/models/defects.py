@@ -3,11 +3,14 @@
 marker: it uses markers in place of the client.
 crash: the last rank dies once, after the last step, so that the model is restarted.
 early_exit: the last rank exits with 0 once, after the last step and before its last write.
+kill_node: the node is killed once, before the first step. `segments` gets MPICH's shared memory.
 open_file, open_gzip: a file stays open.
 """
 
 import gzip
 import os
+import re
+import signal
 import sys
 from pathlib import Path
 
@@ -27,6 +30,11 @@ def exit_once(defect, exit_code):
         os._exit(exit_code)
 
 
+segments_path = Path(os.environ["CONTROL_DIRECTORY"], "segments")
+if "kill_node" in defects and comm.rank == 0 and not segments_path.exists():
+    mappings = Path("/proc/self/maps").read_text()
+    segments_path.write_text(" ".join(re.findall(r"/dev/shm/mpich\S+", mappings)))
+    os.killpg(0, signal.SIGKILL)
 client.get_restart_directory()
 start_step = int(restart_path.read_text()) if restart_path.exists() else 0
 if "open_file" in defects or "open_gzip" in defects:

@@ -61,7 +61,6 @@ class ModelProcess(abc.ABC):
         self.has_reached_boundary = False
         self._specification = specification
         self._link = link
-        self._segments = SharedSegments()
         self._cleanup = contextlib.ExitStack()
         self._pmi = PmiConnection(
             specification,
@@ -70,6 +69,8 @@ class ModelProcess(abc.ABC):
             lambda: self._segments.record(self.mpi_pid),
         )
         self._cleanup.callback(self._pmi.close)
+        group = specification.rank // specification.group_size
+        self._segments: SharedSegments = SharedSegments(self._pmi.kvs_name, group)
         self._lifelines = [self._create_pipe(), self._create_pipe()]
 
     @property

@@ -19,6 +19,7 @@ class PmiConnection:
 
     Attributes:
         model_end: The socket that the model inherits.
+        kvs_name: Of the key-value space. MPICH derives its shared memory's name from it.
         abort_code: The argument of `MPI_Abort`, if the process has called it.
         has_finalized: The process has called `MPI_Finalize`. MPICH 5 reports that only in `exit`.
     """
@@ -32,6 +33,7 @@ class PmiConnection:
     ) -> None:
         self._connection, self.model_end = socket.socketpair()
         self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        self.kvs_name = f"tideover_{link.world_id}"
         self.abort_code: str | None = None
         self.has_finalized = False
         self._specification = specification
@@ -95,8 +97,7 @@ class PmiConnection:
             case "get_universe_size":
                 self._reply(f"universe_size size={self._specification.rank_count}")
             case "get_my_kvsname":
-                # MPICH derives the names of its shared-memory segments from this name.
-                self._reply(f"my_kvsname kvsname=tideover_{self._link.world_id}")
+                self._reply(f"my_kvsname kvsname={self.kvs_name}")
             case "put":
                 self._handle_request()
                 self._new_entries[fields["key"]] = self._entries[fields["key"]] = value
