@@ -1,3 +1,7 @@
+import itertools
+from contextlib import nullcontext
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
@@ -6,10 +10,12 @@ from tideover.cluster import preparation
 from tideover.cluster.preparation import discard_idle_job, find_next_node_index, prepare_job
 from tideover.errors import ConfigurationError
 from tideover.node.startup import registration
+from tideover.node.startup.runs import join_run
 from tideover.protocol.history import NodeStarted
-from tideover.protocol.records import Leader, Outcome
+from tideover.protocol.records import Commit, Leader, Outcome
 from tideover.store.commit_log import CommitLog
 from tideover.store.event_log import EventLogWriter
+from tideover.store.keys import STAGING_DIRECTORY_NAME
 
 
 @pytest.fixture
@@ -66,6 +72,63 @@ def test_agent_keeps_a_job_that_another_agent_is_starting(settings):
     CommitLog(store).append(tail.with_outcome(Outcome("finished")))
     discard_idle_job(settings.node)
     assert store.list_keys("") == []
+
+
+@pytest.mark.parametrize(
+    ("state", "run_id", "expected_error"),
+    [
+        (None, None, "resumed from step 7"),
+        ("stopped", "new", "resumed from step 7"),
+        ("finished", "used", "'used' is not new"),
+        ("failed", "used", "'used' is not new"),
+        ("finished", "new", None),
+        ("failed", None, None),
+    ],
+)
+def test_fresh_of_a_possible_replacement_discards_no_saved_work(
+    settings, state, run_id, expected_error
+):
+    store, tail = prepare_job(settings)
+    join_run(store, tail.job.job_id, "used", tail)
+    log = CommitLog(store)
+    commit = Commit(
+        checkpoint_id="1-0-1",
+        step=7,
+        level="store",
+        is_final=False,
+        digests=(),
+        holders=(),
+        largest_group_bytes=0,
+    )
+    tail = log.append(tail.with_commit(commit))
+    if state:
+        log.append(tail.with_outcome(Outcome(state)))
+    keys = store.list_keys("")
+    with (
+        pytest.raises(ConfigurationError, match=expected_error) if expected_error else nullcontext()
+    ):
+        discard_idle_job(replace(settings.node, run_id=run_id))
+    assert store.list_keys("") == (keys if expected_error else [])
+
+
+@pytest.mark.parametrize("deleted_count", range(4))
+def test_interrupted_deletion_can_be_repeated(settings, monkeypatch, deleted_count):
+    store, tail = prepare_job(settings)
+    CommitLog(store).append(tail.with_outcome(Outcome("stopped")))
+    store.put("output/result", b"old")
+    store.put("status.json", b"{}")
+    unlink, counts = Path.unlink, itertools.count()
+
+    def unlink_or_interrupt(path, **options):
+        if STAGING_DIRECTORY_NAME not in path.parts and next(counts) == deleted_count:
+            raise KeyboardInterrupt
+        unlink(path, **options)
+
+    monkeypatch.setattr(Path, "unlink", unlink_or_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        preparation.discard_job(store)
+    prepare_job(replace(settings, is_fresh=True))
+    assert store.list_keys("") == ["job.json"]
 
 
 def test_abandoned_run_is_closed_and_its_node_ids_are_not_reused(settings):

@@ -4,7 +4,7 @@ import sys
 import pytest
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store.location import open_store
+from tideover.store.location import open_store, resolve_location
 
 
 def test_directory_is_created_only_on_request(tmp_path, monkeypatch):
@@ -17,6 +17,12 @@ def test_directory_is_created_only_on_request(tmp_path, monkeypatch):
     monkeypatch.chdir("/")
     store.put("key", b"1")
     assert (tmp_path / "a/store/job/key").read_bytes() == b"1"
+
+
+def test_directory_with_a_colon_is_not_taken_for_a_url(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert resolve_location("run-10:30") == str(tmp_path / "run-10:30")
+    assert resolve_location("s3://bucket/a") == "s3://bucket/a"
 
 
 @pytest.mark.parametrize("job_name", ["", ".", "..", "a/b", "a b", "-a", "a\n", "a" * 129])

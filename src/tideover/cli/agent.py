@@ -113,7 +113,11 @@ def agent(
     listen_host, listen_port = parse_listen_address(listen)
     check_summary_file(options.summary)
     settings = create_node_settings(options, create_parameters(options), _load_token(options))
-    settings = replace(settings, cpu_features=probe_cpu_features(options.cpu_level))
+    settings = replace(
+        settings,
+        cpu_features=probe_cpu_features(options.cpu_level),
+        run_id=run_id or (DEFAULT_RUN_ID if notice or provisioning else None),
+    )
     if options.is_fresh:
         _discard_previous_job(settings)
     host_name = socket.gethostname()
@@ -132,7 +136,6 @@ def agent(
             settings,
             node_id=f"{node_id or host_name.partition('.')[0]}-{secrets.token_hex(4)}",
             failure_domain=failure_domain or ("" if notice else host_name),
-            run_id=run_id or (DEFAULT_RUN_ID if notice or provisioning else None),
             notice_source=notice,
             provisioning=provisioning,
             listen_host=listen_host,

@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 
 
 def clean_job(
-    context: typer.Context,
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     deletes_final_state: Annotated[
@@ -47,11 +46,6 @@ def clean_job(
     from tideover.store.rank_logs import list_expired_directories
     from tideover.store.retention import list_obsolete_directories
 
-    # A lasting value would destroy data in every later invocation.
-    for name, option in (("deletes_job", "--delete-job"), ("deletes_final_state", "--final-state")):
-        source = context.get_parameter_source(name)
-        if context.params[name] and (source is None or source.name != "COMMANDLINE"):
-            raise ConfigurationError(f"{option} is accepted only on the command line")
     job_name, client = open_job(store, job, token_file)
     verb = "would delete" if is_dry_run else "deleted"
     if deletes_job:

@@ -26,14 +26,11 @@ def create_cluster_settings(
     """Combine the options with the trace. An option overrides the trace's value."""
     from msgspec.structs import replace
 
-    from tideover.cli.node_settings import (
-        create_node_settings,
-        create_parameters,
-        is_directory_location,
-    )
+    from tideover.cli.node_settings import create_node_settings, create_parameters
     from tideover.cluster.faults.trace import Trace, load_trace
     from tideover.cluster.settings import ClusterSettings
     from tideover.job_token import load_or_create_token
+    from tideover.store.location import is_directory_location
 
     trace = load_trace(trace_file) if trace_file else Trace(events=())
     boot_delays_seconds = tuple(delay / time_scale for delay in trace.boot_delays_s)

@@ -22,8 +22,12 @@ from tideover.job_token import TOKEN_VARIABLE
 CONFIGURATION_FILE = Path("tideover.toml")
 _VARIABLE_PREFIX = "TIDEOVER_"
 _JOB_COMMANDS = (("run",), ("agent",))
-# A lasting value would destroy data, or skip the confirmation, in every later invocation.
-_COMMAND_LINE_OPTIONS = ("fresh", "force", "yes")
+# The option of each key whose lasting value would destroy data in every later invocation.
+_COMMAND_LINE_OPTIONS = {
+    "fresh": "--fresh",
+    "clean-delete-job": "--delete-job",
+    "clean-final-state": "--final-state",
+}
 # Schedulers and users' scripts set other variables with the prefix, so only near misses are errors.
 _MIN_VARIABLE_SIMILARITY = 0.8
 
@@ -91,7 +95,7 @@ def _convert_file_value(value: Any, option: TyperOption, label: str) -> bool | s
 
 
 def _create_key_hint(key: str, value: Any, known_keys: Iterable[str]) -> str:
-    if key.rpartition("-")[2] in _COMMAND_LINE_OPTIONS:
+    if key in _COMMAND_LINE_OPTIONS:
         return "; it is accepted only on the command line"
     if key == "token":
         return f"; the token comes from {TOKEN_VARIABLE} or from the file that 'token-file' names"
@@ -107,9 +111,9 @@ def _check_variable_names(known_variables: set[str]) -> None:
         if not name.startswith(_VARIABLE_PREFIX):
             continue
         suffix = name.removeprefix(_VARIABLE_PREFIX).upper()
-        if suffix.lower() in _COMMAND_LINE_OPTIONS:
+        if option := _COMMAND_LINE_OPTIONS.get(suffix.lower().replace("_", "-")):
             raise ConfigurationError(
-                f"{name} is set, but --{suffix.lower()} is accepted only on the command line"
+                f"{name} is set, but {option} is accepted only on the command line"
             )
         if similar := difflib.get_close_matches(suffix, suffixes, 1, _MIN_VARIABLE_SIMILARITY):
             raise ConfigurationError(
@@ -152,7 +156,7 @@ def _list_bindings(group: TyperGroup) -> list[_Binding]:
             option,
         )
         for path, name, option in options
-        if name not in _COMMAND_LINE_OPTIONS
+        if f"--{name}" not in _COMMAND_LINE_OPTIONS.values()
     ]
 
 

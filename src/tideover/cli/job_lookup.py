@@ -26,11 +26,12 @@ def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[
 
 def find_only_job(location: str) -> str:
     """Return the name of the only job in a directory store."""
-    from tideover.cli.node_settings import is_directory_location
+    from tideover.store.commit_log import JOB_KEY
+    from tideover.store.location import is_directory_location
 
     if not is_directory_location(location):
         raise ConfigurationError("--job is required unless --store is a directory")
-    records = Path(location).expanduser().glob("*/job.json")
+    records = Path(location).expanduser().glob(f"*/{JOB_KEY}")
     names = sorted(record.parent.name for record in records)
     if not names:
         raise ConfigurationError(f"the store {location} holds no job; set --store")

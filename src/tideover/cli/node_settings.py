@@ -12,6 +12,7 @@ from tideover.node.settings import NodeSettings
 from tideover.node.startup.preflight import check_descriptor_limit, check_memory
 from tideover.node.startup.program import Program, get_default_job_name
 from tideover.protocol.parameters import Parameters
+from tideover.store.location import resolve_location
 from tideover.units import format_duration
 
 # Process start-up and scheduling delays do not shrink with the time scale.
@@ -112,18 +113,6 @@ def create_node_settings(
 def is_encodable(text: str) -> bool:
     """Return whether `text` is free of the surrogates that stand for undecodable bytes."""
     return not any("\ud800" <= character <= "\udfff" for character in text)
-
-
-def is_directory_location(location: str) -> bool:
-    """Return whether a `--store` value names a directory."""
-    return bool(location.strip()) and ":" not in location.partition("/")[0]
-
-
-def resolve_location(location: str) -> str:
-    """Make a directory's path absolute, so that a change of directory does not move the store."""
-    if is_directory_location(location):
-        return os.path.abspath(os.path.expanduser(location))
-    return location
 
 
 def prepare_directory(path: Path | None, option_name: str) -> str | None:

@@ -10,13 +10,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tideover.errors import ConfigurationError
+from tideover.store.location import is_directory_location
 
 
 @contextlib.contextmanager
 def lock_job(store_location: str, job_name: str) -> Iterator[None]:
     """Hold the job's lock. The kernel releases it if the process dies."""
-    if "://" not in store_location:
-        store_location = os.path.realpath(store_location)
+    if is_directory_location(store_location):
+        store_location = os.path.realpath(os.path.expanduser(store_location))
     key = hashlib.sha256(os.fsencode(f"{store_location.rstrip('/')}/{job_name}")).hexdigest()
     path = _create_runtime_directory() / f"{key[:32]}.lock"
     while True:

@@ -11,12 +11,14 @@ from tideover.node.admin.client import is_job_running
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.registration import check_prefix, describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
+from tideover.node.startup.runs import is_run_id_used
 from tideover.protocol.history import NodeKilled
-from tideover.protocol.records import Outcome, Record
+from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.rank.compiled.settings import get_shared_job_directory
 from tideover.store.base import Store
-from tideover.store.commit_log import CommitLog
+from tideover.store.commit_log import JOB_KEY, LOG_PREFIX, CommitLog
 from tideover.store.event_log import iterate_events
+from tideover.store.heartbeats import STATUS_KEY
 from tideover.store.location import open_store
 
 
@@ -52,10 +54,12 @@ def discard_idle_job(settings: NodeSettings) -> None:
     """Apply an agent's `--fresh`. A job that other agents run, or are starting, is kept."""
     proposed = describe_job(settings)
     store = open_store(settings.store_location, settings.job_name, settings.token, create=True)
-    tail = CommitLog(store).read_tail()
-    if tail is None or is_job_running(store, settings.token, settings.parameters):
+    log = CommitLog(store)
+    job, tail = log.read_job(), log.read_tail()
+    if job is None or tail is None or is_job_running(store, settings.token, settings.parameters):
         return
     proposed = add_origin(proposed, settings, store, is_fresh=True)
+    _check_not_replacement(settings, store, job, tail)
     if not tail.commits and not tail.outcome:
         with contextlib.suppress(ConfigurationError):
             if register_job(store, proposed).origin == proposed.origin:
@@ -63,8 +67,29 @@ def discard_idle_job(settings: NodeSettings) -> None:
     discard_job(store)
 
 
+def _check_not_replacement(
+    settings: NodeSettings, store: Store, job: JobDescription, tail: Record
+) -> None:
+    """An autoscaler or a requeue repeats the first agent's command line, `--fresh` included."""
+    if tail.newest_commit is None:
+        return
+    if tail.outcome is None or tail.outcome.state == "stopped":
+        reason = f"can be resumed from step {tail.newest_commit.step}"
+    elif settings.run_id is not None and is_run_id_used(store, job.job_id, settings.run_id):
+        reason = f"has {tail.outcome.state}, and the run id {settings.run_id!r} is not new"
+    else:
+        return
+    raise ConfigurationError(
+        f"--fresh is refused, since the job {settings.job_name!r} {reason}; nothing was changed. "
+        "Omit --fresh to keep the job, or discard it with `tideover clean --delete-job`."
+    )
+
+
 def discard_job(store: Store) -> None:
-    """Delete a job. Its log goes last, so that an interrupted deletion can be repeated."""
+    """Delete a job. An interrupted deletion can be repeated.
+
+    Record 0 outlives every object but the other records, which mean nothing without it.
+    """
     check_prefix(store)
     store.check_access()
     job = CommitLog(store).read_job()
@@ -74,8 +99,10 @@ def discard_job(store: Store) -> None:
         path = get_shared_job_directory(job.shared_directory, job.job_id)
         shutil.rmtree(path, ignore_errors=True)
     for directory in store.list_directories(""):
-        if directory != "log":
+        if f"{directory}/" != LOG_PREFIX:
             store.delete_prefix(directory)
+    store.delete(STATUS_KEY)
+    store.delete(JOB_KEY)
     store.delete_prefix("")
 
 

@@ -1,6 +1,7 @@
 """Store-level checkpoints: one object per piece, and per bundle an index that is written last."""
 
 import contextlib
+import re
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 import msgspec
@@ -16,6 +17,10 @@ from tideover.store.digests import (
     count_parts,
     get_part,
 )
+
+# Other names can appear in a directory store, such as `.nfs0001` for a replaced file that is open.
+_CHECKPOINT_ID = re.compile(r"[0-9]+-[0-9]+-[0-9]+")
+_INDEX_KEY = re.compile(r".*/index/([0-9]+)\.json")
 
 Pace = Callable[[int], None]
 """Called with a byte count before the bytes move. May sleep, or raise to cancel."""
@@ -134,11 +139,15 @@ class CheckpointStore:
     def list_bundles(self, checkpoint_id: str) -> list[BundleKey]:
         """Return the completely uploaded bundles of a checkpoint."""
         keys = self._store.list_keys(f"{self._prefix}/{checkpoint_id}/index")
-        return [(checkpoint_id, int(key.rpartition("/")[2].partition(".")[0])) for key in keys]
+        return [
+            (checkpoint_id, int(match[1])) for match in map(_INDEX_KEY.fullmatch, keys) if match
+        ]
 
     def delete_others(self, kept_ids: Collection[str], epoch: Epoch) -> None:
         """Delete the checkpoints created up to `epoch`, except `kept_ids`."""
-        for checkpoint_id in self._store.list_directories(self._prefix):
+        for checkpoint_id in filter(
+            _CHECKPOINT_ID.fullmatch, self._store.list_directories(self._prefix)
+        ):
             if checkpoint_id not in kept_ids and parse_epoch(checkpoint_id) <= epoch:
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}/index")
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}")

@@ -1,12 +1,16 @@
 """The commit log: numbered, immutable JSON records, each written with create-if-absent."""
 
+import re
+
 import msgspec
 
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.store.base import Store
 
+JOB_KEY = "job.json"
 LOG_PREFIX = "log/"
+RECORD_KEY_PATTERN = re.compile(rf"{LOG_PREFIX}[0-9a-f]{{32}}/[0-9]{{10}}\.json")
 
 _decoder = msgspec.json.Decoder(Record)
 
@@ -87,7 +91,7 @@ class CommitLog:
 
     def _get_key(self, index: int) -> str:
         if index == 0:
-            return "job.json"
+            return JOB_KEY
         if self._job_id is None and self.read(0) is None:
             raise ConfigurationError("the store holds no such job")
         return f"{LOG_PREFIX}{self._job_id}/{index:010d}.json"
@@ -98,7 +102,7 @@ class CommitLog:
             if index == 0:
                 self._check_job(msgspec.json.decode(data, type=_FirstRecord).job)
             record = _decoder.decode(data)
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{key} is not a valid record: {error}") from error
         if record.index != index:
             raise CorruptDataError(f"{key} holds the record with index {record.index}")

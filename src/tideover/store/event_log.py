@@ -149,7 +149,7 @@ def read_segments(store: Store, segments: Sequence[Segment]) -> Iterator[list[An
             for segment, data in zip(window, contents, strict=True):
                 try:
                     yield _decoder.decode_lines(data)
-                except msgspec.DecodeError as error:
+                except (msgspec.DecodeError, UnicodeDecodeError) as error:
                     message = f"{segment.key} is not a valid event log segment: {error}"
                     raise CorruptDataError(message) from error
 

@@ -1,5 +1,6 @@
 """Opens the store that a `--store` value names."""
 
+import os
 import re
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -25,7 +26,7 @@ def open_store(
     validate_job_name(job_name)
     if not location.strip() or "\0" in location:
         raise _create_error(location, _EXPECTED_FORMS)
-    if re.match(r"(?i)[a-z][a-z0-9+.-]*://|(s3|https?):", location):
+    if not is_directory_location(location):
         scheme = location.partition(":")[0].lower()
         if scheme == "s3":
             return _open_bucket(location, job_name)
@@ -36,6 +37,19 @@ def open_store(
     if create:
         store.create_root()
     return store
+
+
+def is_directory_location(location: str) -> bool:
+    """Return whether a `--store` value names a directory."""
+    is_url = re.match(r"(?i)[a-z][a-z0-9+.-]*://|(s3|https?):", location)
+    return bool(location.strip()) and not is_url
+
+
+def resolve_location(location: str) -> str:
+    """Make a directory's path absolute, so that a change of directory does not move the store."""
+    if is_directory_location(location):
+        return os.path.abspath(os.path.expanduser(location))
+    return location
 
 
 def _open_bucket(location: str, job_name: str) -> Store:

@@ -8,6 +8,7 @@ lists only the last few. TIME is that of the first record, in milliseconds. RANK
 import heapq
 import itertools
 import math
+import re
 import secrets
 import threading
 import time
@@ -23,6 +24,7 @@ MAX_BUFFERED_BYTES = 64 << 20
 MAX_CLOCK_SKEW_SECONDS = 60.0
 READER_THREAD_COUNT = 16
 _RECORD_OVERHEAD_BYTES = 32
+_BATCH_NAME = re.compile(r"[0-9]+-(?:all|([0-9]+)_([0-9]+))-[0-9a-f]+")
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -138,7 +140,7 @@ class RankLogReader:
         now = time.time()
         keys = {key.rpartition("/")[2]: key for key in self._list_keys(now)}
         self._read_names.intersection_update(keys)
-        names = sorted(filter(self._has_selected_rank, keys.keys() - self._read_names))
+        names = sorted(filter(self._is_selected_batch, keys.keys() - self._read_names))
         with ThreadPoolExecutor(READER_THREAD_COUNT) as executor:
             for start in range(0, len(names), 2 * READER_THREAD_COUNT):
                 window = names[start : start + 2 * READER_THREAD_COUNT]
@@ -162,8 +164,10 @@ class RankLogReader:
             minutes = list(range(first_minute, _get_minute(now + MAX_CLOCK_SKEW_SECONDS) + 1))
         return [key for item in minutes for key in self._store.list_keys(f"{self._prefix}/{item}")]
 
-    def _has_selected_rank(self, name: str) -> bool:
-        low, _, high = name.split("-")[1].partition("_")
+    def _is_selected_batch(self, name: str) -> bool:
+        if (match := _BATCH_NAME.fullmatch(name)) is None:
+            return False
+        low, high = match.groups()
         return not (self._ranks and high) or any(
             int(low) <= rank <= int(high) for rank in self._ranks
         )
@@ -171,7 +175,7 @@ class RankLogReader:
     def _push_records(self, key: str, data: bytes | None) -> None:
         try:
             records = _decoder.decode(data) if data is not None else []
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{key} is not a valid log batch: {error}") from error
         latest_time = 0.0
         for record in records:

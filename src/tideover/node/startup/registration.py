@@ -15,7 +15,7 @@ from tideover.node.startup.rank_environment import NATIVE_LEVEL, list_supported_
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.rank.compiled.settings import EXECUTABLE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
-from tideover.store.commit_log import CommitLog
+from tideover.store.commit_log import RECORD_KEY_PATTERN, CommitLog
 
 
 def describe_job(settings: NodeSettings) -> JobDescription:
@@ -124,7 +124,8 @@ def check_prefix(store: Store) -> None:
     log = CommitLog(store)
     if log.read_job():
         return
-    keys = store.list_keys("")
+    # An interrupted deletion of an earlier job can leave some of its records.
+    keys = [key for key in store.list_keys("") if not RECORD_KEY_PATTERN.fullmatch(key)]
     # Record 0 is a job's first object, so a concurrent start is visible on the second read.
     if keys and not log.read_job():
         raise ConfigurationError(
