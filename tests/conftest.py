@@ -1,10 +1,20 @@
-"""Settings that shorten the whole suite. See journal/suite-time.md."""
+"""The `job` fixture, and settings that shorten the whole suite. See journal/suite-time.md."""
 
 import compileall
+import contextlib
+import gc
 import os
 from pathlib import Path
 
+import pytest
+
 import tideover
+from tests.end_to_end.harness import RANK_VARIABLES, JobDriver
+
+
+def pytest_xdist_auto_num_workers():
+    """By default pytest-xdist also counts the cores that this process may not use."""
+    return len(os.sched_getaffinity(0))
 
 
 def pytest_configure(config):
@@ -13,3 +23,24 @@ def pytest_configure(config):
     # Where PYTHONDONTWRITEBYTECODE is set, every command would compile the package again.
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(Path(tideover.__file__).parent, quiet=1)
+
+
+def pytest_collection_finish():
+    """Each full garbage collection would otherwise traverse every library that a test imports."""
+    gc.freeze()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def set_rank_variables():
+    """With a rank's variables, a command starts neither a second interpreter nor BLAS threads.
+
+    test_rank_environment.py and test_packaging.py run the commands without them.
+    """
+    os.environ.update(RANK_VARIABLES)
+
+
+@pytest.fixture
+def job(tmp_path):
+    with contextlib.closing(JobDriver(tmp_path)) as driver:
+        yield driver
+    driver.print_errors()

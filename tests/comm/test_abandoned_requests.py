@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.comm.test_endpoint import (
+from tests.comm.scripted_ranks import (
     attach,
     both_transports,
     connect,

@@ -12,7 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files
+from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
 from tideover.protocol.records import FORMAT_VERSION
 
 MODEL = Path(__file__).with_name("model.py")
@@ -34,7 +34,7 @@ runpy.run_path(sys.argv[0], run_name="__main__")["log"].close()
 def run_reference(directory, seed, step_count):
     """Run the model under mpiexec, seeded as the job with the id `seed`. Return its files."""
     directory.mkdir()
-    launcher = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANK_COUNT)]
+    launcher = [MPIEXEC, "-n", str(RANK_COUNT)]
     subprocess.run(
         [*launcher, sys.executable, "-c", _SEEDED_PROGRAM, seed, MODEL, str(step_count)],
         cwd=directory,

@@ -6,7 +6,6 @@ import sys
 import pytest
 
 from tests.compiled import builds
-from tests.end_to_end.test_operations import run_command
 from tideover import client
 
 
@@ -62,7 +61,7 @@ def test_finished_job_can_be_cleaned(job):
     assert job.start("--nodes", 1, "--spares", 0, "--exec", sys.executable, "model.py").wait() == 0
     assert job.store.list_keys("chunks")
 
-    run_command(job, "clean")
+    job.run_command("clean")
 
     assert not job.store.list_keys("chunks")
     assert job.store.get("output/history") == bytes(range(256)) * 8192
@@ -89,6 +88,6 @@ def test_shared_directory_of_a_discarded_job_is_removed_and_not_reused(job):
     (second_path,) = shared_directory.glob("tideover-*/*/stale")
     assert second_path != first_path
 
-    run_command(job, "clean", "--delete-job")
+    job.run_command("clean", "--delete-job")
 
     assert list(shared_directory.iterdir()) == [shared_directory / "other"]

@@ -5,13 +5,11 @@ import os
 import signal
 import sys
 
-import psutil
 import pytest
 
 from tests.compiled import builds
 from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files, wait_until
-from tests.end_to_end.test_operations import run_command
+from tests.end_to_end.harness import is_running, read_files, wait_until
 from tideover.errors import ConfigurationError
 from tideover.protocol import history
 from tideover.stored.reader import StoredJob
@@ -92,7 +90,7 @@ def test_reclaim_sudden_loss_total_loss_and_squeeze(job, model, has_client):
     gated.open_gate(job)
 
     assert job.finish()["skipped_fault_count"] == 0
-    assert "P5 not applicable" in job.commands[-1].stdout
+    assert "P5 not applicable" in job.run_command("check")
     assert min(entry.step for entry in job.read_events(history.Loaded)[load_count:]) >= stored_step
     assert_reference_result(job, model, 4, restart_interval)
 
@@ -110,11 +108,11 @@ def test_operations_and_a_crash_on_separate_agents(job):
 
     os.kill(read_steps(job, 1)[-1][0], signal.SIGSEGV)
     wait_until(lambda: len({pid for pid, _ in read_steps(job, 0)}) == 2, "the relaunch")
-    assert "is in the store" in run_command(job, "checkpoint")
-    run_command(job, "drain", gated.find_node(status, 0).id)
-    assert "the job has stopped" in run_command(job, "stop")
+    assert "is in the store" in job.run_command("checkpoint")
+    job.run_command("drain", gated.find_node(status, 0).id)
+    assert "the job has stopped" in job.run_command("stop")
     assert [agent.wait() for agent in agents] == [75] * 3
-    assert "step 1: " in run_command(job, "logs")
+    assert "step 1: " in job.run_command("logs")
     with pytest.raises(ConfigurationError, match="ran with --exec"):
         StoredJob(str(job.store_path), "job", None)
     assert any("rank 1 failed after step" in agent.stderr for agent in agents)
@@ -126,13 +124,6 @@ def test_operations_and_a_crash_on_separate_agents(job):
     job.start(*arguments)
     job.finish()
     assert_reference_result(job, model, 2, 1000)
-
-
-def is_running(pid):
-    try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 @builds.needs_conda_mpich

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files
+from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
 from tests.stencil.oracle import compute_expected_result
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -14,6 +14,7 @@ STENCIL_ARGUMENTS = ["--block-size", "5", "--output-interval", "7", "--land"]
 GATED_STENCIL = [PROGRAMS / "gated_stencil.py", *STENCIL_ARGUMENTS]
 VARIED_MODEL = PROGRAMS / "varied_model.py"
 FREQUENT_CHECKPOINTS = ["--checkpoint-interval", "0.3s"]
+RARE_CHECKPOINTS = ["--checkpoint-interval", "5m", "--store-interval", "1h"]
 # A test's losses reset their connections. A node that is merely starved must not count as lost.
 LONG_FAILURE_TIMEOUT = ["--failure-timeout", "30s"]
 
@@ -102,8 +103,7 @@ def run_unprotected(job, rank_count, *program):
     """Run as many steps as the job did, under mpiexec or python. Return the files and lines."""
     directory = job.directory / "reference"
     directory.mkdir()
-    launcher = [Path(sys.executable).with_name("mpiexec"), "-n", str(rank_count)]
-    launcher += ["-outfile-pattern", "stdout-%r"]
+    launcher = [MPIEXEC, "-n", str(rank_count), "-outfile-pattern", "stdout-%r"]
     with (directory / "stdout").open("wb") as stdout:
         subprocess.run(
             [*(launcher if rank_count > 1 else []), sys.executable, *program],

@@ -9,8 +9,11 @@ import time
 from pathlib import Path
 
 import psutil
+from typer.testing import CliRunner
 
+from tideover.cli.main import app
 from tideover.node.admin.client import query_status
+from tideover.protocol import history
 from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 
@@ -19,6 +22,14 @@ JOB_NAME = "job"
 # Only bounds a failing test. No assertion depends on how fast the job is.
 TIMEOUT_SECONDS = 200
 STENCIL = ["-m", "tideover.examples.stencil"]
+MPIEXEC = Path(sys.executable).with_name("mpiexec")
+RANK_VARIABLES = {
+    "MKL_NUM_THREADS": "1",
+    "NUMBA_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "PYTHONHASHSEED": "0",
+}
 
 
 def wait_until(predicate, description):
@@ -36,6 +47,13 @@ def read_files(directory):
     """Return the contents of all files below `directory`, by relative path."""
     paths = (path for path in Path(directory).rglob("*") if path.is_file())
     return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+
+
+def is_running(pid):
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
 
 
 class Command:
@@ -101,13 +119,30 @@ class JobDriver:
     def store(self):
         return open_store(str(self.store_path), JOB_NAME, create=True)
 
-    def start_command(self, name, *arguments, **variables):
-        """Start `tideover NAME` on this job."""
-        arguments = [name, "--store", self.store_path, "--job", JOB_NAME, *arguments]
-        environment = {**self.environment, **variables}
-        command = Command(self.directory, f"{name}-{len(self.commands)}", arguments, environment)
+    def start_tideover(self, *arguments, **variables):
+        """Start `tideover` with exactly these arguments."""
+        name = f"{arguments[0]}-{len(self.commands)}"
+        command = Command(self.directory, name, arguments, {**self.environment, **variables})
         self.commands.append(command)
         return command
+
+    def start_command(self, name, *arguments, **variables):
+        """Start `tideover NAME` on this job."""
+        job_options = ["--store", self.store_path, "--job", JOB_NAME]
+        return self.start_tideover(name, *job_options, *arguments, **variables)
+
+    def run_command(self, name, *arguments, **variables):
+        """Assert that `tideover NAME` succeeds on this job. Return its standard output."""
+        command = self.start_command(name, *arguments, **variables)
+        assert command.wait() == 0, command.stdout + command.stderr
+        return command.stdout
+
+    def serve_store(self, *options):
+        """Start `tideover store serve` on loopback. Return its URL."""
+        address = ["--listen", "127.0.0.1:0"]
+        server = self.start_tideover("store", "serve", self.store_path, *address, *options)
+        wait_until(lambda: server.stdout.endswith("\n"), "the server's URL")
+        return server.stdout.strip()
 
     def start(self, *arguments):
         """Start `tideover run`."""
@@ -133,6 +168,9 @@ class JobDriver:
     def read_events(self, entry_type=object):
         return [entry for entry in read_events(self.store) if isinstance(entry, entry_type)]
 
+    def list_takeover_methods(self):
+        return [entry.method for entry in self.read_events(history.TakeoverFinished)]
+
     def find_file_server(self):
         """Return the process that `--store-bandwidth` starts."""
         children = psutil.Process(self.launcher.process.pid).children()
@@ -142,9 +180,11 @@ class JobDriver:
         return json.loads(self.summary_path.read_text())
 
     def check_history(self):
-        """Assert that `tideover check` finds no violation."""
-        check = self.start_command("check")
-        assert check.wait() == 0, check.stdout + check.stderr
+        """Assert that `tideover check` finds no violation. In this process it needs no imports."""
+        arguments = ["check", "--store", str(self.store_path), "--job", JOB_NAME]
+        result = CliRunner().invoke(app, arguments, env=self.environment, catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+        assert "Verdict: " in result.output
 
     def finish(self):
         """Assert that the launcher finishes the job and keeps the promises. Return the summary."""
@@ -155,3 +195,8 @@ class JobDriver:
     def close(self):
         for command in self.commands:
             command.kill()
+
+    def print_errors(self):
+        """Print each command's standard error, which pytest shows if the test has failed."""
+        for command in self.commands:
+            print(command.process.args, command.stderr, sep="\n")

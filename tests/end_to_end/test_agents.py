@@ -3,7 +3,6 @@
 import pytest
 
 from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import Command, wait_until
 from tideover.analysis.event_index import EventIndex
 from tideover.analysis.report.nodes import list_nodes
 
@@ -15,17 +14,9 @@ ARGUMENTS = [
 ]
 
 
-def serve_store(job, *options):
-    arguments = ["store", "serve", job.store_path, "--listen", "127.0.0.1:0", *options]
-    server = Command(job.directory, "server", arguments, job.environment)
-    job.commands.append(server)
-    wait_until(lambda: server.stdout.endswith("\n"), "the server's URL")
-    return server.stdout.strip()
-
-
 @pytest.mark.parametrize("store_kind", ["directory", "server"])
 def test_agents_survive_a_reclaim_and_a_loss(job, store_kind):
-    options = ["--store", serve_store(job)] if store_kind == "server" else []
+    options = ["--store", job.serve_store()] if store_kind == "server" else []
     agents = [job.start_agent(*options, *ARGUMENTS) for _ in range(3)]
 
     def find_agent(node):

@@ -1,4 +1,4 @@
-"""The commands as a user runs them: short jobs, status, refusals, Ctrl-C and the demo."""
+"""The commands as a user runs them: short jobs, status, refusals and Ctrl-C."""
 
 import contextlib
 import gzip
@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import STENCIL, Command, read_files, wait_until
+from tests.end_to_end.harness import STENCIL, is_running, read_files, wait_until
 from tests.stencil.oracle import compute_expected_result
 
 
@@ -86,6 +86,7 @@ def test_status_and_refusals_do_not_disturb_a_running_job(job):
     report = job.start_command("status", "--json")
     assert report.wait() == 0
     assert json.loads(report.stdout)["state"] == "finished"
+    assert "Verdict: all promises kept" in job.run_command("check")
 
 
 def assert_no_temporary_file(job):
@@ -109,14 +110,9 @@ def interrupt_and_assert_clean_exit(job, interrupt):
     interrupt()
     assert job.launcher.wait() == 130
 
-    def is_alive(process):
-        try:
-            return process.status() != psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
-            return False
-
     # Shared memory has no name, so it ends with the processes.
-    wait_until(lambda: not any(map(is_alive, processes)), "the end of every process")
+    pids = [process.pid for process in processes]
+    wait_until(lambda: not any(map(is_running, pids)), "the end of every process")
     # Concurrent --exec jobs have node directories there.
     assert all(path.match("tideover-node*") for path in Path("/dev/shm").glob("*tideover*"))
     assert_no_temporary_file(job)
@@ -157,12 +153,3 @@ def test_second_ctrl_c_stops_a_job_that_cannot_save(job):
     gated.open_gate(job)
     job.finish()
     gated.assert_stencil_result(job, 2, is_resumed=True)
-
-
-def test_demo(job):
-    demo = Command(job.directory, "demo", ["demo"], job.environment)
-    job.commands.append(demo)
-    assert demo.wait() == 0
-    for text in ("Reclaim:", "Sudden loss:", "bit-identical"):
-        assert text in demo.stdout
-    assert_no_temporary_file(job)

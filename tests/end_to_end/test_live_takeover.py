@@ -29,10 +29,6 @@ def finish_and_compare(job, variant=""):
     return gated.finish_and_compare(job, RANK_COUNT, MODEL, variant)
 
 
-def list_methods(job):
-    return [entry.method for entry in job.read_events(history.TakeoverFinished)]
-
-
 def start_blocked_takeover(job, status):
     """Return the source and the target once a shadow is inside a step."""
     source = gated.find_node(status, 0)
@@ -49,7 +45,7 @@ def test_each_group_moves_live_in_turn(job):
         status = gated.reclaim(job, gated.find_node(status, rank))
 
     summary = finish_and_compare(job)
-    assert list_methods(job) == ["live"] * 3
+    assert job.list_takeover_methods() == ["live"] * 3
     assert not job.read_events(history.Loaded)
     assert summary["rollback_count"] == summary["relaunch_count"] == 0
 
@@ -61,7 +57,7 @@ def test_a_shadow_repeats_no_write(job, variant):
         gated.reclaim(job, gated.find_node(status, 1))
 
     finish_and_compare(job, variant)
-    assert list_methods(job) == ["live"] * (variant != "buffered")
+    assert job.list_takeover_methods() == ["live"] * (variant != "buffered")
     if variant != "output":
         steps = (job.directory / "trace").read_text().split()
         assert steps == [str(step) for step in range(1, gated.read_step_count(job))]
@@ -97,7 +93,7 @@ def test_a_shadow_that_falls_behind_is_replaced_by_a_copy(job):
     (job.directory / "block-shadows").unlink()
 
     summary = finish_and_compare(job)
-    assert list_methods(job) == ["copy"]
+    assert job.list_takeover_methods() == ["copy"]
     assert summary["rollback_count"] == summary["relaunch_count"] == 0
 
 

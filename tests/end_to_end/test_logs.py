@@ -6,7 +6,6 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files, wait_until
-from tests.end_to_end.test_operations import RARE_CHECKPOINTS, run_command
 
 PROGRAM = gated.PROGRAMS / "printing_model.py"
 
@@ -52,10 +51,10 @@ def test_local_cluster_has_logs_and_metrics_through_a_rollback_and_is_cleaned(jo
     exporter.process.terminate()
     assert exporter.wait() == 0
     files = read_files(job.output_path)
-    assert "job/chunks/" in run_command(job, "clean")
+    assert "job/chunks/" in job.run_command("clean")
     assert read_files(job.output_path) == files
     job.check_history()
-    text = run_command(job, "logs")
+    text = job.run_command("logs")
     for rank in range(2):
         assert select_lines(text, f"[rank {rank}] ") == list_expected_lines(job)
         assert select_lines(text, f"[rank {rank} stderr] ")[-1] == "no line end"
@@ -63,11 +62,12 @@ def test_local_cluster_has_logs_and_metrics_through_a_rollback_and_is_cleaned(jo
 
 def test_lines_of_a_lost_agent_stay_in_the_store(job):
     # A rehearsal of a live takeover would be a further checkpoint.
-    arguments = ["--takeover", "copy", *gated.LONG_FAILURE_TIMEOUT, *RARE_CHECKPOINTS, PROGRAM]
+    arguments = ["--takeover", "copy", *gated.LONG_FAILURE_TIMEOUT, *gated.RARE_CHECKPOINTS]
+    arguments.append(PROGRAM)
     agents = [job.start_agent(*arguments) for _ in range(3)]
     lost = gated.find_node(gated.wait_for_progress(job, is_committed=False), 1)
-    step = int(run_command(job, "checkpoint").split()[4])
-    wait_until(lambda: f"[rank 1] step {step}\n" in run_command(job, "logs"), "the saved lines")
+    step = int(job.run_command("checkpoint").split()[4])
+    wait_until(lambda: f"[rank 1] step {step}\n" in job.run_command("logs"), "the saved lines")
     refused = job.start_command("clean", "--delete-job")
     assert refused.wait() == 1
     assert "is running" in refused.stderr
@@ -79,6 +79,6 @@ def test_lines_of_a_lost_agent_stay_in_the_store(job):
 
     assert sorted(agent.wait() for agent in agents) == [-9, 0, 0]
     assert f"warning {step}" in lost_agent.stderr
-    text = run_command(job, "logs", "--rank", 1)
+    text = job.run_command("logs", "--rank", 1)
     assert select_lines(text, "[rank 1] ") == list_expected_lines(job)
     assert f"[tideover] rolled back to step {step}\n" in text

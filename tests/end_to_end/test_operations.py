@@ -5,27 +5,19 @@ import json
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import wait_until
 
-RARE_CHECKPOINTS = ["--checkpoint-interval", "5m", "--store-interval", "1h"]
-
-
-def run_command(job, *arguments, **variables):
-    command = job.start_command(*arguments, **variables)
-    assert command.wait() == 0, command.stderr
-    return command.stdout
-
 
 def test_local_cluster_is_saved_drained_stopped_and_resumed(job):
-    arguments = [2, 1, "--spares", 0, *RARE_CHECKPOINTS, *gated.GATED_STENCIL]
+    arguments = [2, 1, "--spares", 0, *gated.RARE_CHECKPOINTS, *gated.GATED_STENCIL]
     gated.start_gated(job, *arguments)
     before = gated.wait_for_progress(job, is_committed=False, spare_count=0)
     watch = job.start_command("status", "--watch", "--json")
 
-    assert "is in the store" in run_command(job, "checkpoint")
+    assert "is in the store" in job.run_command("checkpoint")
     assert job.wait_for_status(bool).store_step >= before.step
     coordinator = next(node for node in before.nodes if node.is_coordinator)
-    assert run_command(job, "drain", coordinator.id) == f"{coordinator.id} has left the job\n"
+    assert job.run_command("drain", coordinator.id) == f"{coordinator.id} has left the job\n"
     wait_until(lambda: watch.stdout, "the first status")
-    assert "the job has stopped" in run_command(job, "stop")
+    assert "the job has stopped" in job.run_command("stop")
 
     assert job.launcher.wait() == 130
     assert job.read_summary()["takeover_count"] == 1

@@ -1,4 +1,4 @@
-"""The package installs outside the checkout, and its demo runs there."""
+"""The package installs outside the checkout with all of its files, and its demo runs there."""
 
 import os
 import subprocess
@@ -7,34 +7,55 @@ from pathlib import Path
 
 import pytest
 
+from tests.end_to_end.harness import RANK_VARIABLES, read_files
+
 pytestmark = pytest.mark.packaging
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# Without bytecode, each process of the demo would compile its libraries again.
+UNSET_VARIABLES = {"PYTHONDONTWRITEBYTECODE", "PYTHONPATH", *RANK_VARIABLES}
 
 
-def run_command(directory, *arguments):
-    environment = {key: value for key, value in os.environ.items() if key != "PYTHONPATH"}
+def run_command(directory, *arguments, **variables):
+    environment = {key: value for key, value in os.environ.items() if key not in UNSET_VARIABLES}
     result = subprocess.run(
-        arguments, cwd=directory, env=environment, capture_output=True, text=True, check=False
+        arguments, cwd=directory, env=environment | variables, capture_output=True, text=True
     )
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
 
 
-def install_and_run_demo(directory, requirement):
+def install_package(directory, requirement):
+    """Return the `tideover` command of a new environment, and the names of the package's files."""
     python = directory / "environment" / "bin" / "python"
     run_command(directory, "uv", "venv", "--python", sys.executable, "environment")
     run_command(directory, "uv", "pip", "install", "--python", python, requirement)
-    location = run_command(directory, python, "-c", "import tideover; print(tideover.__file__)")
-    assert location.startswith(str(directory))
-    assert "bit-identical" in run_command(directory, python.with_name("tideover"), "demo")
+    (package_path,) = directory.glob("environment/lib/*/site-packages/tideover")
+    return python.with_name("tideover"), read_files(package_path).keys()
 
 
-def test_wheel(tmp_path):
+def list_source_files(*git_arguments):
+    return set(run_command(REPOSITORY / "src" / "tideover", "git", *git_arguments).splitlines())
+
+
+def test_demo_runs_from_a_wheel(tmp_path):
     run_command(tmp_path, "uv", "build", "--wheel", "--out-dir", tmp_path / "dist", REPOSITORY)
-    (wheel,) = tmp_path.glob("dist/*.whl")
-    install_and_run_demo(tmp_path, wheel)
+    (wheel_path,) = tmp_path.glob("dist/*.whl")
+    command, names = install_package(tmp_path, wheel_path)
+    assert names >= list_source_files("ls-files") - list_source_files("ls-files", "--deleted")
+    temporary_directory = tmp_path / "tmp"
+    temporary_directory.mkdir()
+
+    output = run_command(tmp_path, command, "demo", TMPDIR=str(temporary_directory))
+
+    for text in ("Reclaim:", "Sudden loss:", "bit-identical"):
+        assert text in output
+    lock_directory = temporary_directory / f"tideover-{os.geteuid()}"
+    assert set(temporary_directory.rglob("*")) <= {lock_directory}
 
 
-def test_git_url(tmp_path):
-    install_and_run_demo(tmp_path, f"git+{REPOSITORY.as_uri()}")
+def test_git_url_installs_every_committed_file(tmp_path):
+    command, names = install_package(tmp_path, f"git+{REPOSITORY.as_uri()}")
+
+    assert names == list_source_files("ls-tree", "-r", "--name-only", "HEAD")
+    assert run_command(tmp_path, command, "--version").startswith("tideover ")

@@ -14,7 +14,6 @@ from tests.compatibility.stored_job import (
 )
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import JOB_NAME, read_files, wait_until
-from tests.end_to_end.test_agents import serve_store
 from tideover import load_checkpoint
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store
@@ -34,7 +33,7 @@ def source_path(job):
 def test_twice_extended_run_equals_an_uninterrupted_run(job, source_path):
     seed, source_files = read_job_id(job, "source"), read_files(source_path)
     # Agents share the import through the file server.
-    options = ["--store", serve_store(job), "--job", "middle", "--restart-from", "source"]
+    options = ["--store", job.serve_store(), "--job", "middle", "--restart-from", "source"]
     agents = [job.start_agent(*options, *LAYOUT, MODEL, 9) for _ in range(2)]
     assert [agent.wait() for agent in agents] == [0, 0]
     assert read_files(source_path) == source_files
@@ -86,7 +85,7 @@ def test_file_edited_before_the_first_own_checkpoint_is_never_mixed_in(job, sour
 
 def test_agent_leaves_on_a_notice_during_the_import(job, source_path):
     options = ["--nodes", 1, "--ranks-per-node", 4, "--restart-from", "source", MODEL, 8]
-    server = serve_store(job, "--bandwidth", "2kB/s")  # The import would take minutes.
+    server = job.serve_store("--bandwidth", "2kB/s")  # The import would take minutes.
     agent = job.start_agent("--store", server, *options)
     wait_until(lambda: "importing step" in agent.stderr, "the import")
     agent.process.terminate()

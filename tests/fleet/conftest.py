@@ -3,7 +3,6 @@ import threading
 import pytest
 
 from examples.mock_metadata import MetadataServer
-from tests.end_to_end.conftest import job  # noqa: F401
 
 
 @pytest.fixture

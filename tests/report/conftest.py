@@ -5,8 +5,6 @@ import shutil
 import pytest
 from playwright.sync_api import sync_playwright
 
-from tests.end_to_end.conftest import job as job
-
 CHROMIUM_ARGUMENTS = [
     "--disable-gpu",
     "--disable-quic",

@@ -1,11 +1,8 @@
-"""The command's files and errors, and the templates in the wheel."""
-
-import zipfile
+"""The command's files and errors."""
 
 import pytest
 
 from tests.end_to_end.harness import JOB_NAME
-from tests.end_to_end.test_packaging import REPOSITORY, run_command
 from tests.report.histories import write_job
 from tideover.cli.report import report
 from tideover.errors import TideoverError
@@ -51,12 +48,3 @@ def test_unknown_job_writes_nothing(write_report, tmp_path):
     with pytest.raises(TideoverError, match="other"):
         write_report(job="other")
     assert not list(tmp_path.glob("*.html"))
-
-
-@pytest.mark.packaging
-def test_wheel_has_the_templates(tmp_path):
-    run_command(tmp_path, "uv", "build", "--wheel", "--out-dir", tmp_path, REPOSITORY)
-    (wheel_path,) = tmp_path.glob("*.whl")
-    with zipfile.ZipFile(wheel_path) as wheel:
-        for name in ("page.html", "page.css", "charts.js"):
-            assert f"tideover/analysis/report/templates/{name}" in wheel.namelist()

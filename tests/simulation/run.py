@@ -1,12 +1,16 @@
-"""Runs one scenario and checks its history."""
+"""Runs scenarios and checks their histories."""
 
+import dataclasses
 import math
 
 from tests.simulation.invariants import require
+from tests.simulation.scenarios import Scenario
 from tests.simulation.world import World
 from tideover.analysis.checker.promises import check_history
 from tideover.analysis.summary import summarize
 from tideover.protocol.history import NodeKilled, RecoveryFinished
+
+SEED_COUNT = 6
 
 
 def run_scenario(scenario, trace=None):
@@ -29,6 +33,19 @@ def run_scenario(scenario, trace=None):
     for name in () if world.are_spares_drained else scenario.forbidden_counts:
         require(not getattr(summary, name), f"{name} is {getattr(summary, name)}; expected 0")
     return world
+
+
+def run_seeds(*faults, seed_count=SEED_COUNT, **settings):
+    scenario = Scenario(faults=faults, **settings)
+    return [run_scenario(dataclasses.replace(scenario, seed=seed)) for seed in range(seed_count)]
+
+
+def select_entries(world, entry_type):
+    return [entry for entry in world.entries if isinstance(entry, entry_type)]
+
+
+def list_counts(worlds, name):
+    return [getattr(summarize(world.entries, "finished"), name) for world in worlds]
 
 
 def list_entries_of_separate_machines(world):

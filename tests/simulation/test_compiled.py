@@ -3,8 +3,8 @@
 import pytest
 
 from tests.simulation.faults import FaultInjector
+from tests.simulation.run import list_counts, run_seeds, select_entries
 from tests.simulation.scenarios import Fault
-from tests.simulation.test_scenarios import list_counts, run_seeds, select_entries
 from tideover.protocol import events, history
 from tideover.protocol.messages import LinkFailure
 

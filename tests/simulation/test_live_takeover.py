@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.simulation.run import list_counts, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault
-from tests.simulation.test_scenarios import list_counts, run_seeds, select_entries
 from tideover.protocol import history
 
 LIVE = {"takeover_method": "live"}

@@ -3,9 +3,8 @@
 import pytest
 
 from tests.simulation.invariants import Invariants
-from tests.simulation.run import run_scenario
+from tests.simulation.run import SEED_COUNT, list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, generate_scenario
-from tests.simulation.test_scenarios import SEED_COUNT, list_counts, run_seeds, select_entries
 from tests.simulation.world import World
 from tideover.protocol import history
 

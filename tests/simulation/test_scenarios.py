@@ -4,30 +4,14 @@ A race depends on timing, so each scenario runs with several seeds. `node-0` to 
 ranks at first, and `node-3` is the spare.
 """
 
-import dataclasses
 import pickle
 
 import pytest
 
-from tests.simulation.run import run_scenario
+from tests.simulation.run import SEED_COUNT, list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
 from tideover.analysis.summary import summarize
 from tideover.protocol import events, history, instructions
-
-SEED_COUNT = 6
-
-
-def run_seeds(*faults, seed_count=SEED_COUNT, **settings):
-    scenario = Scenario(faults=faults, **settings)
-    return [run_scenario(dataclasses.replace(scenario, seed=seed)) for seed in range(seed_count)]
-
-
-def select_entries(world, entry_type):
-    return [entry for entry in world.entries if isinstance(entry, entry_type)]
-
-
-def list_counts(worlds, name):
-    return [getattr(summarize(world.entries, "finished"), name) for world in worlds]
 
 
 def test_delegate_without_a_plan_adopts_the_running_ranks():

@@ -4,9 +4,8 @@ import dataclasses
 
 import pytest
 
-from tests.simulation.run import run_scenario
+from tests.simulation.run import run_scenario, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
-from tests.simulation.test_scenarios import select_entries
 from tests.simulation.world import World
 from tideover.protocol import history
 from tideover.protocol.coordinator import transfers

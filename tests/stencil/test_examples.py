@@ -5,13 +5,11 @@ import os
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
+from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS
 from tests.stencil.oracle import compute_expected_digest, compute_expected_result
-
-MPIEXEC = Path(sys.executable).with_name("mpiexec")
 
 
 def run_example(example, rank_count, arguments, output_directory):
@@ -21,7 +19,7 @@ def run_example(example, rank_count, arguments, output_directory):
         env={**os.environ, "TIDEOVER_OUTPUT_DIRECTORY": str(output_directory)},
         capture_output=True,
         text=True,
-        timeout=200,
+        timeout=TIMEOUT_SECONDS,
     )
     assert completed.returncode == 0, completed.stderr
     return completed.stdout.splitlines()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xarray
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS, Command, read_files
+from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
 from tideover.cli.options import JobOptions
 from tideover.cli.verify import create_runner
 from tideover.cluster.verification.record import IgnoredNames
@@ -50,9 +50,8 @@ def run_mpiexec(directory, source, *arguments):
     """Return the output files and the printed text of two ranks."""
     (directory / "output").mkdir(parents=True)
     (directory / "program.py").write_text(source)
-    mpiexec = Path(sys.executable).with_name("mpiexec")
     process = subprocess.run(
-        [mpiexec, "-n", "2", sys.executable, "program.py", *arguments],
+        [MPIEXEC, "-n", "2", sys.executable, "program.py", *arguments],
         cwd=directory,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
@@ -64,8 +63,7 @@ def run_mpiexec(directory, source, *arguments):
 
 
 def run_tideover(job, *arguments, exit_code=0):
-    command = Command(job.directory, str(len(job.commands)), arguments, job.environment)
-    job.commands.append(command)
+    command = job.start_tideover(*arguments)
     assert command.wait() == exit_code, command.stdout + command.stderr
     return command.stdout
 

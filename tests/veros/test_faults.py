@@ -42,10 +42,6 @@ def recover_from_loss(job, node):
     return wait_for_commit(job, status.committed_step)
 
 
-def list_methods(job):
-    return [entry.method for entry in job.read_events(history.TakeoverFinished)]
-
-
 def run_plain_veros(directory, step_count, *program):
     """Run one process without the adapter. Its files are in `directory`."""
     (directory / "peaks").mkdir(parents=True)
@@ -119,7 +115,7 @@ def assert_equivalent_to_plain_veros(job):
 def test_acc_survives_both_takeovers_a_sudden_loss_and_a_total_loss(job):
     first = gated.start_gated(job, 2, 2, *INTERVALS, "--takeover", "live", ACC)
     status = gated.reclaim(job, gated.find_node(wait_for_rehearsal(job), 2))
-    wait_until(lambda: list_methods(job) == ["live"], "the record of the live takeover")
+    wait_until(lambda: job.list_takeover_methods() == ["live"], "the record of the live takeover")
     # Ranks that write no file are not copied during the hold: their shadows computed the state.
     assert not job.read_events(history.Loaded)
     status = recover_from_loss(job, gated.find_node(wait_for_commit(job, status.step), 0))
@@ -131,7 +127,7 @@ def test_acc_survives_both_takeovers_a_sudden_loss_and_a_total_loss(job):
     gated.open_gate(job)
 
     assert job.finish()["relaunch_count"] == 0
-    assert list_methods(job) == ["live", "copy"]
+    assert job.list_takeover_methods() == ["live", "copy"]
     assert "Writing snapshot at 5.00 days" not in job.launcher.stdout
     files, _ = run_references(job, ACC)
     assert read_files(job.output_path) == files
@@ -156,6 +152,6 @@ def test_a_users_setup_continues_from_a_restart_file_and_survives_faults(job):
 
     summary = job.finish()
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
-    assert list_methods(job) == ["live"]
+    assert job.list_takeover_methods() == ["live"]
     assert (read_files(job.output_path), job.launcher.stdout) == run_references(job, *program)
     assert_equivalent_to_plain_veros(job)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xarray
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files
+from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "veros.md"
 EXPECTED_ERRORS = {
@@ -73,7 +73,7 @@ def test_the_documented_code_runs_and_its_job_can_be_extended(job):
 
 def test_the_example_runs_under_mpiexec_and_keeps_an_earlier_runs_files(job):
     example = ["-m", "tideover.examples.acc", "--days", "0.5"]
-    launcher = [Path(sys.executable).with_name("mpiexec"), "-n", "2"]
+    launcher = [MPIEXEC, "-n", "2"]
     run_python(job, *example, launcher=launcher)
     files = read_files(job.directory / "output")
     assert sorted(files) == [
