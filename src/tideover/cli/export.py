@@ -76,8 +76,9 @@ def export_job(
 ) -> None:
     """Write the arrays of a store checkpoint as one NetCDF-4 file per rank."""
     from tideover.job_token import load_token
-    from tideover.stored.export import FileWriter, export_checkpoint, write_npz
+    from tideover.stored.export import FileWriter, export_checkpoint
     from tideover.stored.netcdf import write_netcdf
+    from tideover.stored.npz import write_npz
     from tideover.stored.reader import StoredJob
     from tideover.stored.states import select_ranks
 

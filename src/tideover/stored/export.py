@@ -2,12 +2,9 @@
 
 import contextlib
 import shutil
-import zipfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
-
-import numpy as np
 
 from tideover.errors import ConfigurationError
 from tideover.stored.reader import CheckpointReader
@@ -17,15 +14,6 @@ from tideover.stored.variables import Variable, list_variables
 STAGING_DIRECTORY_NAME = ".incomplete"
 
 FileWriter = Callable[[Path, Sequence[Variable], Mapping[str, Any]], None]
-
-
-def write_npz(path: Path, variables: Sequence[Variable], attributes: Mapping[str, Any]) -> None:
-    """Create the file `path`. `numpy.savez` would mistake a variable named `file` for its own."""
-    coordinates = [(f"tideover_{name}", np.asarray(attributes[name])) for name in ("rank", "step")]
-    with zipfile.ZipFile(path, "x") as archive:
-        for name, array in (*coordinates, *((item.name, item.array) for item in variables)):
-            with archive.open(f"{name}.npy", "w", force_zip64=True) as file:
-                np.lib.format.write_array(file, array, allow_pickle=False)
 
 
 def export_checkpoint(

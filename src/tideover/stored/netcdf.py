@@ -9,7 +9,7 @@ import netCDF4
 import numpy as np
 
 from tideover.rank.state.format import Array
-from tideover.stored.variables import Variable, format_key, limit_name
+from tideover.stored.variables import Variable, format_key, limit_name, list_coordinates
 
 MAX_DIMENSION_COUNT = 32  # HDF5's limit.
 MAX_KEY_LENGTH = 4096
@@ -17,16 +17,13 @@ MAX_KEY_LENGTH = 4096
 
 def write_netcdf(path: Path, variables: Sequence[Variable], attributes: Mapping[str, Any]) -> None:
     """Create the file `path`. `attributes` has at least `rank` and `step`."""
-    coordinates = [
-        Variable(f"tideover_{name}", "", np.asarray(attributes[name])) for name in ("rank", "step")
-    ]
     # The library reads a relative path such as `http://host/file` as a URL.
     with netCDF4.Dataset(path.absolute(), "x") as dataset:
         dataset.set_fill_off()
         dataset.setncatts({**attributes, "coordinates": "tideover_rank tideover_step"})
         dimensions: dict[str, netCDF4.Dimension] = {}
         targets = []
-        for variable in (*coordinates, *variables):
+        for variable in (*list_coordinates(attributes), *variables):
             for part, properties in _convert_variable(variable):
                 array = part.array
                 if array.ndim > MAX_DIMENSION_COUNT:

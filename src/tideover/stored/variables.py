@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -37,6 +37,13 @@ def list_variables(state: Any) -> list[tuple[Any, Variable]]:
         names.add(name)
         variables.append((path[0] if path else None, Variable(name, format_path(path), array)))
     return variables
+
+
+def list_coordinates(attributes: Mapping[str, Any]) -> list[Variable]:
+    """Return the scalars that every file has, from its attributes `rank` and `step`."""
+    return [
+        Variable(f"tideover_{name}", "", np.asarray(attributes[name])) for name in ("rank", "step")
+    ]
 
 
 def format_key(key: Any) -> str:

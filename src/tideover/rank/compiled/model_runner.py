@@ -1,0 +1,224 @@
+"""Runs a rank's model from one step boundary to the next, and launches it when necessary."""
+
+import time
+from collections.abc import Sequence
+
+from tideover.errors import ProgramError
+from tideover.rank import messages
+from tideover.rank.compiled.client_model import ClientModel
+from tideover.rank.compiled.environment import create_model_environment
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.marker_model import MarkerModel
+from tideover.rank.compiled.model_files import ModelFiles
+from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
+from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.start_hints import StartHints
+from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
+from tideover.rank.shared_words import (
+    STEP,
+    STEP_NANOSECONDS,
+    STEP_STRIDE,
+)
+from tideover.rank.standard_output import StepMarker
+
+
+class ExitFailure(Exception):
+    """The model has failed after its last step, when the other ranks may have exited."""
+
+
+class ModelRunner:
+    """The model is at the boundary of `step`, or on its way to the next one.
+
+    Attributes:
+        is_beginning: The model has completed no step, and starts without restart files.
+        is_final: No step follows.
+        is_written: The restart files of `step` exist.
+    """
+
+    def __init__(
+        self,
+        specification: messages.RankSpecification,
+        command: Sequence[str],
+        settings: ModelSettings,
+        link: DriverLink,
+        marker: StepMarker,
+    ) -> None:
+        self.step = 0
+        self.is_beginning, self.is_final, self.is_written = True, False, True
+        self._specification = specification
+        self._command = command
+        self._settings = settings
+        self._link = link
+        self._words = link.words
+        self._marker = marker
+        self._files = ModelFiles(specification, settings, link)
+        self._hints = StartHints(specification, settings, link)
+        self._environment = create_model_environment(specification.is_loopback)
+        self._model: ModelProcess | None = None
+
+    @property
+    def mpi_pid(self) -> int | None:
+        """The model's process, once it has called `MPI_Init`."""
+        return self._model.mpi_pid if self._model else None
+
+    def advance(self) -> None:
+        """Run the model to its next boundary."""
+        step, model = self.step, self._release_or_launch()
+        start_time, is_first = time.monotonic_ns(), not model.has_reached_boundary
+        while (boundary := model.wait_for_boundary()) == (step, False) and self._may_repeat():
+            model.release()
+        if boundary is None:
+            raise self._explain_early_end(model)
+        self._check_step(boundary, is_first)
+        if is_first:
+            self._hints.reach_first_boundary()
+            self._files.check_restart(model)
+        if self._settings.restart_marker:
+            self._files.check_open_files(model, boundary.step)
+        if self.is_beginning and not self._settings.shared_directory:
+            # The first checkpoint then already shows which files grow.
+            self._files.record_history(model, boundary.step)
+        self._marker.end_step(step)
+        self._words[STEP] = self.step = boundary.step
+        self.is_beginning, self.is_final, self.is_written = False, boundary.is_final, False
+        mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
+        self._words[STEP_STRIDE] = boundary.step - step
+        # The time to a first boundary includes the model's start-up.
+        if not is_first or (self._settings.restart_marker and not mean):
+            self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
+
+    def finish(self) -> None:
+        """Let the model run from its last boundary to its exit."""
+        model = self._release_or_launch()
+        is_launched = not model.has_reached_boundary
+        while (boundary := model.wait_for_boundary()) is not None:
+            if boundary.step != self.step:
+                raise ProgramError(f"the model reported step {boundary.step} after its last step")
+            model.release()
+        if not model.has_succeeded:
+            raise ExitFailure(f"{model.describe_end()} on its way from the last step to its exit")
+        if model.has_skipped_finalize and self._specification.is_divergence_fatal:
+            raise ExitFailure(
+                "exited with code 0 without MPI_Finalize, or through _exit, so its last output "
+                "may be missing. If it is complete, resume with --ignore-divergence"
+            )
+        self.kill_model()
+        if is_launched:
+            self._files.check_restart(None)
+        self._files.finish(self.step)
+
+    def write_restart(self) -> None:
+        """Have the model write the restart files of its boundary."""
+        self._files.write_restart(self._model, self.step)
+        self.is_written = True
+
+    def create_piece(self, checkpoint_id: str) -> PieceWriter:
+        """Describe the files and the unfinished line."""
+        specification = self._specification
+        output, state = self._files.create_sections(
+            self.step, is_beginning=self.is_beginning, is_final=self.is_final
+        )
+        return PieceWriter(
+            PieceLabel(specification.job_id, checkpoint_id, specification.rank),
+            self.step,
+            output,
+            state,
+            self._marker.partial_line,
+        )
+
+    def discard(self) -> None:
+        """End the model and forget its boundary, before a load."""
+        self.is_final, self.is_written = False, True
+        self.kill_model()
+        self._marker.abort_step(self.step)
+        self._files.clear_restart_directory()
+
+    def restore_output(self, piece: PieceReader) -> None:
+        """Raise `CorruptDataError` if output data of `piece` has no valid copy."""
+        self._files.restore_output(piece)
+
+    def restore_state(self, piece: PieceReader) -> None:
+        """Call after `restore_output`."""
+        index = self._files.restore_restart_files(piece)
+        self.is_beginning, self.is_final = index.is_beginning, index.is_final
+        self._words[STEP] = self.step = piece.header.step
+        self._marker.restore_partial_line(piece.header.partial_line)
+
+    def describe_error(self, text: str) -> str:
+        """Prefix `text` with the rank and its step."""
+        location = "before its first step" if self.is_beginning else f"after step {self.step}"
+        return f"rank {self._specification.rank} failed {location}: {text}"
+
+    def check_model_waits(self) -> None:
+        """Raise `ModelFailure` unless the files are certainly those of the boundary."""
+        if self._model is not None:
+            self._model.check_still_waiting()
+
+    def kill_model(self) -> None:
+        """End the model's process, if there is one."""
+        self._hints.cancel()
+        if self._model is not None:
+            self._model.kill()
+            self._model = None
+
+    def _may_repeat(self) -> bool:
+        """A marker of the restored step could also come from a model that started over."""
+        return self.is_beginning or self._settings.restart_marker is None
+
+    def _check_step(self, boundary: Boundary, is_first: bool) -> None:
+        if boundary.step > self.step or (boundary.step == self.step and self._may_repeat()):
+            return
+        advice = "steps must increase from 0 or more"
+        if is_first and not self.is_beginning:
+            advice = "it must continue from the restart files"
+            if self._settings.restart_marker:
+                advice += "; check that --restart-hook points it at them"
+            advice += self._hints.describe_missing_files()
+        raise ProgramError(f"the model reported step {boundary.step} next, but {advice}")
+
+    def _explain_early_end(self, model: ModelProcess) -> Exception:
+        if not model.has_succeeded:
+            hint = " (of your files, its working directory has only those given as --input)"
+            return ModelFailure(
+                model.describe_end()
+                + (hint if self.is_beginning else self._hints.describe_missing_files())
+            )
+        if self._settings.restart_marker:
+            expected = f"a restart marker for --final-step {self._settings.final_step}"
+        else:
+            expected = "a call of tideover_begin_checkpoint with is_last"
+        text = f"exited with code 0 without {expected}, so the job is not finished"
+        if self.is_beginning and self._settings.restart_marker:
+            return ProgramError(f"the model {text}; no line of this rank matched --restart-marker")
+        if self.is_beginning:
+            return ProgramError(f"the model {text}; without the client it needs --restart-marker")
+        return ModelFailure(text)
+
+    def _release_or_launch(self) -> ModelProcess:
+        link, model = self._link, self._model
+        link.pass_step(self.step)
+        if model is not None and model.world_id == link.world_id:
+            if self.is_written:
+                self._files.run_directory.synchronize(f"captured-{self.step}")
+            model.release()
+            return model
+        if model is not None:
+            self.kill_model()
+            model.check_still_waiting()
+        if not self.is_written:
+            raise ModelFailure("has no restart files at the step where the ranks have moved")
+        step = None if self.is_beginning else self.step
+        directory = self._files.run_directory.prepare_launch(step, self._environment)
+        launch = Launch(self._specification, link, self._command, directory, self._environment)
+        self._hints.start_launch(
+            lacks_files=not (step is None or self._files.has_restart_files(step))
+        )
+        if self._settings.restart_marker:
+            self._model = MarkerModel(launch, self._settings)
+        else:
+            self._model = ClientModel(
+                launch, None if step is None else self._files.restart_directory
+            )
+        if self._model.wait_for_mpi_init():
+            self._files.record_deletions()
+        return self._model
