@@ -43,3 +43,15 @@ times only show the trend. Sockets are those of the busiest node after `Alltoall
   The capacity now falls with the size, which bounds the rings into one rank at 16 MiB.
 - Trees, recursive doubling and scans were logarithmic already.
 - The results of `Allgather` and `Alltoall` hold one block per rank on every rank. No route changes that.
+
+## Connections per node
+
+`uv run python -m benchmarks.collective_growth` computes from the routes how many pairs of ranks one node connects, once the
+program has used every collective but the scans. A scan adds up to log2(ranks) peers per rank. A pair has two sockets if
+both ranks connect at once.
+
+| Nodes | 16 | 64 | 256 | 1,000 |
+|---|---|---|---|---|
+| 1 rank per node | 15 | 22 | 45 | 55 |
+| 48 ranks per node | 21 | 72 | 57 | 139 |
+| 48 communicators, each with one rank per node | 720 | 1,056 | 2,160 | 2,640 |

@@ -81,3 +81,28 @@ Only the source and the target start, stop or load ranks, and only their peers r
 holds and captures at the cut. A cut among the moving group and its peers would save that capture, not the
 stall, since the other ranks wait for those within a step. The global cut is also a checkpoint, and restarts the
 interval, which at 1,000 nodes is of the order of the time between reclaims. The local cut was not built.
+
+## Control traffic in the simulator
+
+`uv run python -m benchmarks.scaling.simulation 16x48 64x48 256x48 1000x48` takes the protocol's simulator through the
+same kinds of faults for 50 steps, and checks its invariants. It models a node's 48 ranks as one unit.
+
+| Nodes | 16 | 64 | 256 | 1,000 |
+|---|---|---|---|---|
+| Takeovers, rollbacks | 4, 2 | 9, 2 | 33, 2 | 123, 2 |
+| Control messages per node | 557 | 571 | 610 | 552 |
+| Control traffic per node, KB | 59 | 65 | 80 | 118 |
+| Of that, plans, KB | 1 | 3 | 10 | 38 |
+| Wall time on one core, s | 1 | 4 | 23 | 112 |
+
+## Further runs
+
+[The manual](../docs/performance.md#node-count) has one job per size. These are measured too.
+
+- A second 64 x 48 job passed with 42.4 GiB, cut agreements of 12 to 69 ms, takeover stalls of 185 to 267 ms and recoveries
+  of 1.45 and 1.51 s. Its command took 187 s, of which 47 s were the uninterrupted run.
+- The manual's job of 1,000 nodes, with 24.6 GiB, did not yet share `argparse` among its ranks. The second one, with 23.7 GiB, did.
+- On 8 shared cores, 1,000 nodes start in 24 s and the job passes, but it misses the targets for the cut agreement and for
+  the coordinator's CPU.
+
+The test suite runs the same faults on a smaller job (`tests/faults/test_large_job.py`).

@@ -30,7 +30,7 @@ be verified.
 
 ## Speed
 
-[The figures](../docs/export.md#speed) are level with `numpy.load`, which verifies only a CRC, and export is
+[The figures](#times-of-each-operation) are level with `numpy.load`, which verifies only a CRC, and export is
 1.2 to 2.5 times as fast as converting with xarray.
 
 - Reusing the pieces' buffers took the 2.1 GB load from 1.44 s (0.95 to 1.89) to 1.22 s (0.85 to 1.24), and its
@@ -88,3 +88,23 @@ arguments were then refused as another program.
 | Discard the job and import again | Rejected: it repeats the copy, several agents would delete each other's work, and the source may be gone. |
 | Overwrite record 0 | Rejected: an agent that has registered the old program could still join. |
 | Append a record with the new identity | Chosen. The slot orders concurrent corrections, and an agent with another identity exits at its next survey, before it can join or campaign. |
+
+## Times of each operation
+
+Measured on an AMD EPYC virtual machine.
+
+`uv run python -m benchmarks.export` ran on 4 cores of an idle machine, with a directory store and a warm page cache.
+Each figure is a new process's wall time in seconds: the median of three runs, and the worst in parentheses. The baselines
+are in italics, and those with `numpy.load` read the same arrays from one `.npz` file per rank.
+
+| Operation | 4 ranks, 0.3 MB | 8 ranks, 2.1 GB | 3,072 ranks, 295 MB | 2 ranks of 2,000 arrays |
+|---|---|---|---|---|
+| `load_checkpoint` | 0.20 (0.29) | 1.22 (1.24) | 2.96 (3.16) | 0.39 (0.43) |
+| *`numpy.load`* | 0.17 (0.19) | 1.36 (1.42) | 3.01 (3.44) | 0.58 (0.61) |
+| `export` | 0.47 (0.58) | 2.13 (2.40) | 11.99 (12.40) | 2.02 (2.15) |
+| *`numpy.load` and xarray's `to_netcdf`* | 0.67 (0.70) | 2.58 (2.72) | 19.03 (19.24) | 5.00 (5.76) |
+| `export --format npz` | 0.43 (0.58) | 2.44 (2.94) | 5.88 (6.14) | 0.89 (0.91) |
+| The [import](../docs/operations.md#the-import) of `--restart-from`, by one process | 0.31 (0.38) | 1.86 (1.87) | 6.73 (7.05) | 0.42 (0.47) |
+| *`cp -r` of the job, and `sync`* | 0.01 (0.01) | 1.10 (1.27) | 1.53 (1.58) | 0.02 (0.05) |
+
+At that rate one process exports the lab's 2.5 TB in about 40 minutes, if the store and the disk keep up (projected).

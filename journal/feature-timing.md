@@ -49,3 +49,21 @@ and a single announced version, so such a file should be durable as soon as it i
 Collections of the whole heap ran during a capture, triggered by the header's short-lived objects. With the collector
 suspended, describing and copying 5,000 arrays took 90 ms instead of 126 (medians of 15, on a busy machine). The rest is
 flat: about ten Python calls an array.
+
+## Operations commands
+
+Measured on an AMD EPYC virtual machine.
+
+Wall time of one run of each command, against `tideover run` with a directory store on 32 shared cores. About 0.5 s of
+each is the interpreter's start.
+
+| Command | 2 ranks, 50 lines, 285 events | 8 ranks, 1,000,000 lines, 10,800 events |
+|---|---|---|
+| `status` | 0.9 s | 0.8 s |
+| `checkpoint` (4 MB per rank) | 0.8 s | 0.6 s |
+| `drain` | 0.9 s | 1.1 s |
+| `stop` | 0.7 s | 1.0 s |
+| `logs` | 0.7 s | 2.5 s |
+| `logs --rank 1` | 0.7 s | 1.6 s |
+| `clean` | 0.6 s | 1.0 s |
+| One scrape of `metrics` | 0.03 s | 0.04 s |

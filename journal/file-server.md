@@ -74,3 +74,19 @@ A single client reached only 25% to 44%; the cause was not isolated.
 
 Not tried: receiving bodies with `recv_into` in threads, which aiohttp does not allow, and several
 server processes with a shared schedule.
+
+## Throughput of the chosen variant
+
+Measured on an AMD EPYC virtual machine.
+
+Clients on loopback upload three seconds' worth of data with `put_stream` and then download it, on 32 shared cores. During
+the upload, another process appends a 2 kB record every 20 ms.
+
+| `--bandwidth` | Clients | Storage | Upload, share of the limit | Download | Append, median |
+|---|---|---|---|---|---|
+| 100 MB/s | 64 | tmpfs | 99.7% | 101.2% | 3.5 ms |
+| 100 MB/s | 16 | disk | 99.4% | 101.0% | 5.7 ms |
+| 500 MB/s | 16 | tmpfs | 94.4% | 100.8% | 7.0 ms |
+| 1 GB/s | 16 | tmpfs | 90.3% | 97.9% | 195.7 ms |
+
+One event loop receives all uploads, and saturates at 0.6 to 0.9 GB/s on this machine.

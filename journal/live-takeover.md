@@ -102,3 +102,23 @@ ended it could shorten that.
 
 A wrong guess: takeovers of 78 s on the machines were first blamed on the wave size alone. Those had run until the last
 safe moment, and the wait to catch up was more than half of them.
+
+## A state that rank 0 scatters
+
+Measured on an AMD EPYC virtual machine.
+
+```sh
+uv run python -m benchmarks.scatter_takeover 1MB 128MB
+```
+
+A rank [records](../docs/communication.md#record-and-replay) what it receives in set-up. A state that rank 0 scatters therefore
+takes more memory and is transferred twice in a takeover, and rank 0's replacement builds the whole array again. The benchmark
+reclaims rank 0's node and then the last node of 4 nodes x 2 ranks. The ranges cover three runs on 3 cores, none of which
+relaunched a rank.
+
+| State per rank | Notice to takeover: rank 0's node | The last node | Hold | Memory of the job | Its peak |
+|---|---|---|---|---|---|
+| 1 MB, created locally | 0.17-0.24 s | 0.18-0.19 s | 0.03-0.05 s | 253 MB | 275-291 MB |
+| 1 MB, scattered | 0.17-0.23 s | 0.16-0.23 s | 0.02-0.04 s | 267 MB | 284-304 MB |
+| 128 MB, created locally | 4.2-5.8 s | 0.8-2.4 s | 0.3-1.2 s | 5.5-5.9 GB | 7.6-8.5 GB |
+| 128 MB, scattered | 7.9-9.4 s | 1.6-3.0 s | 0.2-0.9 s | 7.0-7.3 GB | 9.3-10.0 GB |

@@ -20,7 +20,7 @@ activity. A test with known slowdowns recovers them within 20%.
 
 ## Validation
 
-[docs/planning.md](../docs/planning.md#accuracy) has the present model's runs. The first model, on seed 1:
+The present model's runs are [below](#the-present-model). The first model, on seed 1:
 
 | Case | Predicted | Measured | Error |
 |---|---|---|---|
@@ -63,7 +63,7 @@ The dense trace gains nothing, for three reasons that are not fixed:
 ## Why the projections miss the targets
 
 The first-order figures (0.6% and 3.5%) assumed 0.6 s for a checkpoint. The measured 2.1 copies are 2.5 s. The sensitivities are in
-[docs/scaling.md](../docs/scaling.md#five-day-projections). No default is the cause:
+[a table below](#sensitivity). No default is the cause:
 
 | Default | Projected effect on the fleet | Verdict |
 |---|---|---|
@@ -75,3 +75,52 @@ The first-order figures (0.6% and 3.5%) assumed 0.6 s for a checkpoint. The meas
 A run with the lab's proportions (2 x 16 ranks of 64 MiB on 32 cores, a transfer of 10.7 copies) gave 1.05 to 1.92 copies
 for a zero-copy checkpoint (4 samples) and 1.85 to 3.75 with a copy (6). Its flushes covered nearly all steps, which left too few
 undisturbed ones, so the defaults stay at the better-sampled 2.1 and 2.5.
+
+## The present model
+
+Measured, with the command and the method of [the manual](../docs/planning.md#accuracy). The steps sleep, except in `computing`,
+which ran once.
+
+| Case: nodes x ranks, state per node, faults | Seed | Predicted | Measured | Error | Wall time (s): predicted, measured | Capacity wait (s): predicted, measured |
+|---|---|---|---|---|---|---|
+| `live`: 4 x 4, 24 MB, 8 notices | 2 | 4.2% | 8.2% | **-48%** | 251, 262 | 0, 0 |
+| | 3 | 6.9% | 8.1% | -15% | 258, 266 | 0, 0 |
+| `copy`: 2 x 4, 47 MB, 6 notices, `--takeover copy` | 2 | 10.2% | 13.7% | **-25.5%** | 267, 290 | 0, 0 |
+| | 3 | 13.3% | 13.5% | -1% | 277, 286 | 0, 0 |
+| `sudden`: 6 x 2, 4 MB, 5 kills, interval 8 s | 2 | 20.7% | 17.9% | +16% | 303, 303 | 0, 5 |
+| | 3 | 21.8% | 21.3% | +3% | 307, 294 | 0, 0 |
+| `long-interval`: 2 x 2, 32 MB, 2 notices, 3 kills, interval 60 s | 2 | 27.2% | 26.6% | +2% | 330, 343 | 0, 0 |
+| | 3 | 19.9% | 19.5% | +2% | 300, 317 | 0, 3 |
+| `bursts`: 8 x 1, 8 MB, 2 notices, 2 bursts of 3, slow boots | 2 | 7.8% | 6.7% | +16% | 275, 303 | 14, 31 |
+| | 3 | 6.9% | 8.4% | -17% | 280, 293 | 22, 28 |
+| `no-spare`: 4 x 2, 8 MB, 4 notices, 1 kill, no spare, 3 replicas | 2 | 10.7% | 37.7% | **-72%** | 296, 417 | 27, 38 |
+| | 3 | 13.8% | 12.6% | +9% | 298, 307 | 20, 31 |
+| `scaled-lab`: 4 x 3, 9 MB, 9 notices of 6 s, 1 kill | 2 | 14.0% | 12.3% | +14% | 281, 293 | 1, 6 |
+| | 3 | 17.0% | 15.9% | +6% | 294, 302 | 5, 6 |
+| `computing`: 2 x 2, 128 MB, 4 notices, 2 kills, computing steps | 2 | 14.8% | 18.4% | -20% | 282, 251 | 0, 0 |
+
+In `no-spare` with seed 2, all four nodes were hit within 9 s and the job started over.
+
+## Sensitivity
+
+Projected, with the commands of [the manual](../docs/performance.md#five-day-projections).
+
+| One input changed, without communication overhead | Lab | Fleet |
+|---|---|---|
+| None | 1.8% | 11.4% |
+| Capture by copy (no `--zero-copy`) | 1.8% | 10.9% |
+| `--takeover copy` | 2.2% | 16.0% |
+| `--replication-cost 1.26s`, the lowest measured | 1.4% | 9.4% |
+| `--replication-cost 0` | 1.0% | 7.5% |
+| `--wave-cost 0` | 1.7% | 10.5% |
+| `--setup-time 5s` | 1.7% | 10.6% |
+| `--failure-timeout 1s` | 1.8% | 11.3% |
+| `--store-bandwidth 100GB/s` | 1.6% | 10.4% |
+| `--flush-slowdown 3.6%`, as with 16 ranks on 8 cores | 2.3% | 12.6% |
+| `--burst-interval 1d`: the wait for capacity becomes 17 and 18 min | 1.8% | 11.5% |
+
+Background replication costs the most. At 2.5 s a checkpoint, checkpoints and recomputation alone take 1.0% of the lab's
+time and 4.0% of the fleet's at the best interval, and a live takeover pays it twice. No other interval gains 0.1 points.
+Zero-copy capture gains little, since it was measured to move most of the pause into the background.
+
+The flush slowdown of 1% was measured as 0.7% to 1.3% on 64 nodes, with standard errors of 0.5 to 0.8 points.

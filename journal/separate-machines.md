@@ -72,7 +72,7 @@ The digest and all 257 output files equalled those of `mpiexec` on another machi
 
 ## 8, 64 and 250 machines with large state
 
-`docs/scaling.md` has the figures. The rehearsal on 8 machines never used live takeover, and lost 25 s per reclaim.
+`docs/performance.md` has the figures. The rehearsal on 8 machines never used live takeover, and lost 25 s per reclaim.
 Each change below was measured only together with the ones before it, in one run.
 
 | Finding | Cause | Change |
@@ -92,3 +92,6 @@ Not followed up:
 - One reclaim's checkpoint was still being copied when its node was destroyed, and committed 12 s after that loss was seen. The
   replacement fetched older checkpoints' bundles at the same time.
 - One of 11 checkpoints at 250 machines stalled the job for 5.9 s, 23 s after the long election.
+
+The later moves in the manual's burst of 8 reclaims undid the packing of ranks onto the first replacements. Both runs
+precede the rule that prevents it.

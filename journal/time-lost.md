@@ -26,3 +26,5 @@ runs of 80,000 steps, in which the fixed costs weigh a third more. The two do no
 
 Design C's 8-core figure includes an accounting artefact of -0.4 points at start-up, in its favour. Designs A and B
 have run on 8 cores only.
+
+The 8-core runs precede the scheduling of first copies and the pacing of uploads.

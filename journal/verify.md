@@ -82,3 +82,17 @@ Both ports change 9 lines, counting a replaced line once. The guide shows them
 as diffs, and the tests apply those diffs to the guide's own programs, so the text cannot drift. A context
 manager or generator in place of `job.run` would save two lines, but a rollback cannot rebind a loop's local
 variables, so it was not tried.
+
+## Duration
+
+Measured on an AMD EPYC virtual machine.
+
+Three runs each, with the default `--steps`, on 2 shared cores. A program with slow steps runs about 30 steps and five
+set-ups in all. If the results differ, a third run adds 12 steps and one set-up.
+
+| Program | Ranks | Steps | Seconds |
+|---|---|---|---|
+| [`ring.py`](../docs/porting.md) | 2 | 750 to 1,024 | 12 to 13 |
+| The same without its accumulator, which needs the third run | 2 | | 18 to 22 |
+| `-m tideover.examples.stencil --steps 432000 --block-size 16` | 8 | 306 to 469 | 25 to 35 |
+| Steps that sleep for 1.5 s | 2 | 12 | 49 |

@@ -17,7 +17,7 @@ ZERO_COPY_PAUSE_SECONDS = 0.0015
 REPLICATION_COPIES = {False: 1.5, True: 2.1}  # By `is_zero_copy`.
 DIGEST_COPIES = 0.5
 CONTROL_SECONDS = 0.05
-# The growth of a takeover's stall in docs/scaling.md.
+# The growth of a takeover's stall in docs/performance.md.
 CONTROL_SECONDS_PER_NODE = 0.00056
 
 
