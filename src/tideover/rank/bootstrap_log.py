@@ -1,13 +1,12 @@
 """The log of what a rank receives in set-up and step 0, which lets a replacement run them alone.
 
-It has a label, the entries, a `FileSummary` as MessagePack, and the size of that summary.
+It has a label, the entries, a `FileRecord` as MessagePack, and the size of that record.
 """
 
 import mmap
 import os
 import struct
 
-import msgspec
 import xxhash
 
 from tideover.comm.endpoint import Endpoint
@@ -18,14 +17,7 @@ from tideover.store.digests import compute_piece_digest
 
 # Larger messages are fields, not paths.
 MAX_SEARCHED_BYTES = 1 << 20
-_SUMMARY_SIZE = struct.Struct("<Q")
-
-
-class FileSummary(msgspec.Struct, frozen=True):
-    """The files that a process used in set-up. See `ScratchFiles` and `SetupFiles`."""
-
-    scratch_paths: list[bytes] = []
-    input_digests: dict[str, str] = {}
+_RECORD_SIZE = struct.Struct("<Q")
 
 
 class LogReader:
@@ -47,14 +39,14 @@ class BootstrapLog:
 
     Attributes:
         hasher: If set, it is updated with the log's bytes as they are written or read.
-        original_files: In a replay, the files of the process that recorded the log.
+        original_files: In a replay, the `FileRecord` of the process that recorded the log.
     """
 
     def __init__(
         self, specification: RankSpecification, descriptor: int, endpoint: Endpoint
     ) -> None:
         self.hasher: xxhash.xxh3_128 | None = None
-        self.original_files = FileSummary()
+        self.original_files = b""
         self._endpoint = endpoint
         self._job_id = specification.job_id
         self._file = None
@@ -69,18 +61,17 @@ class BootstrapLog:
         digest = compute_piece_digest(log)
         if digest != specification.replay_digest or log[: len(label)] != label:
             raise ReplayMismatchError(f"the bootstrap log of rank {specification.rank} is corrupt")
-        end = len(log) - _SUMMARY_SIZE.size
-        start = end - _SUMMARY_SIZE.unpack(log[end:])[0]
-        self.original_files = msgspec.msgpack.decode(log[start:end], type=FileSummary)
+        end = len(log) - _RECORD_SIZE.size
+        start = end - _RECORD_SIZE.unpack(log[end:])[0]
+        self.original_files = bytes(log[start:end])
         self._reader = LogReader(log[len(label) : start])
         endpoint.start_replay(self._read_into)
 
-    def close(self, files: FileSummary | None = None) -> None:
+    def close(self, files: bytes = b"") -> None:
         """End the replay, or the recording with `files`."""
         if self._file is not None:
             self._endpoint.stop_recording()
-            summary = msgspec.msgpack.encode(files or FileSummary())
-            self._file.write(summary + _SUMMARY_SIZE.pack(len(summary)))
+            self._file.write(files + _RECORD_SIZE.pack(len(files)))
             self._file.close()
             return
         self._endpoint.stop_replay()

@@ -17,11 +17,11 @@ from typing import NoReturn
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputDirectory
 from tideover.rank.agent_link import AgentLink
+from tideover.rank.files.watch import FileWatch
 from tideover.rank.global_generators import seed_default_generators
 from tideover.rank.job import set_current_job
 from tideover.rank.messages import RankSpecification
 from tideover.rank.protected_job import ProtectedJob
-from tideover.rank.setup_files import SetupFiles
 from tideover.rank.shared_words import SharedWords
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.stepper import Stepper
@@ -34,6 +34,7 @@ STACK_DUMP_SIGNAL = signal.SIGUSR2
 def run_rank(
     specification: RankSpecification,
     descriptors: list[int],
+    file_monitor: socket.socket,
     target: str,
     is_module: bool,
     arguments: tuple[str, ...],
@@ -49,9 +50,8 @@ def run_rank(
     rank_words = words.ranks[specification.rank % specification.group_size]
     marker = StepMarker(stdout_descriptor)
     link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output, marker)
-    script_directories = [] if is_module else [os.path.dirname(target)]
-    setup_files = SetupFiles([*script_directories, *arguments], output.path)
-    stepper = Stepper(specification, link, output, marker, setup_files)
+    files = FileWatch(file_monitor, specification)
+    stepper = Stepper(specification, link, output, marker, files)
     job = _get_job_class()(link, stepper, words.limit)
     set_current_job(job)
     atexit.register(_flush_sends, link)
@@ -60,8 +60,8 @@ def run_rank(
     atexit.register(_release_globals, main_module)
     try:
         job.start_setup(log_descriptor)
-        setup_files.start_recording()
         _run_program(main_module, target, is_module, arguments)
+        files.raise_violation()
         if not job.has_returned:
             raise ProgramError(
                 "the program ended without calling job.run. Every rank must pass the body of its "

@@ -27,21 +27,18 @@ class PieceLabel(msgspec.Struct, frozen=True):
 
 
 class FirstStep(msgspec.Struct, frozen=True):
-    """Digests of the state and messages that a process's step 0 had, and of the state it left.
-
-    `file_digests` has the files that its set-up read; see `setup_files`.
-    """
+    """Digests of the state and messages that a process's step 0 had, and of the state it left."""
 
     input_digest: str
     result_digest: str
-    file_digests: dict[str, str] = {}
 
 
 class PieceHeader(msgspec.Struct, frozen=True):
     """`partial_line` is standard output that had no line end yet.
 
     `communicators` lists the communicators that exist at `step`; see `comm.creations`. `signatures`
-    describes the state's objects after step 0; see `state_changes`.
+    describes the state's objects after step 0; see `state.changes`. `files` is a
+    `files.record.FileRecord`.
     """
 
     label: PieceLabel
@@ -53,6 +50,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     first_step: FirstStep | None
     communicators: bytes = b""
     signatures: bytes = b""
+    files: bytes = b""
 
 
 class Section(Protocol):
@@ -80,6 +78,7 @@ class PieceWriter:
         first_step: FirstStep | None = None,
         communicators: bytes = b"",
         signatures: bytes = b"",
+        files: bytes = b"",
     ) -> None:
         state_bytes = state.byte_count if state else 0
         header = PieceHeader(
@@ -92,6 +91,7 @@ class PieceWriter:
             first_step,
             communicators,
             signatures,
+            files,
         )
         self._trailer = encode_trailer(header)
         self._output, self._state = output, state

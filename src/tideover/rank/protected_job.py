@@ -15,12 +15,11 @@ from tideover.comm.shared_memory import fence_memory
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.bootstrap_log import BootstrapLog, FileSummary
+from tideover.rank.bootstrap_log import BootstrapLog
 from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.pins import Pins
-from tideover.rank.scratch_files import ScratchFiles
 from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import NO_LIMIT, WAVE_COUNT
 from tideover.rank.state.format import Array
@@ -43,7 +42,7 @@ class ProtectedJob(Job):
     """A rank's job under `tideover run` or `tideover agent`. `limit` is the group's shared word."""
 
     _bootstrap_log: BootstrapLog
-    _scratch_files: ScratchFiles
+    _may_filter_system_calls = True
 
     def __init__(self, link: AgentLink, stepper: Stepper, limit: memoryview) -> None:
         super().__init__(install_mpi4py(link.endpoint), stepper.output.path)
@@ -64,9 +63,8 @@ class ProtectedJob(Job):
         """Prepare for the program's first line."""
         link = self._link
         self._bootstrap_log = BootstrapLog(self._specification, log_descriptor, link.endpoint)
-        scratch_paths = self._bootstrap_log.original_files.scratch_paths
-        self._scratch_files = ScratchFiles(
-            self._specification.output_directory, scratch_paths, self.fail
+        self._stepper.files.start(
+            self._bootstrap_log.original_files, may_filter=self._may_filter_system_calls
         )
         if self._specification.replay_bytes is None:
             link.wait_until(lambda: link.is_attached)
@@ -76,6 +74,10 @@ class ProtectedJob(Job):
         """Report `error` and end the process, so that the program cannot catch it and go on."""
         step = self._stepper.step
         self._stepper.marker.end_step(step)
+        try:  # The program's own error may come from a call that the file monitor refused.
+            self._stepper.files.raise_violation()
+        except ProgramError as violation:
+            error = violation.with_traceback(error.__traceback__)
         if self.has_returned:
             location = "after job.run"
         elif self._link.is_in_step:
@@ -116,6 +118,7 @@ class ProtectedJob(Job):
             self._finish_setup(step_count)
             has_ended = self._pass_boundary(is_ended)
             self._check_imported_step()
+            stepper.files.start_steps()
             while not has_ended:
                 if forwarder.is_active:
                     forwarder.run_step()
@@ -125,6 +128,7 @@ class ProtectedJob(Job):
                 else:
                     stepper.run_step()
                 has_ended = self._pass_boundary(is_ended)
+            stepper.files.finish_steps()
         except BaseException as error:
             self.fail(error)
         self.has_returned = True
@@ -152,8 +156,7 @@ class ProtectedJob(Job):
             )
 
     def _finish_setup(self, step_count: int | None) -> None:
-        input_digests = self._stepper.setup_files.input_digests
-        self._bootstrap_log.close(FileSummary(self._scratch_files.close(), input_digests))
+        self._bootstrap_log.close(self._stepper.files.finish_setup())
         piece = self._stepper.create_piece(self._specification.launch_id)
         self._link.is_held = True
         piece_bytes = piece.byte_count + self._pins.padding_bytes

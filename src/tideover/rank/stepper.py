@@ -14,6 +14,7 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import BootstrapLog
 from tideover.rank.failures import DivergenceError
+from tideover.rank.files.watch import FileWatch
 from tideover.rank.global_generators import (
     restore_global_generators,
     save_global_generators,
@@ -22,7 +23,6 @@ from tideover.rank.global_generators import (
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
-from tideover.rank.setup_files import SetupFiles
 from tideover.rank.shared_words import LOG_BYTES, STEP, STEP_NANOSECONDS
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state.changes import encode_signatures, refuse_dropped_objects
@@ -50,13 +50,13 @@ class Stepper:
         link: AgentLink,
         output: OutputDirectory,
         marker: StepMarker,
-        setup_files: SetupFiles,
+        files: FileWatch,
     ) -> None:
         self.step = SETUP_STEP
         self.specification = specification
         self.output = output
         self.marker = marker
-        self.setup_files = setup_files
+        self.files = files
         self._link = link
         self._endpoint = link.endpoint
         self._words = link.words
@@ -64,13 +64,12 @@ class Stepper:
         self._state: Any = None
         self._origins = StateOrigins()
         self._first_step: FirstStep | None = None
-        self._logged_file_digests: dict[str, str] = {}
         self._signatures = b""
 
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
         self._advance, self._state = advance, state
-        self.setup_files.finish_setup()
+        self.files.check_open_files()
         self._end_step()
         record_origins(state, self._origins)
 
@@ -80,7 +79,6 @@ class Stepper:
 
     def run_first_step(self, log: BootstrapLog) -> None:
         """Run step 0, which every process runs before it loads a piece."""
-        self._logged_file_digests = log.original_files.input_digests
         swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
         # A state beyond the memory is about to be refused, which must not wait for its digest.
         if self.encode_state().byte_count < psutil.virtual_memory().total:
@@ -91,9 +89,7 @@ class Stepper:
         record_origins(self._state, self._origins)
         self._signatures = encode_signatures(self._origins)
         if log.hasher is not None:
-            self._first_step = FirstStep(
-                log.hasher.hexdigest(), self.compute_digest(), self.setup_files.input_digests
-            )
+            self._first_step = FirstStep(log.hasher.hexdigest(), self.compute_digest())
 
     def run_step(self) -> None:
         """Run one step. A load request ends it early, and the state is then invalid."""
@@ -144,6 +140,7 @@ class Stepper:
             self._first_step,
             self._endpoint.creations.save(self.specification.job_id, self.specification.launch_id),
             self._signatures,
+            self.files.save(),
         )
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
@@ -152,7 +149,7 @@ class Stepper:
 
     def restore(self, piece: PieceReader) -> None:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
-        self._compare_input_files(piece.header.first_step)
+        self.files.restore(piece.header.files, piece.header.step)
         self._compare_first_step(piece.header.first_step)
         self.marker.abort_step(self.step)
         restore_output(self.specification, self._link, OutputSection(piece.output))
@@ -166,19 +163,6 @@ class Stepper:
         restore_global_generators(piece.header.global_generators)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
-
-    def _compare_input_files(self, original: FirstStep | None) -> None:
-        """An imported piece has no `original`, so the bootstrap log's digests count too."""
-        if not self.specification.is_divergence_fatal:
-            return
-        original_digests = self._logged_file_digests | (original.file_digests if original else {})
-        for name, digest in self.setup_files.input_digests.items():
-            if original_digests.get(name, digest) != digest:
-                raise DivergenceError(
-                    f"{name!r}, which the set-up of rank {self.specification.rank} reads, has "
-                    "changed since the job started. Undo the change to resume the job, discard "
-                    "the job with --fresh, or continue in a new --job with --restart-from"
-                )
 
     def _compare_first_step(self, original: FirstStep | None) -> None:
         own = self._first_step
@@ -197,6 +181,7 @@ class Stepper:
             )
 
     def _end_step(self) -> None:
+        self.files.end_step(self.step)
         self._endpoint.end_step()
         diagnosis = self._endpoint.creations.end_step(self.step)
         if diagnosis is not None and self.specification.is_divergence_fatal:

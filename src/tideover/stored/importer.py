@@ -144,9 +144,9 @@ class CheckpointImport:
         buffer = np.empty(byte_count + MAX_LABEL_BYTES, np.uint8).data
         piece = self._source.read_piece(rank, buffer[:byte_count], self._check_cancellation)
         self._copy_chunks(OutputSection(piece.output))
-        # The new program's step 0 may differ from the source's, so the two are not compared.
+        # The new program's step 0 and inputs may differ from the source's, and are not compared.
         label = PieceLabel(self._job.job_id, self._checkpoint_id, rank)
-        trailer = encode_trailer(replace(piece.header, label=label, first_step=None))
+        trailer = encode_trailer(replace(piece.header, label=label, first_step=None, files=b""))
         size = piece.trailer_offset + len(trailer)
         data = buffer[:size]
         data[piece.trailer_offset :] = trailer

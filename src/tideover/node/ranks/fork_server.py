@@ -21,6 +21,7 @@ from tideover.node.startup.program import Program
 from tideover.node.supervisor_messages import ErrorTextPrinted
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.compiled.driver import Driver
+from tideover.rank.files.monitor import run_monitor
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
 
@@ -54,7 +55,8 @@ def start_fork_server(program: Program, *, has_own_group: bool) -> socket.socket
         try:
             if has_own_group:
                 os.setpgid(0, 0)
-            _serve(server_end, program)
+            _detach_from_agent(server_end)
+            _serve(server_end, _start_file_monitor(server_end, program), program)
         except BaseException:
             traceback.print_exc()
         finally:
@@ -105,8 +107,22 @@ class ForkServer:
         self._exit_handlers.pop(message.process_id)(message.exit_code)
 
 
-def _serve(connection: socket.socket, program: Program) -> NoReturn:
-    _detach_from_agent(connection)
+def _start_file_monitor(connection: socket.socket, program: Program) -> socket.socket:
+    """Become the monitor, and return its channel in a child, which ends if the monitor does."""
+    monitor_end, rank_end = create_socket_pair()
+    if server_pid := os.fork():
+        connection.close()
+        rank_end.close()
+        script_directories = [] if program.is_module else [os.path.dirname(program.target)]
+        run_monitor(monitor_end, [*script_directories, *program.arguments])
+        os.waitpid(server_pid, 0)
+        os._exit(0)
+    _die_with_parent()
+    monitor_end.close()
+    return rank_end
+
+
+def _serve(connection: socket.socket, file_monitor: socket.socket, program: Program) -> NoReturn:
     decoder: msgspec.msgpack.Decoder[_Spawn | _Signal] = msgspec.msgpack.Decoder(_Spawn | _Signal)
     wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -152,6 +168,7 @@ def _serve(connection: socket.socket, program: Program) -> NoReturn:
             run_rank(
                 message.specification,
                 descriptors,
+                file_monitor,
                 program.target,
                 program.is_module,
                 program.arguments,

@@ -36,10 +36,20 @@ class Fingerprint(msgspec.Struct, array_like=True):
     sample_digest: bytes = b""
     digest: bytes | None = None
 
-    def has_same_time(self, other: "Fingerprint") -> bool:
-        """A copy that keeps the modification time may have dropped the fraction of a second."""
+    def matches(self, other: "Fingerprint") -> bool:
+        """Compare the digests, or the modification times if a digest is missing."""
+        if (self.size, self.sample_digest) != (other.size, other.sample_digest):
+            return False
+        if self.digest and other.digest:
+            return self.digest == other.digest
+        # A copy that keeps the modification time may have dropped the fraction of a second.
         earlier, later = sorted((self.modified_ns, other.modified_ns))
         return earlier in (later, later - later % 1_000_000_000)
+
+    def share_digest(self, other: "Fingerprint") -> None:
+        """Give two fingerprints that match the digest of either. That ends background hashing."""
+        if digest := self.digest or other.digest:
+            self.digest = other.digest = digest
 
 
 class Fingerprints:
@@ -66,14 +76,13 @@ class Fingerprints:
     def is_unchanged(self, path: bytes, recorded: Fingerprint) -> bool:
         """Return whether `path` has the content of `recorded`, which may be from another node."""
         current = self.get(path)
-        if current is None or current.size != recorded.size:
+        if current is None:
             return False
-        if current.sample_digest != recorded.sample_digest:
-            return False
-        if current.has_same_time(recorded) and None in (current.digest, recorded.digest):
-            # This also ends the background hashing.
-            current.digest = recorded.digest = current.digest or recorded.digest
+        if current.matches(recorded):
+            current.share_digest(recorded)
             return True
+        if (current.size, current.sample_digest) != (recorded.size, recorded.sample_digest):
+            return False
         try:
             if recorded.digest is None:
                 # Another node's copy has not changed since the job first read the file.

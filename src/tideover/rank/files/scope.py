@@ -1,5 +1,6 @@
 """Tells the user's files from those of the system, of libraries and of the runtime."""
 
+import copy
 import os
 import sys
 import tempfile
@@ -41,6 +42,12 @@ class FileScope:
         )
         self._home = os.fsencode(Path.home())
 
+    def exclude(self, directories: Iterable[Path]) -> "FileScope":
+        """Return a copy with further `excluded_directories`."""
+        scope = copy.copy(self)
+        scope._excluded_prefixes += _list_prefixes(directories)
+        return scope
+
     def is_excluded(self, path: bytes) -> bool:
         """Return whether `path` is the kernel's, the runtime's or the interpreter's."""
         return path.startswith(self._excluded_prefixes)
@@ -59,7 +66,7 @@ class FileScope:
         return not any(part.startswith(b".") or part in _LIBRARY_NAMES for part in parts)
 
     def is_temporary(self, path: bytes) -> bool:
-        """Return whether `path` is in the temporary directory, and not for the user's choice."""
+        """Return whether `path` is in the temporary directory, and in no root inside that."""
         temporary_roots = [root for root in self._temporary_prefixes if path.startswith(root)]
         return bool(temporary_roots) and not any(
             (path + b"/").startswith(root) and not temporary_roots[0].startswith(root)

@@ -33,6 +33,8 @@ _decoder = msgspec.msgpack.Decoder(messages.Gate)
 class VerifiedJob(ProtectedJob):
     """A rank's job under `tideover verify`. To the runtime, a wait at the gate is a slow step."""
 
+    _may_filter_system_calls = False  # The launcher is the one listener.
+
     def start_setup(self, log_descriptor: int) -> None:
         directory, specification = Path(os.environ.pop(DIRECTORY_VARIABLE)), self._specification
         self._gate = messages.Gate(0, None)

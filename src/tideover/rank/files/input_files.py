@@ -1,0 +1,167 @@
+"""Notices that a file which a rank reads has changed, appeared or vanished during the job."""
+
+import contextlib
+import os
+import time
+from collections.abc import Collection
+from datetime import datetime
+from pathlib import Path
+
+from tideover.rank.failures import DivergenceError
+from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
+from tideover.rank.files.record import InputRecord
+from tideover.rank.files.scope import FileScope
+
+_ADVICE = (
+    "Undo the change to resume the job, discard the job with --fresh, or continue in a new --job "
+    "with --restart-from"
+)
+
+
+class InputFiles:
+    """The inputs of the process `pid` and its children. Checks raise `DivergenceError`.
+
+    A file is checked only when it is used, so one that the job has finished with may change.
+    """
+
+    def __init__(self, scope: FileScope, fingerprints: Fingerprints, rank: int, pid: int) -> None:
+        self.record = InputRecord(scope.working_prefix)
+        self._scope, self._fingerprints, self._rank, self._pid = scope, fingerprints, rank, pid
+        self._start_ns = time.time_ns()
+        self._is_restored = False
+        self._opened_paths: set[bytes] = set()
+        self._held_paths: set[bytes] = set()
+        self._reader_ids: set[int] = set()
+
+    def __contains__(self, path: bytes) -> bool:
+        return path in self.record.fingerprints
+
+    def add(self, path: bytes, thread_id: int, *, is_setup: bool) -> None:
+        """Record the current version of `path`, if it is a regular file."""
+        if fingerprint := self._fingerprints.get(path):
+            self.record.fingerprints[path] = fingerprint
+            self._mark_opened(path, thread_id)
+            if is_setup:
+                self.record.setup_paths.add(path)
+                if _get_change_time(path) > self._start_ns:
+                    self.record.generated_paths.add(path)
+
+    def remove(self, path: bytes) -> None:
+        """Undo `add`."""
+        self.record.fingerprints.pop(path, None)
+        for paths in (self.record.setup_paths, self.record.generated_paths, self._opened_paths):
+            paths.discard(path)
+
+    def is_unchanged(self, path: bytes) -> bool:
+        """Return whether the input `path` has its recorded content."""
+        return self._fingerprints.is_unchanged(path, self.record.fingerprints[path])
+
+    def check_open(self, path: bytes, thread_id: int) -> None:
+        """Check an input that is opened again."""
+        self._mark_opened(path, thread_id)
+        if not self.is_unchanged(path):
+            raise self._create_change_error(path, self.record.fingerprints[path])
+
+    def finish_setup(self, written_paths: Collection[bytes]) -> None:
+        """An input that set-up has overwritten is compared only with other processes' set-up."""
+        for path in list(self.record.generated_paths):  # Its writer may not have been done.
+            self.remove(path)
+            self.add(path, self._pid, is_setup=True)
+        if written_paths:
+            self._opened_paths = {
+                path for path in self._opened_paths if os.path.realpath(path) not in written_paths
+            }
+        self.record.setup_end_ns = time.time_ns()
+
+    def start_steps(self) -> None:
+        """Note that all ranks have finished step 0."""
+        if not self._is_restored:
+            self.record.setup_end_ns = time.time_ns()
+
+    def check_used_files(self) -> None:
+        """Check the files that were open at any time since the last call."""
+        paths = self._opened_paths | self._held_paths
+        if self._opened_paths:
+            self._held_paths = self._select_open_files(paths)
+        self._opened_paths = set()
+        for path in paths:
+            # A file that was only removed is read to its end, or fails to open.
+            if path in self and not self.is_unchanged(path) and os.path.exists(path):
+                raise self._create_change_error(path, self.record.fingerprints[path])
+
+    def restore(self, original: InputRecord, written_paths: Collection[bytes]) -> None:
+        """Compare this process's set-up with the `original`, which wrote `written_paths`."""
+        own, prefix = self.record, original.working_prefix
+
+        def translate(path: bytes) -> bytes:
+            is_relative = path.startswith(prefix)
+            return self._scope.working_prefix + path[len(prefix) :] if is_relative else path
+
+        recorded = {translate(path): item for path, item in original.fingerprints.items()}
+        recorded |= original.fingerprints
+        if not self._is_restored:
+            generated_paths = {*original.generated_paths, *map(translate, original.generated_paths)}
+            known_paths = {*written_paths, *map(translate, written_paths)}
+            for path in sorted(own.setup_paths):
+                if path in generated_paths and path in own.generated_paths:
+                    recorded.pop(path, None)
+                elif path in recorded:
+                    self._compare_versions(path, recorded[path])
+                elif os.path.realpath(path) not in known_paths:
+                    self._check_new_file(path, original.setup_end_ns)
+            for path in sorted(original.setup_paths - original.generated_paths - own.setup_paths):
+                if not (self._scope.is_temporary(path) or os.path.exists(translate(path))):
+                    raise self._create_error(path, "has been removed")
+        self._is_restored = True
+        original.fingerprints = own.fingerprints | recorded
+        self.record = original
+
+    def _compare_versions(self, path: bytes, recorded: Fingerprint) -> None:
+        own = self.record.fingerprints[path]
+        if own.matches(recorded):
+            own.share_digest(recorded)
+        elif not (self.is_unchanged(path) and self._fingerprints.is_unchanged(path, recorded)):
+            raise self._create_change_error(path, recorded)
+
+    def _check_new_file(self, path: bytes, setup_end_ns: int) -> None:
+        """An older file is a cache that another rank's set-up wrote."""
+        is_generated = path in self.record.generated_paths or self._scope.is_temporary(path)
+        if not is_generated and _get_change_time(path) > setup_end_ns:
+            raise self._create_error(path, "has appeared")
+
+    def _mark_opened(self, path: bytes, thread_id: int) -> None:
+        self._opened_paths.add(path)
+        self._reader_ids.add(thread_id)
+
+    def _select_open_files(self, paths: set[bytes]) -> set[bytes]:
+        listing, reader_ids, self._reader_ids = b"", self._reader_ids | {self._pid}, set()
+        for reader_id in reader_ids:
+            with contextlib.suppress(OSError):
+                listing += Path(f"/proc/{reader_id}/maps").read_bytes()
+                for entry in os.scandir(b"/proc/%d/fd" % reader_id):
+                    with contextlib.suppress(OSError):
+                        listing += os.readlink(entry.path) + b"\n"
+                self._reader_ids.add(reader_id)
+        open_paths = {line[line.find(b"/") :] for line in listing.split(b"\n")}
+        return {path for path in paths if os.path.realpath(path) in open_paths}
+
+    def _create_change_error(self, path: bytes, recorded: Fingerprint) -> DivergenceError:
+        modified = datetime.fromtimestamp(recorded.modified_ns // 10**9).astimezone().isoformat()
+        note = f" (it had {recorded.size} bytes and the modification time {modified})"
+        return self._create_error(path, "has changed", note)
+
+    def _create_error(self, path: bytes, event: str, note: str = "") -> DivergenceError:
+        is_setup = path in self.record.setup_paths or path not in self
+        reader = f"{'the set-up' if is_setup else 'a step'} of rank {self._rank}"
+        return DivergenceError(
+            f"{self._scope.describe(path)}, which {reader} reads, {event} since the job "
+            f"started{note}. {_ADVICE}"
+        )
+
+
+def _get_change_time(path: bytes) -> int:
+    """Return when `path` or its target was last modified or renamed, or 0 if it is missing."""
+    try:
+        return max(os.stat(path).st_ctime_ns, os.lstat(path).st_ctime_ns)
+    except OSError:
+        return 0

@@ -1,0 +1,255 @@
+"""Interprets a rank's system calls as reads of inputs, and as writes and reads of its own files."""
+
+import contextlib
+import importlib.util
+import os
+import stat
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from tideover.rank.failures import DivergenceError
+from tideover.rank.files.input_files import InputFiles
+from tideover.rank.files.record import FileRecord
+from tideover.rank.files.scope import FileScope
+from tideover.rank.files.system_call_filter import FileRequest
+from tideover.rank.files.written_files import WrittenFiles
+
+# NetCDF and HDF5 open a file and read its magic number before they truncate it.
+_MAX_PROBE_BYTES = 256
+_TAIL_BYTES = 256
+# The modes with which mkstemp and mkdtemp create.
+_PRIVATE_FILE_MODE, _PRIVATE_DIRECTORY_MODE = 0o600, 0o700
+
+
+class _Update(NamedTuple):
+    """A file that was opened for reading and writing, as Fortran opens every file.
+
+    Attributes:
+        tail: The last bytes that it had, if the open allows that it is a log.
+    """
+
+    real_path: bytes
+    size: int
+    tail: bytes | None
+
+
+class FileLedger:
+    """Applies the rules to one process and its children. Violations raise `ProgramError`.
+
+    Without `is_strict`, nothing raises `DivergenceError`.
+    """
+
+    def __init__(
+        self, scope: FileScope, inputs: InputFiles, writes: WrittenFiles, *, is_strict: bool
+    ) -> None:
+        self._scope, self._inputs, self._writes = scope, inputs, writes
+        self._is_strict = is_strict
+        self._step = -1
+        self._is_restored = self._has_returned = False
+        self._new_inputs: set[bytes] = set()
+        self._diagnoses: dict[bytes, str] = {}
+        self._updates: dict[bytes, _Update] = {}
+        # A path whose reads may be a probe, and the reader's count of bytes before them.
+        self._probe = (b"", 0)
+
+    @property
+    def record(self) -> FileRecord:
+        return FileRecord(self._inputs.record, self._writes.record)
+
+    @property
+    def has_pending_checks(self) -> bool:
+        """Whether `end_step` must be called."""
+        return bool(self._diagnoses or self._updates)
+
+    def observe(self, request: FileRequest, step: int, proceed: Callable[[], None]) -> None:
+        """Observe a call before its execution. `proceed` may be called to let it start early."""
+        if step != self._step:
+            self._step, self._probe = step, (b"", 0)
+            self._writes.begin_step(step)
+            self._new_inputs.clear()
+        paths = [_normalise(path) for path in request.paths]
+        if request.action == "open" and paths:
+            self._observe_open(request, paths[0], proceed)
+            return
+        if self._has_returned:
+            return
+        for index, path in reversed(list(enumerate(paths))):
+            if not self._scope.includes(path):
+                continue
+            directory, name = os.path.split(path)
+            real_path = os.path.join(os.path.realpath(directory), name)
+            if self._scope.is_excluded(real_path):
+                continue
+            if request.action == "create":
+                if request.mode == _PRIVATE_DIRECTORY_MODE and not os.path.lexists(path):
+                    self._writes.add_unique_path(real_path)
+            elif request.action == "remove" or index:
+                self._writes.remove(real_path)
+            else:
+                self._check_input_write(path)
+                self._writes.overwrite(real_path, is_append=False, is_readable=False)
+
+    def end_step(self) -> None:
+        """Decide what the step's ambiguous calls were."""
+        updates, self._updates = self._updates, {}
+        for path, update in updates.items():
+            if _is_appended(path, update):
+                self._retract_read(path)
+                self._writes.append(update.real_path)
+            elif path in self._inputs and not self._inputs.is_unchanged(path):
+                if self._step > 0:
+                    self._check_input_write(path)
+                    continue
+                # Another process's set-up must leave the same content.
+                self._inputs.add(path, 0, is_setup=False)
+                self._writes.overwrite(update.real_path, is_append=False, is_readable=False)
+                self._writes.read(update.real_path)
+        diagnoses, self._diagnoses = self._diagnoses, {}
+        if diagnoses and self._is_strict:
+            raise DivergenceError(next(iter(diagnoses.values())))
+
+    def check_open_files(self, files: list[tuple[bytes, bool]]) -> None:
+        """Check the paths that are open for writing at `job.run`, and whether for appending."""
+        for path, is_append in files:
+            self._writes.check_open_file(path, is_append=is_append)
+
+    def finish_setup(self) -> None:
+        """Note the end of step 0."""
+        self._inputs.finish_setup(self._writes.record.setup_paths)
+
+    def start_steps(self) -> None:
+        """Note that all ranks have finished step 0."""
+        self._inputs.start_steps()
+
+    def finish_steps(self) -> None:
+        """Note the return of `job.run`."""
+        self._has_returned = True
+
+    def check_inputs(self) -> None:
+        """Check the inputs that were in use since the last call."""
+        if self._is_strict:
+            self._inputs.check_used_files()
+
+    def restore(self, original: FileRecord | None) -> None:
+        """Continue from a piece. Forget the interrupted step."""
+        self._is_restored = True
+        self._updates.clear()
+        self._diagnoses.clear()
+        self._step = -1  # The next call begins a step, even if that is the interrupted one.
+        if original is not None:
+            self._writes.restore(original.writes)
+            if self._is_strict:
+                self._inputs.restore(original.inputs, original.writes.setup_paths)
+
+    def _observe_open(self, request: FileRequest, path: bytes, proceed: Callable[[], None]) -> None:
+        flags, access_mode = request.flags, request.flags & os.O_ACCMODE
+        if access_mode == os.O_RDONLY and path.endswith(b".pyc"):
+            with contextlib.suppress(ValueError):  # Another node may read the source instead.
+                path = os.fsencode(importlib.util.source_from_cache(os.fsdecode(path)))
+        if not self._scope.includes(path):
+            return
+        real_path = os.path.realpath(path)
+        if self._scope.is_excluded(real_path):
+            return
+        if access_mode == os.O_RDONLY:
+            self._observe_read(request, path, real_path, proceed)
+            return
+        if self._has_returned:
+            return
+        try:
+            status = os.stat(path)
+        except OSError:
+            status = None
+        is_failing = flags & os.O_EXCL if status else not flags & os.O_CREAT
+        if is_failing or (status and not stat.S_ISREG(status.st_mode)):
+            return
+        is_append, is_readable = bool(flags & os.O_APPEND), access_mode == os.O_RDWR
+        if status is None or flags & os.O_TRUNC or not (status.st_size or is_append):
+            if flags & os.O_EXCL and request.mode == _PRIVATE_FILE_MODE:
+                self._writes.add_unique_path(real_path)
+            if is_readable and path == self._probe[0]:
+                read_bytes = _count_read_bytes(request.thread_id) - self._probe[1]
+                if read_bytes <= _MAX_PROBE_BYTES:
+                    self._retract_read(path)
+            self._updates.pop(path, None)
+            self._check_input_write(path)
+            is_append &= not flags & os.O_TRUNC
+            self._writes.overwrite(real_path, is_append=is_append, is_readable=is_readable)
+        elif is_append or not is_readable:
+            self._check_input_write(path)
+            self._writes.append(real_path)
+        else:
+            self._writes.check_conflict(real_path, is_destructive=False)
+            tail = _read_tail(path, status.st_size) if flags & os.O_CREAT else None
+            self._updates.setdefault(path, _Update(real_path, status.st_size, tail))
+            self._observe_read(request, path, real_path, lambda: None)
+
+    def _observe_read(
+        self, request: FileRequest, path: bytes, real_path: bytes, proceed: Callable[[], None]
+    ) -> None:
+        is_written = real_path in self._writes
+        if self._has_returned and is_written:
+            if self._is_restored and self._writes.is_log(real_path):
+                self._diagnoses[path] = (
+                    f"the code after job.run reads {self._scope.describe(path)}, to which steps "
+                    "appended outside job.output_directory, so a fault may have repeated or lost "
+                    "lines. Write it below job.output_directory"
+                )
+            return
+        is_known = path in self._inputs and not is_written
+        if is_known and not (self._step <= 0 and path in self._inputs.record.generated_paths):
+            if self._is_strict and path not in self._updates:
+                self._inputs.check_open(path, request.thread_id)
+            return
+        if path != self._probe[0]:
+            self._probe = path, _count_read_bytes(request.thread_id)
+        if not is_written and not self._has_returned:
+            proceed()
+            self._inputs.add(path, request.thread_id, is_setup=self._step <= 0)
+            self._new_inputs.add(path)
+        elif is_written and os.path.isfile(path) and (diagnosis := self._writes.read(real_path)):
+            self._diagnoses.setdefault(path, diagnosis)
+
+    def _retract_read(self, path: bytes) -> None:
+        self._probe = (b"", 0)
+        self._diagnoses.pop(path, None)
+        if path in self._new_inputs:
+            self._inputs.remove(path)
+
+    def _check_input_write(self, path: bytes) -> None:
+        if self._step > 0 and self._is_strict and path in self._inputs:
+            raise DivergenceError(
+                f"step {self._step} writes {self._scope.describe(path)}, which the program has "
+                "read, outside job.output_directory, so a rollback would read the new content. "
+                "Keep the data in the state or below job.output_directory"
+            )
+
+
+def _normalise(path: bytes) -> bytes:
+    # The parent of a symbolic link is that of its target.
+    directory, separator, name = path.rpartition(b"/../")
+    if separator:
+        path = os.path.join(os.path.realpath(directory + b"/.."), name.lstrip(b"/"))
+    return os.path.normpath(b"/" + path.lstrip(b"/"))
+
+
+def _count_read_bytes(thread_id: int) -> int:
+    try:
+        return int(Path(f"/proc/{thread_id}/task/{thread_id}/io").read_bytes().split()[1])
+    except OSError:
+        return 0
+
+
+def _read_tail(path: bytes, end: int) -> bytes | None:
+    try:
+        with open(path, "rb", buffering=0) as file:
+            return os.pread(file.fileno(), min(end, _TAIL_BYTES), max(0, end - _TAIL_BYTES))
+    except OSError:
+        return None
+
+
+def _is_appended(path: bytes, update: _Update) -> bool:
+    if update.tail is None or _read_tail(path, update.size) != update.tail:
+        return False
+    return os.path.getsize(path) > update.size

@@ -1,0 +1,55 @@
+"""Messages between a rank and its node's file monitor. Each command gets one `Reply`."""
+
+from typing import Literal
+
+import msgspec
+
+from tideover.rank.files.system_call_filter import FileRequest
+
+# The indices of two shared 64-bit words. The monitor sets the second to ask for an `end_step`.
+STEP, HAS_PENDING_CHECKS = range(2)
+SHARED_BYTES = 16
+
+
+class Register(msgspec.Struct, frozen=True):
+    """Descriptors: the rank's channel to the monitor, the shared words.
+
+    Attributes:
+        address: Of any string in the rank, to test whether the monitor may read its memory.
+        original_record: A `FileRecord` from the bootstrap log, if the rank replays one.
+    """
+
+    rank: int
+    pid: int
+    address: int
+    node_count: int
+    excluded_directories: list[bytes]
+    original_record: bytes
+    is_strict: bool
+
+
+class Command(msgspec.Struct, frozen=True):
+    """Calls the `FileLedger` method `name`. "listen" has the filter's listener as a descriptor."""
+
+    name: Literal[
+        "listen",
+        "observe",
+        "end_step",
+        "check_open_files",
+        "finish_setup",
+        "start_steps",
+        "check_inputs",
+        "restore",
+        "finish_steps",
+    ]
+    request: FileRequest | None = None
+    open_files: list[tuple[bytes, bool]] = []
+    record: bytes = b""
+
+
+class Reply(msgspec.Struct, frozen=True):
+    """`error` is the first violation, in this and every later reply."""
+
+    error: str | None = None
+    is_divergence: bool = False
+    record: bytes = b""

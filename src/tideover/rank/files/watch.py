@@ -1,0 +1,166 @@
+"""A rank's side of the file monitor."""
+
+import ctypes
+import mmap
+import os
+import socket
+import sys
+import threading
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from tideover.comm.messages import SETUP_STEP
+from tideover.console import print_message
+from tideover.errors import ProgramError
+from tideover.output.open_files import list_writable_files
+from tideover.rank.channel import create_socket_pair, receive_message, send_message
+from tideover.rank.failures import DivergenceError
+from tideover.rank.files import messages
+from tideover.rank.files.messages import HAS_PENDING_CHECKS, STEP, Command
+from tideover.rank.files.system_call_filter import FileRequest, install_filter
+from tideover.rank.messages import RankSpecification
+from tideover.system_calls import create_memory_file
+
+_decoder = msgspec.msgpack.Decoder(messages.Reply)
+
+
+class FileWatch:
+    """Has the monitor behind `registry` observe this process and its children.
+
+    After a violation, every method raises its `ProgramError`.
+    """
+
+    def __init__(self, registry: socket.socket, specification: RankSpecification) -> None:
+        self._registry, self._specification = registry, specification
+        self._lock = threading.RLock()
+        self._is_calling = False
+        self._pid = os.getpid()
+        self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
+
+    def start(self, original_record: bytes, *, may_filter: bool) -> None:
+        """Call before the program starts a thread.
+
+        Args:
+            original_record: What `finish_setup` returned in the original, if this is a replay.
+            may_filter: False if this process has a seccomp listener, since it can have only one.
+        """
+        specification = self._specification
+        self._channel, monitor_end = create_socket_pair()
+        descriptor = create_memory_file("tideover-files")
+        os.ftruncate(descriptor, messages.SHARED_BYTES)
+        self._words = memoryview(mmap.mmap(descriptor, messages.SHARED_BYTES)).cast("q")
+        self._words[STEP] = SETUP_STEP
+        text = ctypes.create_string_buffer(1)
+        directories = (specification.output_directory, specification.staging_directory)
+        registration = messages.Register(
+            rank=specification.rank,
+            pid=self._pid,
+            address=ctypes.addressof(text),
+            node_count=specification.rank_count // specification.group_size,
+            excluded_directories=list(map(os.fsencode, directories)),
+            original_record=original_record,
+            is_strict=specification.is_divergence_fatal,
+        )
+        with self._registry, monitor_end:
+            send_message(self._registry, registration, [monitor_end.fileno(), descriptor])
+        os.close(descriptor)
+        obstacle = receive_message(self._channel, _decoder)[0].error
+        if may_filter and obstacle is None:
+            try:
+                listener = install_filter(includes_reads=True)
+            except OSError as error:
+                obstacle = f"seccomp's user notification is not available: {error.strerror}"
+            else:
+                self._call(Command("listen"), [listener])
+                os.close(listener)
+                return
+        if may_filter and specification.rank % specification.group_size == 0:
+            print_message(
+                f"warning: {obstacle}. So the files that native code (NetCDF, HDF5) or a child "
+                "process opens are not checked; name such inputs with --input"
+            )
+        sys.addaudithook(self._handle_audit_event)
+
+    def raise_violation(self) -> None:
+        """Raise the error of a violation, if there was one."""
+        if self._words[HAS_PENDING_CHECKS] and os.getpid() == self._pid:
+            self._call(Command("end_step"))
+
+    def end_step(self, step: int) -> None:
+        """Check `step`, and attribute later calls to the next."""
+        self.raise_violation()
+        self._words[STEP] = step + 1
+
+    def check_open_files(self) -> None:
+        """Check the files that set-up has left open for writing."""
+        files = [file for file in list_writable_files("") if not file.is_deleted]
+        open_files = [(os.fsencode(file.path), file.is_append) for file in files]
+        self._call(Command("check_open_files", open_files=open_files))
+
+    def finish_setup(self) -> bytes:
+        """Call after step 0. Return the record for the bootstrap log."""
+        return self._call(Command("finish_setup"))
+
+    def start_steps(self) -> None:
+        """Call when all ranks have finished step 0."""
+        self._call(Command("start_steps"))
+
+    def save(self) -> bytes:
+        """Check the inputs that steps have used since the last call. Return a piece's record."""
+        return self._call(Command("check_inputs"))
+
+    def restore(self, record: bytes, step: int) -> None:
+        """Compare this process's inputs with a piece's `record`, and continue at `step`."""
+        self._call(Command("restore", record=record))
+        self._words[STEP] = step
+
+    def finish_steps(self) -> None:
+        """Call before `job.run` returns."""
+        self._call(Command("finish_steps"))
+
+    def _call(self, command: Command, descriptors: Sequence[int] = ()) -> bytes:
+        with self._lock:
+            self._is_calling = True
+            try:
+                send_message(self._channel, command, descriptors)
+                reply = receive_message(self._channel, _decoder)[0]
+            finally:
+                self._is_calling = False
+        if reply.error is not None:
+            raise (DivergenceError if reply.is_divergence else ProgramError)(reply.error)
+        return reply.record
+
+    def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in ("open", "os.remove", "os.rename", "os.mkdir") or os.getpid() != self._pid:
+            return
+        if event == "open":
+            # The event lacks the mode, so every exclusive creation counts as mkstemp's.
+            request = FileRequest("open", _resolve(arguments[0]), arguments[2], 0o600)
+        elif event == "os.rename":
+            source, target, source_directory, target_directory = arguments
+            paths = _resolve(target, target_directory) + _resolve(source, source_directory)
+            request = FileRequest("replace", paths)
+        elif event == "os.mkdir":
+            request = FileRequest("create", _resolve(arguments[0], arguments[2]), 0, arguments[1])
+        else:
+            request = FileRequest("remove", _resolve(*arguments))
+        with self._lock:
+            if request.paths and not self._is_calling:  # A finaliser may run during a call.
+                thread_id = threading.get_native_id()
+                try:
+                    self._call(Command("observe", request._replace(thread_id=thread_id)))
+                except ProgramError as error:
+                    raise PermissionError(str(error)) from None
+
+
+def _resolve(name: int | str | bytes | os.PathLike[str], directory: int = -1) -> list[bytes]:
+    """Return the absolute path, or nothing if there is none. The program gets its own error."""
+    if isinstance(name, int) or b"\0" in (path := os.fsencode(name)):
+        return []
+    try:
+        base = os.readlink(b"/proc/self/fd/%d" % directory) if directory >= 0 else os.getcwdb()
+    except OSError:
+        return []
+    return [os.path.join(base, path)]

@@ -1,0 +1,151 @@
+"""Notices that a file outside the output directory carries state, or has two writers.
+
+Such a file neither rolls back nor moves, and a replacement runs set-up and step 0 while the
+original still computes. Paths are real paths, and "set-up" includes step 0.
+"""
+
+import os
+
+import xxhash
+
+from tideover.errors import ProgramError
+from tideover.rank.files.record import WriteRecord
+from tideover.rank.files.scope import FileScope
+
+_OUTSIDE = "outside job.output_directory"
+
+
+class WrittenFiles:
+    """The files that one process and its children write.
+
+    Args:
+        original: The record of the rank's original process, if this one replays its set-up.
+    """
+
+    def __init__(self, scope: FileScope, original: WriteRecord | None) -> None:
+        self.record = WriteRecord()
+        self._scope, self._original = scope, original
+        self._step = -1
+        self._created_paths: set[bytes] = set()  # Created or truncated in the current step.
+        self._truncated_paths: set[bytes] = set()  # In set-up.
+        self._unique_paths: set[bytes] = set()  # Named by mkstemp or mkdtemp.
+
+    def __contains__(self, path: bytes) -> bool:
+        return path in self.record.setup_paths or _hash_path(path) in self.record.step_files
+
+    def begin_step(self, step: int) -> None:
+        """Set the step of the following calls."""
+        self._step = step
+        self._created_paths.clear()
+
+    def add_unique_path(self, path: bytes) -> None:
+        """Note that another process would give this file or directory another name."""
+        self._unique_paths.add(path)
+
+    def overwrite(self, path: bytes, *, is_append: bool, is_readable: bool) -> None:
+        """Observe the creation or truncation of `path`. Raise `ProgramError` to prevent it."""
+        self.check_conflict(path, is_destructive=True)
+        self._created_paths.add(path)
+        if self._step > 0:
+            self.record.step_files[_hash_path(path)] = is_append
+            return
+        self.record.setup_paths.add(path)
+        if not is_append:
+            self._truncated_paths.add(path)
+        if self._is_unique(path) or (is_readable and self._step == 0):
+            self.record.scratch_paths.add(path)
+
+    def append(self, path: bytes) -> None:
+        """Observe a write that keeps the content. Raise `ProgramError` to prevent it."""
+        self.check_conflict(path, is_destructive=False)
+        if path in self._created_paths:
+            return
+        if path in self._truncated_paths and not self._is_unique(path):
+            raise self._create_erasure_error(path)
+        if self._step > 0:
+            self.record.step_files[_hash_path(path)] = True
+        else:
+            self.record.setup_paths.add(path)
+
+    def remove(self, path: bytes) -> None:
+        """Observe the removal of a file or directory. Raise `ProgramError` to prevent it."""
+        self.check_conflict(path, is_destructive=True)
+        self._unique_paths.discard(path)
+        self.record.step_files.pop(_hash_path(path), None)
+
+    def read(self, path: bytes) -> str | None:
+        """Observe a read of a written file. Return a diagnosis if a fault could change the data."""
+        name, record = self._scope.describe(path), self.record
+        if self._step <= 0:
+            if path in self._truncated_paths:
+                record.scratch_paths.add(path)
+            return None
+        if path in self._truncated_paths and path not in record.scratch_paths:
+            return (
+                f"step {self._step} reads {name} {_OUTSIDE}, which every spare overwrites in its "
+                "set-up or step 0. Keep the data in the state, or name the file with tempfile"
+            )
+        is_constant = path in record.scratch_paths and _hash_path(path) not in record.step_files
+        if path in self._created_paths or is_constant:
+            return None
+        return (
+            f"step {self._step} reads {name}, which an earlier step wrote {_OUTSIDE}, so it "
+            "would not roll back or move. Keep the data in the state or below job.output_directory"
+        )
+
+    def is_log(self, path: bytes) -> bool:
+        """Return whether steps have appended to `path`."""
+        return self.record.step_files.get(_hash_path(path), False)
+
+    def check_open_file(self, path: bytes, *, is_append: bool) -> None:
+        """Raise `ProgramError` if `path` may not be open for writing when `job.run` is called."""
+        if path not in self._truncated_paths:
+            return
+        if self._is_unique(path) or self._scope.is_temporary(path):
+            self.record.scratch_paths.add(path)
+        elif is_append:
+            raise self._create_erasure_error(path)
+        else:
+            raise ProgramError(
+                f"{self._scope.describe(path)} is open for writing {_OUTSIDE}, and every spare "
+                "would open it again while this rank writes it. Write output below "
+                "job.output_directory, and open input files for reading only"
+            )
+
+    def check_conflict(self, path: bytes, *, is_destructive: bool) -> None:
+        """Raise `ProgramError` if a change of `path` could affect the original process."""
+        original = self._original
+        if original is None or self._step > 0:
+            return
+        # A file that the original's set-up did not write is one of a later step.
+        is_foreign = path not in original.setup_paths and path not in self.record.setup_paths
+        if path in original.scratch_paths or (
+            is_destructive and is_foreign and os.path.isfile(path) and not os.path.islink(path)
+        ):
+            raise ProgramError(
+                f"it would overwrite or remove {self._scope.describe(path)}, which the rank's "
+                "original process may be using. Name scratch files with the tempfile module, since "
+                "every process of a rank draws the same random numbers in set-up, and write "
+                "results to job.output_directory"
+            )
+
+    def restore(self, original: WriteRecord) -> None:
+        """Add what earlier processes wrote. A file that a rolled back step wrote stays written."""
+        self._created_paths.clear()
+        self.record.step_files |= original.step_files
+
+    def _is_unique(self, path: bytes) -> bool:
+        while path and path not in self._unique_paths:
+            path = path.rpartition(b"/")[0]
+        return bool(path)
+
+    def _create_erasure_error(self, path: bytes) -> ProgramError:
+        return ProgramError(
+            f"set-up creates {self._scope.describe(path)} {_OUTSIDE}, so every spare would erase "
+            "what later code adds to it. Write it below job.output_directory"
+        )
+
+
+def _hash_path(path: bytes) -> int:
+    """Steps may write very many files, and every piece lists them."""
+    return xxhash.xxh3_64_intdigest(path)
