@@ -9,18 +9,16 @@ figure is a median with its range. Every run's digest is compared with that of t
 
 import argparse
 import contextlib
-import mmap
-import multiprocessing
 import os
 import statistics
 import threading
-import time
 from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
 import psutil
 
+from benchmarks.copy_time import measure_copy_seconds
 from benchmarks.runs import (
     COMPILED_STENCIL,
     STENCIL,
@@ -32,7 +30,6 @@ from benchmarks.runs import (
 from tideover.protocol import history
 from tideover.units import parse_size
 
-COPY_COUNT = 9
 # The first checkpoints allocate the buffers, and are reported separately.
 WARM_UP_CHECKPOINTS = 2
 CAPTURE_ARGUMENTS = {"copy": ["--copy-capture"], "zero-copy": [], "compiled": []}
@@ -41,27 +38,6 @@ CAPTURE_ARGUMENTS = {"copy": ["--copy-capture"], "zero-copy": [], "compiled": []
 def print_row(name, values, unit=""):
     median = statistics.median(values)
     print(f"{name}: {median:.2f}{unit} ({min(values):.2f} to {max(values):.2f}, n={len(values)})")
-
-
-def time_copies(byte_count, barrier, results):
-    source = np.ones(byte_count, np.uint8)
-    target = np.frombuffer(mmap.mmap(-1, byte_count), np.uint8)
-    target.fill(0)
-    durations = []
-    for _ in range(COPY_COUNT):
-        barrier.wait()
-        start_time = time.monotonic()
-        target[:] = source
-        durations.append(time.monotonic() - start_time)
-    results.put(durations)
-
-
-def measure_unit(rank_count, byte_count):
-    """Return the slowest rank's time for each simultaneous copy."""
-    barrier, results = multiprocessing.Barrier(rank_count), multiprocessing.Queue()
-    for _ in range(rank_count):
-        multiprocessing.Process(target=time_copies, args=(byte_count, barrier, results)).start()
-    return np.max([results.get() for _ in range(rank_count)], axis=0)
 
 
 def measure_window_loss(run, start_time, end_time, quiet_seconds):
@@ -128,7 +104,8 @@ class Benchmark:
 
     def measure_time(self, capture):
         options = self.options
-        copy_seconds = measure_unit(options.nodes * options.ranks_per_node, self.piece_bytes)
+        rank_count = options.nodes * options.ranks_per_node
+        copy_seconds = measure_copy_seconds(rank_count, self.piece_bytes, is_target_shared=True)
         unit = statistics.median(copy_seconds)
         run = self.run(capture, options.steps, "--checkpoint-interval", f"{options.interval}s")
         starts = [item.time for item in run.select(history.PhaseStarted)]
@@ -143,6 +120,11 @@ class Benchmark:
             blocked.append(max(item.pause_seconds for item in captures))
             added.append(measure_window_loss(run, start_time, end_time, options.interval / 3))
             latencies.append(record.time - capture_time)
+        if len(blocked) <= WARM_UP_CHECKPOINTS:
+            raise SystemExit(
+                f"--steps {options.steps} gave {len(blocked)} checkpoints, and the first "
+                f"{WARM_UP_CHECKPOINTS} are not counted; raise --steps or lower --interval"
+            )
         print(f"{capture}: step {1000 * run.step_seconds:.1f} ms")
         print_row("  unit", 1000 * copy_seconds, " ms")
         print_row("  ranks blocked", 1000 * np.array(blocked[WARM_UP_CHECKPOINTS:]), " ms")

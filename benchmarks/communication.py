@@ -15,11 +15,10 @@ import subprocess
 import sys
 import time
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 
-from benchmarks.runs import MPICH_LOOPBACK_ENVIRONMENT
+from benchmarks.runs import MPIEXEC, create_mpich_environment
 from tests.comm.harness import run_ranks
 
 
@@ -181,9 +180,8 @@ def run_tideover(names, size, group_size):
 
 
 def run_mpich(names, size, group_count):
-    environment = os.environ | MPICH_LOOPBACK_ENVIRONMENT
-    environment |= {"MPIR_CVAR_NUM_CLIQUES": str(group_count), "MPIR_CVAR_CLIQUES_BY_BLOCK": "1"}
-    command = [Path(sys.executable).with_name("mpiexec"), "-n", str(size), sys.executable]
+    environment = os.environ | create_mpich_environment(group_count)
+    command = [MPIEXEC, "-n", str(size), sys.executable]
     command += ["-m", "mpi4py", "-m", __spec__.name, "--as-mpi-rank", *names]
     return json.loads(subprocess.check_output(command, env=environment).splitlines()[-1])
 

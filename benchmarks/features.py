@@ -19,7 +19,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.runs import MPICH_LOOPBACK_ENVIRONMENT
+from benchmarks.runs import MPICH_LOOPBACK_ENVIRONMENT, MPIEXEC
 from tideover.protocol import history
 from tideover.store.event_log import read_events
 from tideover.store.location import open_store
@@ -59,7 +59,7 @@ def run_job(directory, arguments, options=(), layout=(2, 1), **keywords):
 
 
 def run_mpiexec(directory, arguments, rank_count=2):
-    command = [Path(sys.executable).with_name("mpiexec"), "-n", rank_count, sys.executable, PROGRAM]
+    command = [MPIEXEC, "-n", rank_count, sys.executable, PROGRAM]
     return time_command([*command, *arguments], directory, **MPICH_LOOPBACK_ENVIRONMENT)
 
 
@@ -67,7 +67,7 @@ def read_job_events(directory):
     return read_events(open_store(str(directory / "store"), "job"))
 
 
-def report(name, seconds, baseline, baseline_seconds):
+def print_ratio(name, seconds, baseline, baseline_seconds):
     ratio = seconds / baseline_seconds
     print(
         f"{name}: {seconds:.3f} s, {ratio:.1f} x {baseline} ({baseline_seconds:.3f} s)", flush=True
@@ -78,8 +78,10 @@ def time_startup(directory, node_count, ranks_per_node):
     timing = run_job(directory, [], layout=(node_count, ranks_per_node))
     baseline = run_mpiexec(directory, [], node_count * ranks_per_node)
     name = f"{node_count} x {ranks_per_node} ranks"
-    report(f"first step, {name}", timing.first_step_seconds, "mpiexec", baseline.first_step_seconds)
-    report(f"empty job, {name}", timing.wall_seconds, "mpiexec", baseline.wall_seconds)
+    print_ratio(
+        f"first step, {name}", timing.first_step_seconds, "mpiexec", baseline.first_step_seconds
+    )
+    print_ratio(f"empty job, {name}", timing.wall_seconds, "mpiexec", baseline.wall_seconds)
 
 
 def time_commands(directory, step_count):
@@ -95,10 +97,10 @@ def time_commands(directory, step_count):
 
     baseline = "importing NumPy", measure_median(sys.executable, "-c", "import numpy")
     entry_count = len(read_job_events(directory))
-    report("--help", measure_median(*TIDEOVER, "--help"), *baseline)
+    print_ratio("--help", measure_median(*TIDEOVER, "--help"), *baseline)
     for command in ("status", "check"):
         seconds = measure_median(*TIDEOVER, command, "--store", "store", "--job", "job")
-        report(f"{command}, {entry_count} events", seconds, *baseline)
+        print_ratio(f"{command}, {entry_count} events", seconds, *baseline)
 
 
 def time_state(directory, array_count, array_bytes):
@@ -111,7 +113,7 @@ def time_state(directory, array_count, array_bytes):
     start_time = time.monotonic()
     for source, target in zip(sources, targets, strict=True):
         np.copyto(target, source)
-    report(
+    print_ratio(
         f"checkpoint pause, {array_count} arrays of {array_bytes} bytes",
         statistics.median(item.pause_seconds for item in captures),
         "copying each array",
@@ -126,7 +128,7 @@ def compare_output(directory, name, arguments, options=()):
     command = ["sh", "-c", "cp -r output copy && sync copy/* copy"]
     baseline_seconds += time_command(command, directory).wall_seconds
     time_command(["diff", "-r", "output", "store/job/output"], directory)
-    report(name, seconds, "mpiexec + cp + sync", baseline_seconds)
+    print_ratio(name, seconds, "mpiexec + cp + sync", baseline_seconds)
 
 
 def time_files(directory, file_count, file_bytes):
@@ -148,7 +150,7 @@ def time_printing(directory, step_count, line_count):
     if timing.line_count != baseline.line_count:
         raise RuntimeError(f"{timing.line_count} lines were printed, not {baseline.line_count}")
     name = f"job with {timing.line_count} lines in {step_count} steps"
-    report(name, timing.wall_seconds, "mpiexec", baseline.wall_seconds)
+    print_ratio(name, timing.wall_seconds, "mpiexec", baseline.wall_seconds)
 
 
 def time_resume(directory, array_bytes):
@@ -158,7 +160,7 @@ def time_resume(directory, array_bytes):
     baseline_seconds = time_command(command, directory).wall_seconds
     baseline_seconds += run_mpiexec(directory, arguments).first_step_seconds
     seconds = run_job(directory, arguments).first_step_seconds
-    report(f"resume, 2 x {array_bytes} bytes", seconds, "mpiexec + cat", baseline_seconds)
+    print_ratio(f"resume, 2 x {array_bytes} bytes", seconds, "mpiexec + cat", baseline_seconds)
 
 
 FEATURES = {

@@ -7,16 +7,16 @@ unit is the time that all ranks need, together, to copy their state once into pr
 """
 
 import argparse
-import multiprocessing
+import math
 import os
 import statistics
 import tempfile
-import time
 from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.copy_time import measure_copy_seconds
 from benchmarks.runs import (
     COMPILED_STENCIL,
     STENCIL,
@@ -28,33 +28,6 @@ from tideover.protocol import history
 from tideover.units import parse_size
 
 PROGRAM_DIRECTORY = Path(__file__).with_name("programs")
-COPY_COUNT = 9
-
-
-def _copy_repeatedly(byte_count, barrier, results):
-    source, target = np.ones(byte_count, np.uint8), np.ones(byte_count, np.uint8)
-    durations = []
-    for _ in range(COPY_COUNT):
-        barrier.wait()
-        start_time = time.monotonic()
-        np.copyto(target, source)
-        durations.append(time.monotonic() - start_time)
-    results.put(durations)
-
-
-def measure_copy_seconds(rank_count, byte_count):
-    """Return the median, over the repetitions, of the slowest process's time for one copy."""
-    barrier, results = multiprocessing.Barrier(rank_count), multiprocessing.Queue()
-    processes = [
-        multiprocessing.Process(target=_copy_repeatedly, args=(byte_count, barrier, results))
-        for _ in range(rank_count)
-    ]
-    for process in processes:
-        process.start()
-    durations = [results.get() for _ in processes]
-    for process in processes:
-        process.join()
-    return float(np.median(np.max(durations, axis=0)))
 
 
 def describe_recovery(run, kill, process_times, rank_count):
@@ -109,10 +82,8 @@ def main():
     options = parse_options()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
     os.environ["PYTHONPATH"] = f"{PROGRAM_DIRECTORY}:{os.environ.get('PYTHONPATH', '')}".rstrip(":")
-    layout, block_size = (
-        (options.nodes, options.ranks_per_node),
-        compute_block_size(options.piece_size),
-    )
+    layout = (options.nodes, options.ranks_per_node)
+    rank_count, block_size = math.prod(layout), compute_block_size(options.piece_size)
     arguments = ["--block-size", block_size, "--output-interval", 0]
     program, timed_program = (
         [COMPILED_STENCIL] * 2 if options.compiled else (STENCIL, "timed_stencil")
@@ -133,7 +104,9 @@ def main():
     ]
     run_options = ["--checkpoint-interval", f"{options.period / 2}s", "--store-interval", "1h"]
     run_options += ["--failure-timeout", f"{options.failure_timeout}s"]
-    copy_seconds = measure_copy_seconds(layout[0] * layout[1], options.piece_size)
+    copy_seconds = statistics.median(
+        measure_copy_seconds(rank_count, options.piece_size, is_target_shared=False)
+    )
     with tempfile.TemporaryDirectory() as directory:
         os.environ["STEP_TIMES_DIRECTORY"] = directory
         run = run_under_tideover(*layout, run_options, arguments, {"events": events}, timed_program)
@@ -151,7 +124,7 @@ def main():
         if not next(item.step for item in run.select(history.Loaded) if item.time > kill.time):
             print(f"{kill.member_id} was killed before any state was saved, and is not counted")
             continue
-        kind, milestones = describe_recovery(run, kill, process_times, layout[0] * layout[1])
+        kind, milestones = describe_recovery(run, kill, process_times, rank_count)
         recoveries[kind].append(milestones)
         for item in run.events if options.events else ():
             if 0 <= item.time - kill.time <= milestones["next step"]:

@@ -20,6 +20,7 @@ from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 
 PYTHON = os.environ.get("BENCHMARK_PYTHON", sys.executable)
+MPIEXEC = Path(PYTHON).with_name("mpiexec")
 STENCIL = "tideover.examples.stencil"
 COMPILED_STENCIL = Path(__file__).with_name("programs") / "compiled_stencil.c"
 MPICH_LOOPBACK_ENVIRONMENT = {
@@ -81,16 +82,16 @@ def run_command(command, directory, environment=None):
     return Run(wall_seconds, result.stdout.split()[-1], np.array(times, float))
 
 
+def create_mpich_environment(node_count):
+    """Make MPICH use shared memory inside a node and loopback TCP between nodes."""
+    cliques = {"MPIR_CVAR_NUM_CLIQUES": str(node_count), "MPIR_CVAR_CLIQUES_BY_BLOCK": "1"}
+    return MPICH_LOOPBACK_ENVIRONMENT | cliques
+
+
 def run_under_mpiexec(node_count, ranks_per_node, arguments, module=STENCIL):
-    """Use mpi4py on MPICH, with shared memory inside a node and loopback TCP between nodes."""
-    environment = {
-        **MPICH_LOOPBACK_ENVIRONMENT,
-        "MPIR_CVAR_NUM_CLIQUES": str(node_count),
-        "MPIR_CVAR_CLIQUES_BY_BLOCK": "1",
-        "OPENBLAS_NUM_THREADS": "1",
-    }
-    mpiexec = Path(PYTHON).with_name("mpiexec")
-    command = [mpiexec, "-n", node_count * ranks_per_node, PYTHON, "-m", module, *arguments]
+    """Use mpi4py on MPICH."""
+    environment = create_mpich_environment(node_count) | {"OPENBLAS_NUM_THREADS": "1"}
+    command = [MPIEXEC, "-n", node_count * ranks_per_node, PYTHON, "-m", module, *arguments]
     with tempfile.TemporaryDirectory() as directory:
         return run_command(command, directory, environment)
 

@@ -89,7 +89,7 @@ def measure_run(job, options, method, byte_count):
     gated.open_gate(job)
     summary = job.finish()
     if summary["relaunch_count"] or summary["rollback_count"]:
-        raise RuntimeError(f"Expected no relaunch and no rollback, but got {summary}.")
+        raise RuntimeError(f"expected no relaunch and no rollback, but the summary is {summary}")
     holds = {item["step"]: item["seconds"] for item in summary["interruptions"]}
     notices, takeovers = map(job.read_events, (history.NoticeReceived, history.TakeoverFinished))
     times = [
