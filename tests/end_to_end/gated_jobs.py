@@ -50,6 +50,18 @@ def wait_for_progress(job, *departed_nodes, is_committed=True, spare_count=1):
     )
 
 
+def wait_for_commit(job, step):
+    """Wait until the job runs, has an idle spare, and has committed a step above `step`."""
+    return job.wait_for_status(
+        lambda status: (
+            status.state == "running"
+            and status.committed_step > step
+            and any(not node.ranks and not node.incoming_ranks for node in status.nodes)
+        ),
+        f"a commit after step {step}",
+    )
+
+
 def reclaim(job, node):
     """Send the notice, and wait until the node's ranks run elsewhere."""
     os.kill(node.pid, signal.SIGTERM)
@@ -64,6 +76,14 @@ def reclaim(job, node):
 
 def kill(node):
     os.killpg(node.pid, signal.SIGKILL)
+
+
+def kill_and_recover(job, node):
+    """Return the first status in which the job runs without the node."""
+    kill(node)
+    return job.wait_for_status(
+        lambda status: status.state == "running" and node.id not in {n.id for n in status.nodes}
+    )
 
 
 def open_gate(job):

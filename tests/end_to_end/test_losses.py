@@ -38,7 +38,9 @@ def test_loss_before_the_first_checkpoint(job):
 
 
 def test_loss_before_the_first_periodic_checkpoint(job):
-    gated.start_gated(job, 2, 1, "--checkpoint-interval", "9m", *gated.GATED_STENCIL)
+    # The rehearsal of a live takeover would commit a later step, at any time.
+    options = ["--checkpoint-interval", "9m", "--takeover", "copy"]
+    gated.start_gated(job, 2, 1, *options, *gated.GATED_STENCIL)
     status = job.wait_for_status(lambda status: status.step > 20 and status.committed_step)
     lost = gated.find_node(status, 1)
 

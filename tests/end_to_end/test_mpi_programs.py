@@ -11,47 +11,30 @@ RANK_COUNT = 4
 CACHED_STEP = 20  # The program has filled its cache and used it again.
 
 
-def wait_for_commit(job, step):
-    return job.wait_for_status(
-        lambda status: (
-            status.state == "running"
-            and (status.committed_step or 0) > step
-            and any(not node.ranks and not node.incoming_ranks for node in status.nodes)
-        )
-    )
-
-
-def kill_and_recover(job, node):
-    gated.kill(node)
-    return job.wait_for_status(
-        lambda status: status.state == "running" and node.id not in {n.id for n in status.nodes}
-    )
-
-
 def test_takeovers_and_rollbacks_need_no_relaunch(job):
     gated.start_gated(job, 2, 2, "--takeover", "live", *gated.FREQUENT_CHECKPOINTS, *PROGRAM)
     # A wave between the cache's creation and its second use ends the rehearsal with a copy.
     wait_until(lambda: job.read_events(history.InstanceEnded), "the end of the rehearsal")
-    status = wait_for_commit(job, CACHED_STEP)
+    status = gated.wait_for_commit(job, CACHED_STEP)
     # Rank 0 scattered the field. After the loss, no process that filled the cache is left.
     status = gated.reclaim(job, gated.find_node(status, 0))
-    status = wait_for_commit(job, status.step)
-    status = kill_and_recover(job, gated.find_node(status, 2))
-    status = wait_for_commit(job, status.step)
+    status = gated.wait_for_commit(job, status.step)
+    status = gated.kill_and_recover(job, gated.find_node(status, 2))
+    status = gated.wait_for_commit(job, status.step)
     status = gated.reclaim(job, gated.find_node(status, 2))
-    wait_for_commit(job, status.step)
+    gated.wait_for_commit(job, status.step)
 
     summary = gated.finish_and_compare(job, RANK_COUNT, *PROGRAM)
-    assert [entry.method for entry in job.read_events(history.TakeoverFinished)] == ["live"] * 2
+    assert job.list_takeover_methods() == ["live"] * 2
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
 
 
 def test_rollback_to_a_step_before_the_cache_relaunches_the_ranks(job):
     gated.start_gated(job, 2, 2, "--takeover", "copy", "--checkpoint-interval", "3m", *PROGRAM)
-    wait_for_commit(job, 0)
+    gated.wait_for_commit(job, 0)
     status = job.wait_for_status(lambda status: status.step > CACHED_STEP)
     assert status.committed_step < 12
-    kill_and_recover(job, gated.find_node(status, 2))
+    gated.kill_and_recover(job, gated.find_node(status, 2))
     status = job.wait_for_status(lambda s: s.state == "running" and s.step > status.step + 20)
     gated.reclaim(job, gated.find_node(status, 0))
 

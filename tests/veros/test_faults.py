@@ -18,28 +18,13 @@ ACC, BASIN = PROGRAMS / "gated_acc.py", PROGRAMS / "gated_basin.py"
 INTERVALS = ["--checkpoint-interval", "1s", "--store-interval", "1s"]
 
 
-def wait_for_commit(job, step):
-    return job.wait_for_status(
-        lambda status: (
-            status.state == "running"
-            and status.committed_step > step
-            and any(not node.ranks and not node.incoming_ranks for node in status.nodes)
-        ),
-        f"a commit after step {step}",
-    )
-
-
 def wait_for_rehearsal(job):
     wait_until(lambda: job.read_events(history.Synchronized), "the rehearsal")
-    return wait_for_commit(job, 1)
+    return gated.wait_for_commit(job, 1)
 
 
 def recover_from_loss(job, node):
-    gated.kill(node)
-    status = job.wait_for_status(
-        lambda status: status.state == "running" and node.id not in {n.id for n in status.nodes}
-    )
-    return wait_for_commit(job, status.committed_step)
+    return gated.wait_for_commit(job, gated.kill_and_recover(job, node).committed_step)
 
 
 def run_plain_veros(directory, step_count, *program):
@@ -118,12 +103,12 @@ def test_acc_survives_both_takeovers_a_sudden_loss_and_a_total_loss(job):
     wait_until(lambda: job.list_takeover_methods() == ["live"], "the record of the live takeover")
     # Ranks that write no file are not copied during the hold: their shadows computed the state.
     assert not job.read_events(history.Loaded)
-    status = recover_from_loss(job, gated.find_node(wait_for_commit(job, status.step), 0))
+    status = recover_from_loss(job, gated.find_node(gated.wait_for_commit(job, status.step), 0))
     stored_step = job.wait_for_status(lambda status: status.store_step > 11).store_step
 
     first.kill()
     gated.start_gated(job, 2, 2, *INTERVALS, "--takeover", "copy", ACC)
-    gated.reclaim(job, gated.find_node(wait_for_commit(job, stored_step), 0))
+    gated.reclaim(job, gated.find_node(gated.wait_for_commit(job, stored_step), 0))
     gated.open_gate(job)
 
     assert job.finish()["relaunch_count"] == 0
@@ -141,7 +126,7 @@ def test_a_users_setup_continues_from_a_restart_file_and_survives_faults(job):
     gated.start_gated(job, 2, 2, *INTERVALS, "--takeover", "live", *program)
     status = gated.reclaim(job, gated.find_node(wait_for_rehearsal(job), 0))
 
-    status = wait_for_commit(job, status.step)
+    status = gated.wait_for_commit(job, status.step)
     (job.directory / "block").touch()
     wait_until((job.directory / "blocked").exists, "rank 3 to stop")
     (job.directory / "block").unlink()
