@@ -4,7 +4,9 @@ from unittest.mock import AsyncMock, MagicMock
 from tideover.node.cache import transfers
 from tideover.protocol import events, history
 from tideover.protocol.cache import CacheState
-from tideover.store.checkpoints import compute_bundle_digest
+from tideover.protocol.instructions import StartFetch
+from tideover.protocol.messages import Source
+from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 
 
 def test_upload_that_finishes_after_its_cancellation_is_recorded(monkeypatch):
@@ -34,3 +36,24 @@ def test_upload_whose_event_follows_its_cancellation_is_recorded():
 
     assert output == [history.BundleStored(*key, digest="digest")]
     assert not cache.stored
+
+
+def test_transfer_time_excludes_the_share_of_concurrent_fetches(monkeypatch):
+    key, clock = ("1-0-1", 0), MagicMock(return_value=0.0)
+    context = MagicMock(received_bytes=0)
+    context.cache.bundles = [key]
+
+    async def fetch_beside_two_others(fetch, verify_entries):
+        context.received_bytes, clock.return_value = 300, 6.0
+        fetch.buffers[0] = MagicMock()
+        return [PieceEntry(100, "digest")]
+
+    monkeypatch.setattr(transfers, "time", MagicMock(monotonic=clock))
+    monkeypatch.setattr(transfers, "Bundle", MagicMock())
+    monkeypatch.setattr(transfers.PeerFetch, "run", fetch_beside_two_others)
+    node_transfers = transfers.Transfers(context)
+
+    node_transfers.start_fetch(StartFetch(key, Source("peer", "address"), None), is_bootstrap=False)
+    asyncio.run(context.tasks.start.call_args.args[0])
+
+    assert node_transfers.transfer_seconds == 2.0

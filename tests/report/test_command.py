@@ -4,7 +4,7 @@ import pytest
 
 from tests.end_to_end.harness import JOB_NAME
 from tests.report.histories import write_job
-from tideover.cli.report import report
+from tideover.cli import report
 from tideover.errors import TideoverError
 from tideover.protocol import history
 from tideover.protocol.records import Outcome
@@ -18,7 +18,7 @@ def write_report(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     entries = [history.NodeStarted(1, "domain", 600, time=1, node_id="a")]
     write_job("store", JOB_NAME, entries, Outcome("failed", "first" + "x" * 100_000 + "last"))
-    return lambda **options: report(store="store", **options)
+    return lambda **options: report.write_report(store="store", **options)
 
 
 def test_failed_job_needs_no_token_and_its_report_can_be_replaced(write_report, tmp_path):

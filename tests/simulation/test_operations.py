@@ -1,12 +1,14 @@
 """Drains and requested checkpoints. `node-0` to `node-2` run the ranks at first."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.invariants import Invariants
 from tests.simulation.run import SEED_COUNT, list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, generate_scenario
 from tests.simulation.world import World
 from tideover.protocol import history
+from tideover.protocol.coordinator.members import Members
 
 RARE_CHECKPOINTS = {
     "checkpoint_interval_seconds": 100.0,
@@ -179,3 +181,15 @@ def test_checkpoint_request_returns_while_the_job_is_paused():
     ):
         [(time, _)] = world._injector.saves
         assert time < 40
+
+
+def test_work_at_risk_is_at_most_the_time_since_the_committed_cut(monkeypatch):
+    statuses = []
+    monkeypatch.setattr(Invariants, "check_status", lambda _, status: statuses.append(status))
+    get_costs = Members.get_highest_costs
+    monkeypatch.setattr(
+        Members, "get_highest_costs", lambda self: replace(get_costs(self), step_seconds=100.0)
+    )
+    run_seeds(step_count=100, settings={"max_loss_seconds": 3600.0})
+    seconds = [status.seconds_at_risk for status in statuses if status.committed_step]
+    assert 0 < max(seconds) < 10

@@ -22,7 +22,7 @@ DEFAULT_RUN_ID = "1"
 
 
 @add_job_options
-def agent(
+def start_agent(
     options: JobOptions,
     listen: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="Where to listen. Port 0 is any free port.")

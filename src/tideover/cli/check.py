@@ -30,7 +30,7 @@ PROMISES = {
 }
 
 
-def check(
+def check_promises(
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     clock_tolerance: Annotated[

@@ -33,7 +33,7 @@ class StencilResult:
     files: dict[str, bytes]
 
 
-def demo() -> None:
+def run_demo() -> None:
     """Run a simulation through a reclaim and a sudden loss, and check that its result is exact."""
     from tideover.cluster.faults.demo import DemoFaults
 

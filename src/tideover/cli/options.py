@@ -308,7 +308,12 @@ def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
     def run_command(**arguments: Any) -> None:
         command(JobOptions(**{name: arguments.pop(name) for name in shared}), **arguments)
 
-    parameters = [p.replace(kind=p.KEYWORD_ONLY) for p in (*shared.values(), *own)]
-    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
-    run_command.__annotations__ = {p.name: p.annotation for p in parameters}
+    set_parameters(run_command, [*shared.values(), *own])
     return run_command
+
+
+def set_parameters(command: Callable[..., None], parameters: list[inspect.Parameter]) -> None:
+    """Make Typer derive the options of `command` from `parameters`."""
+    keywords = [item.replace(kind=item.KEYWORD_ONLY) for item in parameters]
+    command.__signature__ = inspect.Signature(keywords)  # type: ignore[attr-defined]
+    command.__annotations__ = {item.name: item.annotation for item in keywords}

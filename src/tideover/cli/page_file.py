@@ -7,8 +7,11 @@ from pathlib import Path
 from tideover.errors import ConfigurationError
 
 
-def check_page_file(path: Path, signature: str, kind: str) -> None:
-    """Raise unless `path` is new, empty or starts with `signature`, as a page of `kind` does."""
+def check_page_file(path: Path, kind: str) -> None:
+    """Raise unless `path` is new, empty or a page of this `kind`."""
+    from tideover.analysis.pages import format_signature
+
+    signature = format_signature(kind)
     if not os.path.isdir(path.parent):
         raise ConfigurationError(f"--output {path}: the directory {path.parent} does not exist")
     if not os.path.exists(path):

@@ -83,7 +83,7 @@ def plan_job(
     from tideover.cluster.faults.trace import load_trace
 
     if output is not None:
-        check_page_file(output, page.SIGNATURE, "plan")
+        check_page_file(output, "plan")
     if given.get("node_count", 0) > MAX_NODE_COUNT:
         raise ConfigurationError(
             f"--nodes {given['node_count']} exceeds the limit of {MAX_NODE_COUNT}"

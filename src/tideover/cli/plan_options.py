@@ -109,16 +109,10 @@ def add_plan_options(command: Callable[..., None]) -> Callable[..., None]:
         settings = JobOptions(command=[], **{name: arguments.pop(name) for name in _JOB_SETTINGS})
         command(given=given, settings=settings, **arguments)
 
-    parameters = [
-        item.replace(kind=item.KEYWORD_ONLY)
-        for item in (
-            *own.values(),
-            *_create_input_parameters(),
-            *(shared[name] for name in _JOB_SETTINGS),
-        )
-    ]
-    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
-    run_command.__annotations__ = {item.name: item.annotation for item in parameters}
+    job_parameters = [shared[name] for name in _JOB_SETTINGS]
+    options.set_parameters(
+        run_command, [*own.values(), *_create_input_parameters(), *job_parameters]
+    )
     return run_command
 
 

@@ -14,7 +14,7 @@ from tideover.cli.page_file import check_page_file, write_page_file
 from tideover.errors import ConfigurationError
 
 
-def report(
+def write_report(
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     output: Annotated[
@@ -29,7 +29,7 @@ def report(
 ) -> None:
     """Write a job's progress, nodes, time lost and problems as one HTML page."""
     from tideover.analysis.log_scan import read_condensed_entries
-    from tideover.analysis.report.page import SIGNATURE, render_page
+    from tideover.analysis.report.page import render_page
     from tideover.job_token import load_token
     from tideover.node.admin.client import query_status, read_stored_status
     from tideover.store.location import open_store
@@ -38,7 +38,7 @@ def report(
     job_name = find_only_job(store) if job is None else job
     job_store = open_store(store, job_name, token)
     path = output or Path(f"{job_name}-report.html")
-    check_page_file(path, SIGNATURE, "report")
+    check_page_file(path, "report")
     stored_status, live_status = read_stored_status(job_store), None
     if token is not None:
         # The default token can be another job's, and the store alone is enough for a report.

@@ -20,7 +20,7 @@ from tideover.console import print_message
 
 
 @add_job_options
-def run(
+def run_program(
     options: JobOptions,
     failure_domains: Annotated[
         int | None,

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 WATCH_PERIOD_SECONDS = 1.0
 
 
-def status(
+def show_status(
     store: StoreOption = DEFAULT_STORE,
     job: StoredJobOption = None,
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON, not a table.")] = False,
@@ -55,7 +55,7 @@ def _watch_status(client: "JobClient") -> Iterator["JobStatus"]:
     from msgspec.structs import replace
 
     yield (job_status := client.read_status())
-    while job_status.state not in ("finished", "failed", "stopped"):
+    while not job_status.has_ended:
         time.sleep(WATCH_PERIOD_SECONDS)
         try:
             job_status = client.read_status()

@@ -30,7 +30,7 @@ def prepare_job(settings: ClusterSettings) -> tuple[Store, Record]:
     node = settings.node
     proposed = describe_job(node)
     store = open_store(node.store_location, node.job_name, node.token, create=True)
-    if CommitLog(store).read_job() and is_job_running(store, node.token, node.parameters):
+    if is_job_running(store, node.token, node.parameters):
         raise create_running_error(node.store_location, node.job_name)
     proposed = add_origin(proposed, node, store, is_fresh=settings.is_fresh)
     if settings.is_fresh:

@@ -122,6 +122,11 @@ class InstanceEnded(InstanceEntry, frozen=True):
 
     reason: str
 
+    @property
+    def is_failure(self) -> bool:
+        """Whether `reason` is a failure's message."""
+        return self.reason not in ("exited", "removed")
+
 
 class BundleEntry(Entry, frozen=True):
     """Base class of the entries about one bundle."""

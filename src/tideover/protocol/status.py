@@ -68,6 +68,11 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     last_problem_time: float | None = None
     nodes: tuple[NodeStatus, ...] = ()
 
+    @property
+    def has_ended(self) -> bool:
+        """Whether the job has an outcome."""
+        return self.state in ("finished", "failed", "stopped")
+
 
 class SaveProgress(msgspec.Struct, frozen=True):
     """The answer to a request for a fresh checkpoint in the store.

@@ -29,8 +29,6 @@ from tideover.protocol.history import (
 )
 from tideover.rank.compiled.settings import EXECUTABLE_KEY
 
-_ORDERLY_ENDS = ("exited", "removed")
-
 
 @dataclass
 class Reclaim:
@@ -183,9 +181,7 @@ def check_survival(evidence: Evidence, findings: GroupFindings) -> Verdict:
     lost_ids = {entry.member_id for entry in evidence.select(NodeLost)} - exited_ids
     lost_ids |= {entry.member_id for entry in evidence.select(NodeKilled)}
     last_resume_times = {entry.group: entry.time for entry in findings.resumptions}
-    has_rank_failure = any(
-        entry.reason not in _ORDERLY_ENDS for entry in evidence.select(InstanceEnded)
-    )
+    has_rank_failure = any(entry.is_failure for entry in evidence.select(InstanceEnded))
     instances = {entry.instance_id: entry for entry in findings.resumptions}
     lost = [
         entry
@@ -251,7 +247,7 @@ def _list_other_faults(evidence: Evidence, warned_ids: set[str]) -> list[tuple[s
                 faults.append(("", entry.time, entry.time))
             case FaultInjected() if entry.kind != "reclaim":
                 faults.append(("", entry.time, entry.time + (entry.duration_seconds or 0.0)))
-            case InstanceEnded() if entry.reason not in _ORDERLY_ENDS:
+            case InstanceEnded() if entry.is_failure:
                 faults.append(("", entry.time, entry.time))
             # The coordinator's own entry about the end of the run may be lost.
             case NodeExited(reason="failed" | "stopped"):

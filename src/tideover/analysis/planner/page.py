@@ -3,30 +3,19 @@
 import math
 from typing import Any
 
-import jinja2
-
+from tideover.analysis.pages import create_environment, format_signature
 from tideover.analysis.planner.plan import Plan
 from tideover.analysis.planner.tables import describe_recommendation, list_tables
 from tideover.units import format_duration
-
-SIGNATURE = "<!DOCTYPE html>\n<!-- tideover plan -->\n"
-"""The start of every page."""
 
 PLOT_WIDTH, PLOT_HEIGHT = 720, 260
 MAX_TICK_COUNT = 6
 
 
 def render_page(plan: Plan) -> str:
-    """Return the page. It shares the report's style sheet."""
-    packages = ("tideover.analysis.planner", "tideover.analysis.report")
-    environment = jinja2.Environment(
-        loader=jinja2.ChoiceLoader([jinja2.PackageLoader(package) for package in packages]),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-    )
-    return SIGNATURE + environment.get_template("plan.html").render(
+    """Return the page."""
+    environment = create_environment(__package__)
+    return format_signature("plan") + environment.get_template("plan.html").render(
         recommendation=describe_recommendation(plan),
         notes=plan.notes,
         tables=list_tables(plan, has_bars=False),

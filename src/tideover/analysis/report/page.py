@@ -5,10 +5,9 @@ from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import Any
 
-import jinja2
-
 from tideover.analysis.event_index import EventIndex
 from tideover.analysis.losses import compute_losses
+from tideover.analysis.pages import create_environment, format_signature
 from tideover.analysis.report import tables
 from tideover.analysis.report.charts import build_chart_data
 from tideover.analysis.report.nodes import list_nodes
@@ -16,9 +15,6 @@ from tideover.analysis.summary import summarize_index
 from tideover.protocol.history import Entry, JobEnded, NodeStarted
 from tideover.protocol.status import JobStatus
 from tideover.units import format_duration
-
-SIGNATURE = "<!DOCTYPE html>\n<!-- tideover report -->\n"
-"""The start of every page."""
 
 MAX_MESSAGE_LENGTH = 4000
 
@@ -30,13 +26,7 @@ def render_page(job_name: str, status: JobStatus, entries: Sequence[Entry], is_l
     """
     index = EventIndex(entries)
     state, message = _find_state(index, status, is_live)
-    environment = jinja2.Environment(
-        loader=jinja2.PackageLoader(__package__),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-    )
+    environment = create_environment(__package__)
     environment.policies["json.dumps_kwargs"] = {"separators": (",", ":")}
     environment.filters.update(
         duration=format_duration,
@@ -45,7 +35,7 @@ def render_page(job_name: str, status: JobStatus, entries: Sequence[Entry], is_l
         timestamp=_format_timestamp,
         shorten=_shorten_message,
     )
-    return SIGNATURE + environment.get_template("page.html").render(
+    return format_signature("report") + environment.get_template("page.html").render(
         job_name=job_name,
         status=status,
         state=state,
@@ -74,7 +64,7 @@ def _analyze_history(index: EventIndex, state: str, message: str) -> dict[str, A
 
 
 def _find_state(index: EventIndex, status: JobStatus, is_live: bool) -> tuple[str, str]:
-    if is_live or status.state in ("finished", "failed", "stopped"):
+    if is_live or status.has_ended:
         return status.state, status.message
     # A launcher that ends the job without a coordinator records that in the event log only.
     ends, starts = index.select(JobEnded), index.select(NodeStarted)

@@ -88,7 +88,7 @@ def group_problems(index: EventIndex, excluded_message: str) -> list[ProblemGrou
         *(
             (entry, entry.reason)
             for entry in index.select(history.InstanceEnded)
-            if entry.reason not in ("exited", "removed")
+            if entry.is_failure
         ),
         *(
             (entry, entry.outcome.message)

@@ -1,6 +1,7 @@
 """One checkpoint attempt at a time: agree on the cut, collect the captures, append the record."""
 
 import math
+from collections import deque
 from dataclasses import dataclass, field
 
 from tideover.protocol import history, intervals
@@ -49,6 +50,8 @@ class Checkpoints:
         self.upload_seconds = 0.0
         self.group_bytes: dict[int, int] = {}
         self._context = context
+        # When the cuts of this coordinator's recorded commit and of its pending one began.
+        self._cut_times: deque[tuple[str, float]] = deque(maxlen=2)
 
     def get_interval(self) -> float:
         """Return the time between periodic checkpoints."""
@@ -62,6 +65,10 @@ class Checkpoints:
             context.latency_seconds,
             seconds_per_loss,
         )
+
+    def get_cut_time(self, checkpoint_id: str) -> float:
+        """Return when the newest commit's cut began, or -inf if that was under another leader."""
+        return dict(self._cut_times).get(checkpoint_id, -math.inf)
 
     def get_cut(self) -> Cut | None:
         """Return the cut that the agents must follow."""
@@ -192,6 +199,7 @@ class Checkpoints:
         if attempt.is_output:
             context.append(context.log.tail.with_output(commit))
         else:
+            self._cut_times.append((attempt.checkpoint_id, attempt.started_at))
             context.output.append(history.PhaseStarted(phase="commit"))
             context.append(context.log.tail.with_commit(commit))
 

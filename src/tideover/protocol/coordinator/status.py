@@ -27,6 +27,8 @@ def create_status(
     samples = map(context.members.get_progress, rank_map.plan.routes)
     stride = max((sample.step_stride for sample in samples if sample), default=1)
     step_seconds = context.costs.step_seconds / stride
+    # One slow step raises the average for many, so the elapsed time bounds the estimate.
+    cut_seconds = now - checkpoints.get_cut_time(newest.checkpoint_id if newest else "")
     outcome = tail.outcome or context.outcome
     return JobStatus(
         state=state,
@@ -35,7 +37,7 @@ def create_status(
         committed_step=committed_step,
         store_step=stored.step if stored else 0,
         step_seconds=step_seconds,
-        seconds_at_risk=(step - committed_step) * step_seconds,
+        seconds_at_risk=min((step - committed_step) * step_seconds, cut_seconds),
         checkpoint_interval_seconds=checkpoints.get_interval(),
         store_interval_seconds=flush.get_interval(),
         sudden_loss_count=context.sudden_loss_count,
