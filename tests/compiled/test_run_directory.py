@@ -111,12 +111,9 @@ def test_overwritten_large_input_becomes_output_and_leaves_the_original_intact(t
     assert (tmp_path / "state.3").read_bytes() == LARGE_INPUT
 
 
-def test_read_only_large_input_is_linked_and_a_change_is_refused(tmp_path, monkeypatch):
+def test_read_only_large_input_is_linked(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "access", lambda *_: False)  # Mode bits do not restrict root.
-    run_directory, path = launch_with_large_input(tmp_path)
+
+    _, path = launch_with_large_input(tmp_path)
+
     assert path.readlink() == tmp_path / "state.3"
-
-    (tmp_path / "state.3").write_text("edited")
-
-    with pytest.raises(ProgramError, match=r"state\.3 was modified while the job ran"):
-        run_directory.snapshot(10, is_beginning=False)

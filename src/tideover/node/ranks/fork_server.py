@@ -114,7 +114,8 @@ def _start_file_monitor(connection: socket.socket, program: Program) -> socket.s
         connection.close()
         rank_end.close()
         script_directories = [] if program.is_module else [os.path.dirname(program.target)]
-        run_monitor(monitor_end, [*script_directories, *program.arguments])
+        input_files = program.model.input_files if program.model else ()
+        run_monitor(monitor_end, [*script_directories, *program.arguments, *input_files])
         os.waitpid(server_pid, 0)
         os._exit(0)
     _die_with_parent()
@@ -164,7 +165,9 @@ def _serve(connection: socket.socket, file_monitor: socket.socket, program: Prog
             discard_stop_signals()
             if program.model:
                 command = [program.target, *program.arguments]
-                Driver(message.specification, descriptors, command, program.model).run()
+                Driver(
+                    message.specification, descriptors, file_monitor, command, program.model
+                ).run()
             run_rank(
                 message.specification,
                 descriptors,

@@ -25,6 +25,7 @@ from tideover.rank.compiled.model_process import ModelFailure
 from tideover.rank.compiled.model_runner import ExitFailure, ModelRunner
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.failures import describe_failure
+from tideover.rank.files.watch import FileWatch
 from tideover.rank.loading import open_piece
 from tideover.rank.main import STACK_DUMP_SIGNAL
 from tideover.rank.shared_words import (
@@ -45,6 +46,7 @@ class Driver:
         self,
         specification: messages.RankSpecification,
         descriptors: list[int],
+        file_monitor: socket.socket,
         command: Sequence[str],
         settings: ModelSettings,
     ) -> None:
@@ -59,7 +61,10 @@ class Driver:
         self._link = DriverLink(
             specification, socket.socket(fileno=channel), self._words, output, self._marker
         )
-        self._runner = ModelRunner(specification, command, settings, self._link, self._marker)
+        watch = FileWatch(file_monitor, specification)
+        self._runner = ModelRunner(
+            specification, command, settings, self._link, self._marker, watch
+        )
         self._passed_limit = NO_LIMIT
         self._write_seconds = 0.0
         if specification.replay_bytes is None:
@@ -81,9 +86,8 @@ class Driver:
         except Exception as error:
             self._runner.kill_model()
             self._marker.end_step(self._runner.step)
-            link.send(
-                messages.Failed("error", self._runner.describe_error(describe_failure(error)))
-            )
+            text = self._runner.describe_refusal() or describe_failure(error)
+            link.send(messages.Failed("error", self._runner.describe_error(text)))
             os._exit(1)
 
     def _run_until_exit(self) -> None:
@@ -95,13 +99,15 @@ class Driver:
                 self._runner.advance()
             self._serve_boundary()
             self._runner.finish()
-        except ExitFailure as failure:
-            message = self._runner.describe_error(f"the model {failure}")
-            self._link.send(messages.Failed("crash", message))
-            os._exit(1)
         except ModelFailure as failure:
             self._runner.kill_model()
-            self._report_failure(self._runner.describe_error(f"the model {failure}"))
+            if self._runner.describe_refusal():
+                raise
+            message = self._runner.describe_error(f"the model {failure}")
+            if isinstance(failure, ExitFailure):
+                self._link.send(messages.Failed("crash", message))
+                os._exit(1)
+            self._report_failure(message)
 
     def _serve_boundary(self) -> None:
         """Serve the agent until the model may go on."""

@@ -21,7 +21,7 @@ from tideover.rank.compiled.restart_files import (
     extract_files,
 )
 from tideover.rank.compiled.run_directory import RunDirectory
-from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.compiled.shared_run_directory import SharedRunDirectory
 from tideover.rank.loading import restore_output
 from tideover.rank.messages import RankSpecification
@@ -44,6 +44,14 @@ class ModelFiles:
         self._settings = settings
         self._link = link
         self._history = self._create_history_monitor(())
+
+    def list_directories(self) -> list[str]:
+        """Return the directories whose files the driver saves."""
+        specification = self._specification
+        directories = [specification.output_directory, specification.restart_directory]
+        if parent := self._settings.shared_directory:
+            directories.append(str(get_shared_job_directory(parent, specification.job_id)))
+        return directories
 
     def has_restart_files(self, step: int) -> bool:
         """Return whether this rank can see any restart file of `step`."""

@@ -19,6 +19,7 @@ from tideover.rank.compiled.pmi import PmiConnection
 from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS, iterate_writable_descriptors
 from tideover.rank.compiled.shared_segments import SharedSegments
 from tideover.rank.messages import RankSpecification
+from tideover.removal_guard import RemovalGuard
 from tideover.system_calls import open_process_descriptor
 
 
@@ -37,6 +38,7 @@ class Launch(NamedTuple):
     command: Sequence[str]
     directory: Path
     environment: dict[str, str]
+    removal_guard: RemovalGuard
 
 
 class ModelFailure(Exception):
@@ -70,7 +72,9 @@ class ModelProcess(abc.ABC):
         )
         self._cleanup.callback(self._pmi.close)
         group = specification.rank // specification.group_size
-        self._segments: SharedSegments = SharedSegments(self._pmi.kvs_name, group)
+        self._segments: SharedSegments = SharedSegments(
+            self._pmi.kvs_name, group, launch.removal_guard
+        )
         self._lifelines = [self._create_pipe(), self._create_pipe()]
 
     @property

@@ -11,8 +11,10 @@ from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.marker_model import MarkerModel
 from tideover.rank.compiled.model_files import ModelFiles
 from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
+from tideover.rank.compiled.run_directory import report_read
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.start_hints import StartHints
+from tideover.rank.files.watch import FileWatch
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import (
     STEP,
@@ -20,9 +22,10 @@ from tideover.rank.shared_words import (
     STEP_STRIDE,
 )
 from tideover.rank.standard_output import StepMarker
+from tideover.removal_guard import RemovalGuard
 
 
-class ExitFailure(Exception):
+class ExitFailure(ModelFailure):
     """The model has failed after its last step, when the other ranks may have exited."""
 
 
@@ -42,6 +45,7 @@ class ModelRunner:
         settings: ModelSettings,
         link: DriverLink,
         marker: StepMarker,
+        watch: FileWatch,
     ) -> None:
         self.step = 0
         self.is_beginning, self.is_final, self.is_written = True, False, True
@@ -55,6 +59,15 @@ class ModelRunner:
         self._hints = StartHints(specification, settings, link)
         self._environment = create_model_environment(specification.is_loopback)
         self._model: ModelProcess | None = None
+        # Started first: under the watch, its system calls would fail once the node is killed.
+        self._removal_guard = RemovalGuard()
+        self._watch = watch
+        watch.start(
+            b"",
+            may_filter=specification.is_divergence_fatal,
+            run_directories=self._files.list_directories(),
+        )
+        watch.end_step(0)  # A model has no set-up that a second process repeats beside it.
 
     @property
     def mpi_pid(self) -> int | None:
@@ -69,6 +82,7 @@ class ModelRunner:
             model.release()
         if boundary is None:
             raise self._explain_early_end(model)
+        self._watch.end_step(max(boundary.step, 0))
         self._check_step(boundary, is_first)
         if is_first:
             self._hints.reach_first_boundary()
@@ -89,6 +103,7 @@ class ModelRunner:
 
     def finish(self) -> None:
         """Let the model run from its last boundary to its exit."""
+        self._watch.finish_steps()
         model = self._release_or_launch()
         is_launched = not model.has_reached_boundary
         while (boundary := model.wait_for_boundary()) is not None:
@@ -103,6 +118,7 @@ class ModelRunner:
                 "may be missing. If it is complete, resume with --ignore-divergence"
             )
         self.kill_model()
+        self._watch.raise_violation()
         if is_launched:
             self._files.check_restart(None)
         self._files.finish(self.step)
@@ -124,6 +140,7 @@ class ModelRunner:
             output,
             state,
             self._marker.partial_line,
+            files=self._watch.save(),
         )
 
     def discard(self) -> None:
@@ -142,12 +159,25 @@ class ModelRunner:
         index = self._files.restore_restart_files(piece)
         self.is_beginning, self.is_final = index.is_beginning, index.is_final
         self._words[STEP] = self.step = piece.header.step
+        self._watch.restore(piece.header.files, self.step + 1)
         self._marker.restore_partial_line(piece.header.partial_line)
 
     def describe_error(self, text: str) -> str:
         """Prefix `text` with the rank and its step."""
         location = "before its first step" if self.is_beginning else f"after step {self.step}"
         return f"rank {self._specification.rank} failed {location}: {text}"
+
+    def describe_refusal(self) -> str | None:
+        """Describe a forbidden use of a file, which is the cause of any later failure."""
+        try:
+            self._watch.raise_refusal()
+        except ProgramError as error:
+            return (
+                f"{error}. Under --exec, the output directory is the model's working directory, "
+                "and --restart-from is not available. If the results cannot be affected, resume "
+                "with --ignore-divergence"
+            )
+        return None
 
     def check_model_waits(self) -> None:
         """Raise `ModelFailure` unless the files are certainly those of the boundary."""
@@ -208,8 +238,16 @@ class ModelRunner:
         if not self.is_written:
             raise ModelFailure("has no restart files at the step where the ranks have moved")
         step = None if self.is_beginning else self.step
+        report_read(self._command[0])
         directory = self._files.run_directory.prepare_launch(step, self._environment)
-        launch = Launch(self._specification, link, self._command, directory, self._environment)
+        launch = Launch(
+            self._specification,
+            link,
+            self._command,
+            directory,
+            self._environment,
+            self._removal_guard,
+        )
         self._hints.start_launch(
             lacks_files=not (step is None or self._files.has_restart_files(step))
         )

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from tideover.errors import ProgramError
 from tideover.rank.compiled.dataset_files import is_dataset_file
-from tideover.rank.compiled.model_process import ModelProcess
+from tideover.rank.compiled.model_process import ModelFailure, ModelProcess
 from tideover.rank.compiled.patterns import match_paths
+from tideover.rank.compiled.process_files import list_mappings
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.stdio_buffers import list_stream_paths
 
@@ -31,8 +32,8 @@ def check_open_files(
             raise create_error("NetCDF or HDF5 file", name, ", as with nf_sync or H5Fflush")
     if names := {name for name in names if not model.has_flushed(root / name)}:
         stream_paths = list_stream_paths(model.pid)
-        # Listed again, since a process that has died in the meantime has no streams.
-        for path in model.list_writable_files([root]):
-            name = str(path.relative_to(root))
-            if name in names and path.is_file() and path.resolve() not in stream_paths:
+        if not list_mappings(model.pid):  # A dying process loses its memory before its files.
+            raise ModelFailure("ended during a checkpoint")
+        for name in sorted(names):
+            if (root / name).is_file() and (root / name).resolve() not in stream_paths:
                 raise create_error("file", name, " or writes it without a buffer")

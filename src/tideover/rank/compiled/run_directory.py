@@ -1,5 +1,6 @@
 """The model's working directory, and which of its files are input, restart state and output."""
 
+import contextlib
 import os
 import shutil
 import stat
@@ -34,7 +35,7 @@ class RunDirectory:
         self._settings = settings
         self._link = link
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
-        self._large_input_versions: dict[Path, tuple[int, int]] = {}
+        self._linked_inputs: set[Path] = set()
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         """Add the inputs and run the hook. Return the model's working directory."""
@@ -45,12 +46,12 @@ class RunDirectory:
             if path.name in saved_paths:
                 continue
             is_large = path.stat().st_size > MAX_SMALL_INPUT_BYTES
-            if is_large:
-                self._large_input_versions.setdefault(path, _read_version(path))
             is_restart_file = self._match_restart_paths({path.name: path.stat()}, restart_step or 0)
             # A link is safe only if the model cannot write through it to the original.
             if is_large and not is_restart_file and not os.access(path, os.W_OK):
+                report_read(path)
                 (root / path.name).symlink_to(path)
+                self._linked_inputs.add(path)
             else:
                 _copy_input(path, root)
         if restart_step is not None and self._settings.restart_hook:
@@ -73,7 +74,8 @@ class RunDirectory:
         """Divide the files into restart state, which includes symbolic links, and output."""
         output = self._link.output
         tree = list_tree(output.path)
-        self._check_large_inputs()
+        for input_path in self._linked_inputs:
+            report_read(input_path)
         temporary_paths = set(self._iterate_temporary_paths(tree))
         matching_paths = self._match_restart_paths(tree, step)
         if self._settings.restart_patterns and not (matching_paths or is_beginning or self._rank):
@@ -107,14 +109,6 @@ class RunDirectory:
             if stat.S_ISLNK(status.st_mode):
                 (root / path).unlink()
 
-    def _check_large_inputs(self) -> None:
-        """A piece does not hold an input, so a relaunch would read the modified original."""
-        for path, version in self._large_input_versions.items():
-            if _read_version(path) != version:
-                raise ProgramError(
-                    f"--input {path} was modified while the job ran; restore its content to resume"
-                )
-
     def _match_restart_paths(self, tree: dict[str, os.stat_result], step: int) -> set[str]:
         paths = [path for path, status in tree.items() if not stat.S_ISDIR(status.st_mode)]
         return match_paths(paths, self._settings.restart_patterns, step, self._rank)
@@ -142,6 +136,12 @@ class RunDirectory:
             raise ProgramError(f"--restart-hook failed for step {step}: {error}") from error
 
 
+def report_read(path: str | Path) -> None:
+    """Have the file monitor check `path`, also where it cannot observe the model's own calls."""
+    with contextlib.suppress(OSError):  # The monitor keeps its error.
+        os.close(os.open(path, os.O_RDONLY))
+
+
 def _copy_input(path: Path, root: Path) -> None:
     try:
         shutil.copy(path, root)
@@ -150,11 +150,6 @@ def _copy_input(path: Path, root: Path) -> None:
             f"cannot copy --input {path} to {root}: {error.strerror}. An input above 1 MiB is "
             "linked instead if this user has no permission to write to it"
         ) from error
-
-
-def _read_version(path: Path) -> tuple[int, int]:
-    status = path.stat()
-    return status.st_size, status.st_mtime_ns
 
 
 def _get_signature(status: os.stat_result) -> tuple[int, ...]:

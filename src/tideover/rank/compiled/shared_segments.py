@@ -11,9 +11,9 @@ _SEGMENT_PREFIX = "/dev/shm/mpich_"
 class SharedSegments:
     """The segments of one MPI process, which keep their names until all ranks have mapped them."""
 
-    def __init__(self, kvs_name: str, group: int) -> None:
+    def __init__(self, kvs_name: str, group: int, guard: RemovalGuard) -> None:
         self._paths: set[str] = set()
-        self._guard: RemovalGuard | None = RemovalGuard()
+        self._guard = guard
         # MPICH 5 creates this one after its last PMI request, so `record` would see it too late.
         self._add_path(f"{_SEGMENT_PREFIX}shm_{_compute_fnv1a_hash(kvs_name):x}_{group}")
 
@@ -28,14 +28,10 @@ class SharedSegments:
         self.record(pid)
         while self._paths:
             Path(self._paths.pop()).unlink(missing_ok=True)
-        if self._guard is not None:
-            self._guard.close()
-            self._guard = None
 
     def _add_path(self, path: str) -> None:
         self._paths.add(path)
-        if self._guard is not None:
-            self._guard.add_path(path)
+        self._guard.add_path(path)
 
 
 def _compute_fnv1a_hash(text: str) -> int:

@@ -70,7 +70,7 @@ class FileLedger:
             self._new_inputs.clear()
         paths = [_normalise(path) for path in request.paths]
         if request.action == "open" and paths:
-            self._observe_open(request, paths[0], proceed)
+            self._observe_open(request, self._scope.follow_links(paths[0]), proceed)
             return
         if self._has_returned:
             return
@@ -181,6 +181,11 @@ class FileLedger:
             self._writes.append(real_path)
         else:
             self._writes.check_conflict(real_path, is_destructive=False)
+            is_input = path in self._inputs and not (
+                real_path in self._writes or path in self._updates
+            )
+            if is_input and self._is_strict and self._step > 0:
+                self._inputs.check_open(path, request.thread_id)
             tail = _read_tail(path, status.st_size) if flags & os.O_CREAT else None
             self._updates.setdefault(path, _Update(real_path, status.st_size, tail))
             self._observe_read(request, path, real_path, lambda: None)

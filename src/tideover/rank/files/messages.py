@@ -16,6 +16,7 @@ class Register(msgspec.Struct, frozen=True):
 
     Attributes:
         address: Of any string in the rank, to test whether the monitor may read its memory.
+        run_directories: Those of a compiled model; see `FileScope.exclude`.
         original_record: A `FileRecord` from the bootstrap log, if the rank replays one.
     """
 
@@ -24,15 +25,20 @@ class Register(msgspec.Struct, frozen=True):
     address: int
     node_count: int
     excluded_directories: list[bytes]
+    run_directories: list[bytes]
     original_record: bytes
     is_strict: bool
 
 
 class Command(msgspec.Struct, frozen=True):
-    """Calls the `FileLedger` method `name`. "listen" has the filter's listener as a descriptor."""
+    """Calls the `FileLedger` method `name`, except for the first two.
+
+    "listen" has the filter's listener as a descriptor, and "get_violation" only asks for a reply.
+    """
 
     name: Literal[
         "listen",
+        "get_violation",
         "observe",
         "end_step",
         "check_open_files",

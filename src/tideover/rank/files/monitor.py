@@ -58,7 +58,10 @@ class _Session:
         self._channel = socket.socket(fileno=descriptors[0])
         self._words = memoryview(mmap.mmap(descriptors[1], messages.SHARED_BYTES)).cast("q")
         os.close(descriptors[1])
-        scope = scope.exclude(Path(os.fsdecode(name)) for name in registration.excluded_directories)
+        scope = scope.exclude(
+            _decode_paths(registration.excluded_directories),
+            _decode_paths(registration.run_directories),
+        )
         self._original = _decode_record(registration.original_record)
         self._ledger = FileLedger(
             scope,
@@ -120,7 +123,7 @@ class _Session:
         if command.name == "listen":
             self._listener = descriptors[0]
             self._poller.register(self._listener, select.POLLIN)
-        else:
+        elif command.name != "get_violation":
             self._apply(partial(self._execute, command))
         if self._error is not None:
             self._send(messages.Reply(str(self._error), isinstance(self._error, DivergenceError)))
@@ -159,6 +162,10 @@ class _Session:
             send_message(self._channel, reply)
         except ConnectionError:  # The rank was killed.
             return
+
+
+def _decode_paths(names: list[bytes]) -> list[Path]:
+    return [Path(os.fsdecode(name)) for name in names]
 
 
 def _decode_record(data: bytes) -> FileRecord | None:

@@ -40,13 +40,21 @@ class FileScope:
                 *(Path(installation, "lib") for installation in installations),
             ]
         )
+        self._run_prefixes: tuple[bytes, ...] = ()
         self._home = os.fsencode(Path.home())
 
-    def exclude(self, directories: Iterable[Path]) -> "FileScope":
-        """Return a copy with further `excluded_directories`."""
+    def exclude(
+        self, directories: Iterable[Path], run_directories: Iterable[Path] = ()
+    ) -> "FileScope":
+        """Return a copy that excludes more. Links in `run_directories` are followed."""
         scope = copy.copy(self)
-        scope._excluded_prefixes += _list_prefixes(directories)
+        scope._run_prefixes = _list_prefixes(run_directories)
+        scope._excluded_prefixes += _list_prefixes(directories) + scope._run_prefixes
         return scope
+
+    def follow_links(self, path: bytes) -> bytes:
+        """Return the real path of a file in a run directory, and any other `path` unchanged."""
+        return os.path.realpath(path) if path.startswith(self._run_prefixes) else path
 
     def is_excluded(self, path: bytes) -> bool:
         """Return whether `path` is the kernel's, the runtime's or the interpreter's."""

@@ -39,12 +39,15 @@ class FileWatch:
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
-    def start(self, original_record: bytes, *, may_filter: bool) -> None:
+    def start(
+        self, original_record: bytes, *, may_filter: bool, run_directories: Sequence[str] = ()
+    ) -> None:
         """Call before the program starts a thread.
 
         Args:
             original_record: What `finish_setup` returned in the original, if this is a replay.
             may_filter: False if this process has a seccomp listener, since it can have only one.
+            run_directories: Where a compiled model works. Only links out of them are observed.
         """
         specification = self._specification
         self._channel, monitor_end = create_socket_pair()
@@ -60,6 +63,7 @@ class FileWatch:
             address=ctypes.addressof(text),
             node_count=specification.rank_count // specification.group_size,
             excluded_directories=list(map(os.fsencode, directories)),
+            run_directories=list(map(os.fsencode, run_directories)),
             original_record=original_record,
             is_strict=specification.is_divergence_fatal,
         )
@@ -87,6 +91,10 @@ class FileWatch:
         """Raise the error of a violation, if there was one."""
         if self._words[HAS_PENDING_CHECKS] and os.getpid() == self._pid:
             self._call(Command("end_step"))
+
+    def raise_refusal(self) -> None:
+        """Like `raise_violation`, but without judging the calls of a step that did not end."""
+        self._call(Command("get_violation"))
 
     def end_step(self, step: int) -> None:
         """Check `step`, and attribute later calls to the next."""

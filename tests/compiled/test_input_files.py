@@ -1,0 +1,44 @@
+"""A change of a file that a model reads stops the job until it is undone."""
+
+import os
+import signal
+
+from tests.compiled import builds
+from tests.compiled.test_faults import assert_reference_result, prepare_job, read_steps
+from tests.end_to_end import gated_jobs as gated
+
+
+def test_edits_during_the_job_and_before_a_resume_are_refused(job):
+    model = builds.C_MODEL
+    executable = model.build(job.directory, has_client=True)[-1]
+    velocity_path, modules_path = job.directory / "velocity", job.directory / "modules"
+    modules_path.write_text("mpich")
+    wrapper = job.directory / "wrapper.sh"
+    wrapper.write_text(f"#!/bin/sh\nln -sf {velocity_path} .\nexec {executable} 1000\n")
+    wrapper.chmod(0o755)
+    arguments = ["--nodes", 1, "--spares", 0, *prepare_job(job)]
+    arguments += ["--input", "modules", "--exec", wrapper]
+
+    def assert_refused(launcher, name):
+        assert launcher.wait() == 1
+        assert f"{name!r}, which a step of rank 0 reads, has changed" in launcher.stderr
+
+    # The rollback starts no new driver, so no agent compares the job's identity.
+    launcher = job.start(*arguments)
+    job.wait_for_status(lambda status: status.committed_step > 2)
+    modules_path.write_text("intel")
+    os.kill(read_steps(job, 0)[-1][0], signal.SIGKILL)
+    assert_refused(launcher, "modules")
+    modules_path.write_text("mpich")
+
+    # The identity has neither of these files.
+    for path in (velocity_path, executable):
+        content = path.read_bytes()
+        path.write_bytes(content + b"1")
+        assert_refused(job.start(*arguments), path.name)
+        path.write_bytes(content)
+
+    gated.open_gate(job)
+    job.start(*arguments)
+    job.finish()
+    assert_reference_result(job, model, 1, 1000)
