@@ -2,14 +2,11 @@
 
 Ordering: a group's output chunks and pieces are durable before its index, and every index before
 record 1. No node campaigns before record 1 exists. The copy of a group depends only on the source's
-checkpoint, so any number of processes may repeat any part of it. Leases only prevent wasted work.
+checkpoint, so any number of processes may repeat any part of it.
 """
 
-import contextlib
 import random
-import secrets
 import threading
-import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from functools import partial
@@ -18,10 +15,8 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from tideover.errors import CorruptDataError
-from tideover.output.chunks import THREAD_COUNT, get_chunk_key, run_in_threads
-from tideover.output.manifest import ChunkReference, FileEntry, OutputSection, compute_digest
-from tideover.output.publisher import get_output_key
+from tideover.output.chunks import THREAD_COUNT
+from tideover.output.manifest import OutputSection
 from tideover.protocol.identifiers import NO_BALLOT, format_epoch
 from tideover.protocol.records import Commit, JobDescription, Record
 from tideover.rank.piece import PieceLabel, encode_trailer
@@ -29,11 +24,11 @@ from tideover.store.base import Store
 from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
 from tideover.store.commit_log import CommitLog
 from tideover.store.digests import compute_piece_digest
+from tideover.stored.chunk_import import copy_chunks
+from tideover.stored.leases import Leases
 from tideover.stored.reader import CheckpointReader
 
 STREAM_COUNT = 4
-MAX_POLL_SECONDS = 1.0
-LEASE_DIRECTORY = "imports"
 # The new label can be longer than the one that it replaces in the buffer.
 MAX_LABEL_BYTES = 256
 
@@ -71,7 +66,7 @@ class CheckpointImport:
         # Below every coordinator's ids, and different for each checkpoint of a running source.
         counter = xxhash.xxh3_64_intdigest(source.commit.checkpoint_id.encode()) >> 16
         self._checkpoint_id = format_epoch((*NO_BALLOT, counter))
-        self._lease_prefix = f"{LEASE_DIRECTORY}/{self._checkpoint_id}"
+        self._leases = Leases(store, self._checkpoint_id, lease_seconds, check_interruption)
         self._is_cancelled = threading.Event()
 
     def run(self) -> None:
@@ -81,42 +76,14 @@ class CheckpointImport:
             bundles = self._checkpoints.list_bundles(self._checkpoint_id)
             if pending := set(groups) - {group for _, group in bundles}:
                 self._report_progress(len(bundles))
-                lease_keys = set(self._store.list_keys(self._lease_prefix))
-                free = [group for group in pending if self._get_lease_key(group) not in lease_keys]
+                free = self._leases.select_free_tasks(pending)
                 group = random.choice(free or list(pending))
                 is_copied = partial(self._checkpoints.has_bundle, (self._checkpoint_id, group))
-                if self._acquire_lease(group, is_copied, may_wait=not free):
+                if self._leases.acquire(group, is_copied, may_wait=not free):
                     self._copy_group(group)
-            elif self._acquire_lease("commit", lambda: log.read(1) is not None):
+            elif self._leases.acquire("commit", lambda: log.read(1) is not None):
                 log.append(Record(index=0, kind="job").with_commit(self._create_commit()))
-        self._store.delete_prefix(LEASE_DIRECTORY)
-
-    def _get_lease_key(self, task: int | str) -> str:
-        return f"{self._lease_prefix}/{task}"
-
-    def _acquire_lease(
-        self, task: int | str, is_done: Callable[[], bool], *, may_wait: bool = True
-    ) -> bool:
-        """Return whether to do the task. `may_wait` waits while another process renews it."""
-        key, value = self._get_lease_key(task), secrets.token_hex().encode()
-        held_value, renewed_at = self._store.create(key, value), time.monotonic()
-        while not is_done():
-            self._check_interruption()
-            if held_value == value:
-                return True
-            current_value = self._store.get(key)
-            if current_value is None or not may_wait:
-                break
-            if current_value != held_value:
-                held_value, renewed_at = current_value, time.monotonic()
-            elif time.monotonic() - renewed_at >= self._lease_seconds:
-                self._renew_lease(task)
-                return True
-            time.sleep(min(MAX_POLL_SECONDS, self._lease_seconds / 5))
-        return False
-
-    def _renew_lease(self, task: int | str) -> None:
-        self._store.put(self._get_lease_key(task), secrets.token_hex().encode())
+        self._leases.delete_all()
 
     def _copy_group(self, group: int) -> None:
         renewal_seconds = self._lease_seconds / 3 or None
@@ -131,7 +98,7 @@ class CheckpointImport:
                     entries = [future.result() for future in futures if future in done]
                     if not running:
                         break
-                    self._renew_lease(group)
+                    self._leases.renew(group)
             except BaseException:
                 self._is_cancelled.set()
                 raise
@@ -143,7 +110,9 @@ class CheckpointImport:
         byte_count = self._source.read_entry(rank).byte_count
         buffer = np.empty(byte_count + MAX_LABEL_BYTES, np.uint8).data
         piece = self._source.read_piece(rank, buffer[:byte_count], self._check_cancellation)
-        self._copy_chunks(OutputSection(piece.output))
+        copy_chunks(
+            self._source, self._store, OutputSection(piece.output), self._check_cancellation
+        )
         # The new program's step 0 and inputs may differ from the source's, and are not compared.
         label = PieceLabel(self._job.job_id, self._checkpoint_id, rank)
         trailer = encode_trailer(replace(piece.header, label=label, first_step=None, files=b""))
@@ -155,53 +124,6 @@ class CheckpointImport:
             (self._checkpoint_id, group), index, data, digest, self._check_cancellation
         )
         return PieceEntry(size, digest)
-
-    def _copy_chunks(self, section: OutputSection) -> None:
-        source_store = self._source.job.store
-        missing: dict[str, ChunkReference] = {}
-
-        def copy_chunk(reference: ChunkReference) -> None:
-            self._check_cancellation()
-            data = source_store.get(get_chunk_key(reference.digest))
-            if data is not None and compute_digest(data) == reference.digest:
-                batch.put(get_chunk_key(reference.digest), data)
-            else:
-                missing[reference.digest] = reference
-
-        def copy_from_published_file(entry: FileEntry) -> None:
-            """`tideover clean` deletes the chunks that a published file holds."""
-            references = entry.list_chunks()
-            if not any(reference.digest in missing for reference in references):
-                return
-            unread = bytearray()
-            with contextlib.suppress(FileNotFoundError):
-                for part in source_store.get_stream(get_output_key(entry.path)):
-                    self._check_cancellation()
-                    unread += part
-                    while references and len(unread) >= references[0].size:
-                        reference = references.pop(0)
-                        data = bytes(unread[: reference.size])
-                        del unread[: reference.size]
-                        if reference.digest in missing and compute_digest(data) == reference.digest:
-                            batch.put(get_chunk_key(reference.digest), data)
-                            missing.pop(reference.digest, None)
-                    if not references:
-                        break
-
-        references = section.manifest.list_chunks()
-        with self._store.batch_writes() as batch:
-            run_in_threads(
-                copy_chunk,
-                (item for item in references if item.digest not in section.inline_chunks),
-            )
-            if missing:
-                run_in_threads(copy_from_published_file, section.manifest.files)
-        for reference in missing.values():
-            raise CorruptDataError(
-                f"the job {self._source.job.name!r} has no valid copy of its output file "
-                f"{reference.path!r} as it was at step {self._source.commit.step} (chunk "
-                f"{reference.digest} at offset {reference.offset})"
-            )
 
     def _create_commit(self) -> Commit:
         keys = [(self._checkpoint_id, group) for group in range(self._job.group_count)]
