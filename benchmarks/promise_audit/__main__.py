@@ -1,27 +1,29 @@
-"""Audit the promises P1 to P6 under faults. Exits with 1 on a violation.
+"""Audit the promises P1 to P6 under faults on this machine. Exits with 1 on a violation.
 
-python -m benchmarks.promise_audit [--seed N] [--workload mpi_workload] [OPTIONS OF TIDEOVER RUN]...
+python -m benchmarks.promise_audit [--seed N] [--workload NAME] [OPTIONS OF TIDEOVER RUN]...
 """
 
 import argparse
 import json
 import sys
 import tempfile
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.promise_audit import checks
-from benchmarks.promise_audit.clients import call_commands, check_calls
-from benchmarks.promise_audit.faults import SIGNAL_FAULT_COUNT, create_trace, inject_signals
+from benchmarks.promise_audit import checks, faults
+from benchmarks.promise_audit.cases import WORKLOADS, Case, create_case
+from benchmarks.promise_audit.clients import call_commands
 from benchmarks.promise_audit.history import check_history
-from benchmarks.promise_audit.recording import Recording
-from benchmarks.promise_audit.replays import check_replays, split_replays
+from benchmarks.promise_audit.operations import Operator
+from benchmarks.promise_audit.recording import LocalRecording
+from benchmarks.promise_audit.verdicts import (
+    audit_job,
+    compare_with_mpiexec,
+    print_result,
+    record_reference,
+)
 
 STEP_SECONDS = 0.07
-# Violations whose texts start alike form a category.
-CATEGORY_LENGTH = 10
-MAX_PRINTED_PER_CATEGORY = 3
 JOB_OPTIONS = [
     *("--notice", "20s"),
     *("--checkpoint-interval", "700ms", "--store-interval", "4s"),
@@ -29,65 +31,39 @@ JOB_OPTIONS = [
 ]
 
 
-def record_job(
-    name: str, directory: Path, options: list[str], program: list[str], seed: int
-) -> tuple[Recording, list[dict]]:
-    """Run the job `name` to its end. Return its record, and the calls of `tideover checkpoint`."""
-    step_seconds = 0 if name == "reference" else STEP_SECONDS
-    recording = Recording(directory / name, options, program, step_seconds)
+def get_fault_rounds(case: Case) -> list[list[str]]:
+    return [faults.OPERATOR_FAULTS] if case.has_operator else [faults.SIGNAL_FAULTS] * 2
+
+
+def record_signals(directory: Path, case: Case, options: list[str]) -> LocalRecording:
+    """Run the case with isolated faults."""
+    recording = LocalRecording(directory, [*options, *case.get_arguments()], STEP_SECONDS)
+    try:
+        faults.inject_signals(recording, case.seed, get_fault_rounds(case))
+    except BaseException:
+        recording.launcher.kill()
+        raise
+    finally:
+        recording.finish()
+    return recording
+
+
+def record_trace(directory: Path, case: Case, options: list[str]) -> LocalRecording:
+    """Run the case with overlapping faults and operating commands."""
+    create_trace = faults.create_chain_trace if case.has_operator else faults.create_trace
+    trace_path = directory.with_suffix(".json")
+    trace_path.write_text(json.dumps(create_trace(case.seed)))
+    options = ["--pack-delay=3s", f"--faults={trace_path}", *options]
+    options += ["--store-bandwidth=200MB/s"] if case.has_operator else []
+    recording = LocalRecording(directory, [*options, *case.get_arguments()], STEP_SECONDS)
     with ThreadPoolExecutor() as executor:
-        calls = executor.submit(call_commands, recording) if name == "trace" else None
-        try:
-            if name == "signals":
-                inject_signals(recording, seed)
-        except BaseException:
-            recording.launcher.kill()
-            raise
-        finally:
-            recording.finish()
-    return recording, calls.result() if calls else []
-
-
-def print_result(name: str, violations: list[str], notes: list[str]) -> bool:
-    """Print one job's result, and return whether it passed."""
-    print(f"{name}: {len(violations)} violations; {'; '.join(notes)}")
-    counts: Counter[str] = Counter()
-    for violation in violations:
-        category = violation[:CATEGORY_LENGTH]
-        counts[category] += 1
-        if counts[category] <= MAX_PRINTED_PER_CATEGORY:
-            print(f"  {violation}")
-    return not violations
-
-
-def audit_job(
-    name: str, recording: Recording, calls: list[dict], reference: Recording, rank_count: int
-) -> bool:
-    """Check one job with faults, and return whether it passed."""
-    restarts = checks.find_restarts(recording, rank_count)
-    live_ends, replays = split_replays(recording.records, rank_count)
-    notes = [
-        f"{len(recording.records)} reports",
-        f"{len(replays)} replayed steps",
-        f"{len({record['pid'] for record in recording.records})} rank processes",
-        f"{len(calls)} requested checkpoints",
-        f"restarts at steps {[step for _, step in restarts]}",
-    ]
-    violations = [
-        *checks.check_results(recording, reference),
-        *checks.check_restarts(recording, restarts),
-        *checks.check_signals(recording, restarts, live_ends),
-        *check_replays(replays),
-        *check_calls(calls, recording, reference),
-        *check_history(recording.job_directory, notes),
-    ]
-    if name == "signals":
-        faults = [fault for fault in recording.faults if fault["end"] < float("inf")]
-        stalls = [round(fault["stall_seconds"], 2) for fault in faults if "stall_seconds" in fault]
-        notes.append(f"stalls on a notice {stalls} s")
-        if len(faults) < SIGNAL_FAULT_COUNT:
-            violations.append(f"incomplete: the job ended after {len(faults)} faults")
-    return print_result(name, violations, notes)
+        if case.has_operator:
+            future = executor.submit(Operator(recording, case).run)
+        else:
+            future = executor.submit(call_commands, recording)
+        recording.finish()
+    future.result()
+    return recording
 
 
 def main() -> bool:
@@ -97,7 +73,7 @@ def main() -> bool:
     parser.add_argument("--steps", type=int, default=1200)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--ranks-per-node", type=int, default=2)
-    parser.add_argument("--workload", choices=["workload", "mpi_workload"], default="workload")
+    parser.add_argument("--workload", choices=WORKLOADS, default="workload")
     parser.add_argument("--history", type=Path, help="only check the logs in this job directory")
     arguments, run_options = parser.parse_known_args()
     if arguments.history:
@@ -105,32 +81,30 @@ def main() -> bool:
         return print_result("history", list(check_history(arguments.history, notes)), notes)
     directory = Path(tempfile.mkdtemp(prefix=f"promise-audit-{arguments.seed}-"))
     print(f"The records are in {directory}", flush=True)
-    trace_path = directory / "trace.json"
-    trace_path.write_text(json.dumps(create_trace(arguments.seed)))
+    case = create_case(arguments.workload, arguments.seed, arguments.steps, directory / "case")
     rank_count = arguments.nodes * arguments.ranks_per_node
-    run_options += [f"--nodes={arguments.nodes}", f"--ranks-per-node={arguments.ranks_per_node}"]
-    script = Path(__file__).with_name(f"{arguments.workload}.py")
-    program = [str(script), str(arguments.seed), str(arguments.steps)]
-    jobs = {
-        "reference": ["--nodes=1", f"--ranks-per-node={rank_count}", "--spares=0"],
-        "signals": [*JOB_OPTIONS, *run_options],
-        "trace": [*JOB_OPTIONS, "--pack-delay", "3s", "--faults", str(trace_path), *run_options],
-    }
+    options = [*JOB_OPTIONS, *run_options, f"--nodes={arguments.nodes}"]
+    options.append(f"--ranks-per-node={arguments.ranks_per_node}")
     with ThreadPoolExecutor() as executor:
         futures = {
-            name: executor.submit(record_job, name, directory, options, program, arguments.seed)
-            for name, options in jobs.items()
+            "signals": executor.submit(record_signals, directory / "signals", case, options),
+            "trace": executor.submit(record_trace, directory / "trace", case, options),
         }
-    reference, _ = futures.pop("reference").result()
-    if reference.launcher.returncode != 0:
+        reference = record_reference(directory / "reference", case, rank_count)
+    if reference.exit_code != 0:
         return print_result("reference", ["the uninterrupted run failed"], [])
-    results = [
-        print_result("reference", list(checks.check_communication(reference, rank_count)), []),
-        *(
-            audit_job(name, *future.result(), reference, rank_count)
-            for name, future in futures.items()
-        ),
-    ]
+    violations = list(checks.check_communication(reference, rank_count))
+    violations += compare_with_mpiexec(reference, case, rank_count) if case.has_operator else []
+    results = [print_result("reference", violations, [])]
+    for name, future in futures.items():
+        recording = future.result()
+        violations, notes = audit_job(recording, reference, case, rank_count)
+        fault_count = sum(fault["end"] < float("inf") for fault in recording.faults)
+        if name == "signals" and fault_count < sum(map(len, get_fault_rounds(case))):
+            violations.append(f"incomplete: the job ended after {fault_count} faults")
+        if (result := recording.run_command("check")).returncode != 0:
+            violations.append(f"tideover check: {result.stdout}{result.stderr}")
+        results.append(print_result(name, violations, notes))
     return all(results)
 
 

@@ -12,9 +12,9 @@ from tideover.errors import TideoverError
 CALL_INTERVAL_SECONDS = 6
 
 
-def call_commands(recording: Recording) -> list[dict]:
-    """Request a checkpoint and load it, until the job ends. Return the successful calls."""
-    calls = []
+def call_commands(recording: Recording) -> None:
+    """Request a checkpoint and load it, until the job ends. Record the successful calls."""
+    calls = recording.calls
     while not recording.is_finished.wait(CALL_INTERVAL_SECONDS):
         start_time = time.time()
         result = recording.run_command("checkpoint", "--timeout", "60s")
@@ -23,7 +23,7 @@ def call_commands(recording: Recording) -> list[dict]:
         call = {"start": start_time, "end": time.time()}
         calls.append(call | {"step": int(re.findall(r"step (\d+)", result.stdout)[-1])})
         try:
-            checkpoint = tideover.load_checkpoint(str(recording.directory / "store"), "audit")
+            checkpoint = tideover.load_checkpoint(recording.store_location, recording.job_name)
         except TideoverError as error:
             calls[-1]["error"] = str(error)
         else:
@@ -31,13 +31,14 @@ def call_commands(recording: Recording) -> list[dict]:
             calls[-1]["totals"] = {
                 rank: state["total"] for rank, state in checkpoint.states.items()
             }
-    return calls
 
 
-def check_calls(calls: list[dict], recording: Recording, reference: Recording) -> Iterator[str]:
+def check_calls(recording: Recording, reference: Recording) -> Iterator[str]:
     """A checkpoint has the steps before its call if a rank survived, and the reference's values."""
     expected = index_records(reference)
-    for call in calls:
+    for call in recording.calls:
+        if "step" not in call:
+            continue
         surviving_pids = {item["pid"] for item in recording.records if item["time"] > call["end"]}
         # A rank that has started step N has completed N steps.
         last_steps = {
@@ -49,6 +50,8 @@ def check_calls(calls: list[dict], recording: Recording, reference: Recording) -
             yield f"checkpoint: returned step {call['step']} after step {required_step}"
         if "error" in call:
             yield f"export: {call['error']}"
+        elif "totals" not in call:
+            continue
         elif call["loaded_step"] < call["step"]:
             yield f"export: loaded step {call['loaded_step']} after step {call['step']} was stored"
         elif any(

@@ -3,19 +3,21 @@
 import json
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
+
+from benchmarks.promise_audit.recording import Item
 
 CLOCK_SKEW_SECONDS = 0.05
 
 
-def read_log(job_directory: Path) -> list[dict]:
+def read_log(job_directory: Path) -> list[Item]:
     """Return the records after record 0."""
     return [json.loads(path.read_text()) for path in sorted(job_directory.glob("log/*/*.json"))]
 
 
-def read_events(job_directory: Path) -> list[dict]:
+def read_events(job_directory: Path) -> list[Item]:
     """Return the events of a job without a running writer, by time. Segments can overlap."""
     lines = {}
     for path in job_directory.glob("events/**/*.jsonl"):
@@ -28,16 +30,24 @@ def read_events(job_directory: Path) -> list[dict]:
     return sorted(events, key=lambda event: event["time"])
 
 
-def get_subject(record: dict) -> dict:
+def get_subject(record: Item) -> Item:
     """Return the commit that a commit or revoke record names, or {} if it retired at once."""
     commits = record.get("commits", []) + record.get("revoked", [])
     return next((item for item in commits if item["checkpoint_id"] == record["checkpoint_id"]), {})
 
 
-def check_history(job_directory: Path, notes: list[str]) -> Iterator[str]:
-    """Yield the violations. What cannot be verified is added to `notes`."""
+def check_history(
+    job_directory: Path, notes: list[str], correct_time: Callable[[str, float], float] | None = None
+) -> Iterator[str]:
+    """Yield the violations. What cannot be verified is added to `notes`.
+
+    `correct_time` converts a node id and a time on that node's clock to a common clock.
+    """
     log = read_log(job_directory)
     events = read_events(job_directory)
+    if correct_time is not None:
+        events = [item | {"time": correct_time(item["node_id"], item["time"])} for item in events]
+        events.sort(key=lambda event: event["time"])
     if not events:
         yield f"no event log below {job_directory}, so nothing can be verified"
     if [record["index"] for record in log] != list(range(1, len(log) + 1)):
@@ -53,17 +63,17 @@ def check_history(job_directory: Path, notes: list[str]) -> Iterator[str]:
     yield from check_loads(log, events, notes)
 
 
-def max_step(commits: list[dict]) -> int:
+def max_step(commits: list[Item]) -> int:
     """Return the highest step of `commits`, or 0."""
     return max((commit["step"] for commit in commits), default=0)
 
 
-def get_event_times(events: list[dict], name: str) -> dict[int, float]:
+def get_event_times(events: list[Item], name: str) -> dict[int, float]:
     """Return the time of the first event `name` for each record index."""
     return {event["index"]: event["time"] for event in reversed(events) if event["event"] == name}
 
 
-def check_copies(log: list[dict], events: list[dict], notes: list[str]) -> Iterator[str]:
+def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Iterator[str]:
     """Each commit's bundles were on two nodes, or in the store, when its append started."""
     start_times = get_event_times(events, "append_started")
     last_times = {event["node_id"]: event["time"] for event in events}
@@ -104,7 +114,7 @@ def check_copies(log: list[dict], events: list[dict], notes: list[str]) -> Itera
     )
 
 
-def check_loads(log: list[dict], events: list[dict], notes: list[str]) -> Iterator[str]:
+def check_loads(log: list[Item], events: list[Item], notes: list[str]) -> Iterator[str]:
     """Each generation starts at one step, which was the newest commit when it was loaded."""
     start_times = get_event_times(events, "append_started")
     end_times = get_event_times(events, "record_appended")
@@ -116,7 +126,8 @@ def check_loads(log: list[dict], events: list[dict], notes: list[str]) -> Iterat
         for commit in record.get("commits", [])
         for group, digest in enumerate(commit["digests"])
     }
-    loads, first_resumes = {}, defaultdict(dict)
+    loads = {}
+    first_resumes: defaultdict[tuple[int, ...], Item] = defaultdict(dict)
     for event in events:
         if event["event"] == "loaded":
             loads[event["instance_id"]] = event
@@ -125,9 +136,8 @@ def check_loads(log: list[dict], events: list[dict], notes: list[str]) -> Iterat
                 yield f"P2: {event['node_id']} loaded another digest for {key}"
         elif event["event"] == "resumed":
             load = loads.pop(event["instance_id"], None)
-            is_rewind = load is not None and load["interrupted_step"] is not None
             first_resumes[tuple(event["generation"])].setdefault(event["group"], event)
-            if not is_rewind:
+            if load is None or load["interrupted_step"] is None:
                 continue
             # The tail at the load is between the last confirmed and the last started append.
             low = max((i for i, time in end_times.items() if time < load["time"]), default=1)

@@ -1,5 +1,6 @@
-"""Runs the workload under `tideover run`, and records the ranks' reports and the job's status."""
+"""Records the ranks' reports, the job's status and the results of operating commands."""
 
+import contextlib
 import json
 import os
 import socketserver
@@ -7,91 +8,154 @@ import subprocess
 import sys
 import threading
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 COMMAND = [sys.executable, "-m", "tideover"]
 TIMEOUT_SECONDS = 900
+JOB_NAME = "audit"
+DUMMY_TOKEN = "promise-audit-dummy-token-0123456789"
+
+Item = dict[str, Any]
 
 
-class Recording:
-    """One job. `records` are the ranks' reports, and `faults` the signals that were sent."""
+def create_environment(host: str, port: int, step_seconds: float, node_name: str) -> dict[str, str]:
+    """Return the environment of ranks that report to the recorder at `host` and `port`."""
+    return {"TIDEOVER_TOKEN": DUMMY_TOKEN, **os.environ} | {
+        "AUDIT_HOST": host,
+        "AUDIT_PORT": str(port),
+        "AUDIT_NODE": node_name,
+        "AUDIT_STEP_SECONDS": str(step_seconds),
+    }
+
+
+def start_server(
+    address: tuple[str, int], add_record: Callable[[Item], None]
+) -> socketserver.TCPServer:
+    """Pass each JSON line that arrives at `address` to `add_record`, in background threads."""
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self) -> None:
+            with contextlib.suppress(ConnectionError):
+                for line in self.rfile:
+                    if line.endswith(b"\n"):
+                        add_record(json.loads(line))
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+        request_queue_size = 256
+
+    server = Server(address, Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server
+
+
+class Recording(ABC):
+    """One job. `records` are the ranks' reports, and `faults` the isolated faults.
+
+    After `finish`, `job_directory` holds the job's commit log, event log and output.
+    """
+
+    poll_seconds = 0.3
 
     def __init__(
-        self, directory: Path, options: list[str], program: list[str], step_seconds: float
+        self,
+        directory: Path,
+        store_location: str,
+        job_name: str,
+        address: tuple[str, int],
+        step_seconds: float,
     ) -> None:
         directory.mkdir(parents=True)
         self.directory = directory
-        self.job_directory = directory / "store" / "audit"
-        self.records: list[dict] = []
-        self.statuses: list[dict] = []
-        self.faults: list[dict] = []
-        self.launch_count = 0
+        self.store_location = store_location
+        self.job_name = job_name
+        self.job_directory = directory / "store" / job_name
+        self.records: list[Item] = []
+        self.statuses: list[Item] = []
+        self.faults: list[Item] = []
+        self.calls: list[Item] = []
+        self.exit_code: int | None = None
         self.is_finished = threading.Event()
-        records = self.records
-
-        class Handler(socketserver.StreamRequestHandler):
-            def handle(self) -> None:
-                for line in self.rfile:
-                    if line.endswith(b"\n"):
-                        records.append(json.loads(line))
-
-        class Server(socketserver.ThreadingTCPServer):
-            daemon_threads = True
-            request_queue_size = 256
-
-        self._server = Server(("127.0.0.1", 0), Handler)
-        self._environment = os.environ | {
-            "TIDEOVER_TOKEN": "promise-audit-dummy-token-0123456789",
-            "AUDIT_PORT": str(self._server.server_address[1]),
-            "AUDIT_STEP_SECONDS": str(step_seconds),
-        }
-        self._location = ["--store", str(directory / "store"), "--job", "audit"]
-        self._arguments = [*COMMAND, "run", *self._location, *options, *program]
+        self._server = start_server(address, self.add_record)
+        port = self._server.server_address[1]
+        self.environment = create_environment("127.0.0.1", port, step_seconds, "local")
+        self.location_options = ["--store", store_location, "--job", job_name]
         self._deadline = time.monotonic() + TIMEOUT_SECONDS
-        threading.Thread(target=self._server.serve_forever, daemon=True).start()
-        self.launch()
 
-    def launch(self) -> None:
-        """Start the job's command, or start it again."""
-        self.launch_count += 1
-        with (
-            open(self.directory / f"stdout_{self.launch_count}", "w") as stdout,
-            open(self.directory / "stderr", "a") as stderr,
-        ):
-            self.launcher = subprocess.Popen(
-                self._arguments, env=self._environment, stdout=stdout, stderr=stderr
-            )
+    @abstractmethod
+    def is_running(self) -> bool:
+        """Return whether the job can still make progress."""
 
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess:
+    @abstractmethod
+    def collect_results(self) -> None:
+        """Set `exit_code` and fill `job_directory`."""
+
+    @abstractmethod
+    def read_streams(self) -> list[list[str]]:
+        """Return the lines of standard output, in lists that must each be free of repeats."""
+
+    def add_record(self, record: Item) -> None:
+        self.records.append(record)
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         """Run an operating command on the job."""
-        command = [*COMMAND, *arguments, *self._location]
-        return subprocess.run(command, env=self._environment, capture_output=True, text=True)
+        command = [*COMMAND, *arguments, *self.location_options]
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True)
 
-    def wait_until(self, predicate: Callable[[dict], bool]) -> dict | None:
+    def wait_until(self, predicate: Callable[[Item], bool]) -> Item | None:
         """Poll the status until `predicate` holds. Return None on exit or on the timeout."""
-        while self.launcher.poll() is None and time.monotonic() < self._deadline:
+        while self.is_running() and time.monotonic() < self._deadline:
             result = self.run_command("status", "--json")
             if result.returncode == 0:
-                status = json.loads(result.stdout) | {"time": time.time()}
+                status: Item = json.loads(result.stdout) | {"time": time.time()}
                 self.statuses.append(status)
                 if predicate(status):
                     return status
-            time.sleep(0.3)
+            time.sleep(self.poll_seconds)
         return None
 
     def finish(self) -> None:
         """Wait for the job's end, and save the record in `directory`."""
         self.wait_until(lambda _: False)
-        self.launcher.kill()
-        self.launcher.wait()
         self.is_finished.set()
+        self.collect_results()
         self._server.shutdown()
         self.records.sort(key=lambda record: record["time"])
-        for name in ("records", "statuses", "faults"):
+        for name in ("records", "statuses", "faults", "calls"):
             lines = [json.dumps(item) + "\n" for item in getattr(self, name)]
             (self.directory / f"{name}.jsonl").write_text("".join(lines))
 
-    def read_lines(self, launch_index: int) -> list[str]:
-        """Return the standard output of one launcher. The first has index 1."""
-        return (self.directory / f"stdout_{launch_index}").read_text().splitlines()
+
+class LocalRecording(Recording):
+    """A job under `tideover run`, whose last arguments are `arguments`."""
+
+    def __init__(self, directory: Path, arguments: list[str], step_seconds: float) -> None:
+        store_location = str(directory / "store")
+        super().__init__(directory, store_location, JOB_NAME, ("127.0.0.1", 0), step_seconds)
+        self._command = [*COMMAND, "run", *self.location_options, *arguments]
+        self._launch_count = 0
+        self.launch()
+
+    def launch(self) -> None:
+        """Start the job's command, or start it again."""
+        self._launch_count += 1
+        with (
+            open(self.directory / f"stdout_{self._launch_count}", "w") as stdout,
+            open(self.directory / "stderr", "a") as stderr,
+        ):
+            self.launcher = subprocess.Popen(
+                self._command, env=self.environment, stdout=stdout, stderr=stderr
+            )
+
+    def is_running(self) -> bool:
+        return self.launcher.poll() is None
+
+    def collect_results(self) -> None:
+        self.launcher.kill()
+        self.exit_code = self.launcher.wait()
+
+    def read_streams(self) -> list[list[str]]:
+        return [path.read_text().splitlines() for path in self.directory.glob("stdout_*")]

@@ -3,19 +3,25 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from benchmarks.promise_audit.recording import Item
+
 # The workload's ranks at this stride write a file in every step.
 WRITER_RANK_STRIDE = 3
 
 
-def split_replays(records: list[dict], rank_count: int) -> tuple[list[dict], list[tuple]]:
+def split_replays(
+    records: list[Item], rank_count: int
+) -> tuple[list[Item], list[tuple[Item, ...]]]:
     """Return the end reports of live steps, and (primary's end, start, end) of each replayed one.
 
     Every step has an allreduce, so a rank can repeat one live only if all ranks start it again.
     Step 0 is left out, since every new process runs it.
     """
-    live_ends, replays = [], []
+    live_ends: list[Item] = []
+    replays: list[tuple[Item, ...]] = []
     start_times: dict[int, dict[int, float]] = defaultdict(dict)
-    starts, previous_ends = {}, {}
+    starts = {}
+    previous_ends: dict[tuple[int, int], Item] = {}
     for record in records:
         rank, step = record["rank"], record["step"]
         if step == 0:
@@ -34,7 +40,7 @@ def split_replays(records: list[dict], rank_count: int) -> tuple[list[dict], lis
     return live_ends, replays
 
 
-def check_replays(replays: list[tuple]) -> Iterator[str]:
+def check_replays(replays: list[tuple[Item, ...]]) -> Iterator[str]:
     """A step is replayed only on another node, after it has ended, and if it wrote no file."""
     for primary_end, start, end in replays:
         subject = f"shadow: process {end['pid']} replayed step {end['step']} of rank {end['rank']}"
