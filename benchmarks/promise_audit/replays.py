@@ -10,12 +10,13 @@ WRITER_RANK_STRIDE = 3
 
 
 def split_replays(
-    records: list[Item], rank_count: int
+    records: list[Item], rank_count: int, restarts: list[tuple[float, int]]
 ) -> tuple[list[Item], list[tuple[Item, ...]]]:
     """Return the end reports of live steps, and (primary's end, start, end) of each replayed one.
 
     Every step has an allreduce, so a rank can repeat one live only if all ranks start it again.
-    Step 0 is left out, since every new process runs it.
+    Step 0 is left out, since every new process runs it. So is a step that a paused or cut-off
+    process ends after the job has restarted without it.
     """
     live_ends: list[Item] = []
     replays: list[tuple[Item, ...]] = []
@@ -28,6 +29,13 @@ def split_replays(
             continue
         if record["kind"] == "start":
             starts[record["pid"]], start_times[step][rank] = record, record["time"]
+            continue
+        start_time = starts[record["pid"]]["time"]
+        if any(
+            start_time < time < record["time"]
+            and (step > restart_step or start_time < start_times[step][rank])
+            for time, restart_step in restarts
+        ):
             continue
         previous = previous_ends.get((rank, step))
         if previous is None or all(

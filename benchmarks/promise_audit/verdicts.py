@@ -95,7 +95,7 @@ def audit_job(
 ) -> tuple[list[str], list[str]]:
     """Return the violations and the notes for one job with faults."""
     restarts = checks.find_restarts(recording, rank_count)
-    live_ends, replays = split_replays(recording.records, rank_count)
+    live_ends, replays = split_replays(recording.records, rank_count, restarts)
     notes = [
         f"{len(recording.records)} reports",
         f"{len(replays)} replayed steps",
