@@ -37,10 +37,19 @@ stops with a mismatch or a deadlock. Resuming it relaunches the ranks.
 
 ## What cannot work
 
-`if step == 50: rows = comm.Split()` is state outside the state. Two checks turn it into an error. A
-communicator that the piece does not list raises on use. One that is missing is reported in the step in
-which its constant period predicts a use. Reporting every missing communicator at the end of the run was
-rejected: it would fail a correct job whose cache is only needed in its first phase.
+`if step == 50: rows = comm.Split()` is state outside the state. A communicator that the piece does not list
+raises on use. A missing one is harder, since `if rows is not None` skips it silently.
+
+| Option | Outcome |
+|---|---|
+| Report every missing communicator at the end of the run | Fails a correct job whose cache is only needed in its first phase. Not built. |
+| Report it in the step in which its constant period predicts a use | Built first, then removed. It missed irregular uses, failed a cache whose regular use ended just before a restore, and spoke only after a fault. |
+| Refuse every such communicator unless `functools.cache` holds it | Sound, but rejects `if rows is None: rows = ...`, which works. Not built. |
+| Read the call's source, and refuse at the next checkpoint unless a guard looks up the result's name | Chosen. It needs no fault, and no piece with such a communicator is committed. |
+
+A first version counted any exception handler, any earlier `try` with a `return`, and any frame without source as a
+guard. pytest's own frames then made every call a cache. A guard must now name the result.
+`if step == 50 and rows is None` still passes as a cache.
 
 ## Faults found on the way
 

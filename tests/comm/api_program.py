@@ -441,6 +441,23 @@ def exercise_argument_forms(mpi, comm):
         yield copy.deepcopy(constant) is constant, comm.bcast(constant) is constant
 
 
+def exercise_float_ranks(mpi, comm):
+    """mpi4py truncates them, and programs that compute a rank with `/` rely on it."""
+    right, left = (comm.rank + 1) % comm.size + 0.5, np.float64((comm.rank - 1) % comm.size)
+    values, output = np.full(1, comm.rank), np.zeros(1, int)
+    request = comm.Irecv(output, left, 2.5)
+    comm.Ssend(values, right, 2.0)
+    request.Wait()
+    request = comm.isend(comm.rank, right, 3.0)
+    yield output, comm.probe(left, 3.5), comm.recv(source=left, tag=3.0), request.wait()
+    root, gathered = (comm.size - 1) / 2, np.zeros(comm.size, int)
+    comm.Gather(values, gathered, root)
+    comm.Bcast(gathered, root)
+    yield gathered, comm.scatter(range(comm.size), root), comm.reduce(comm.rank, root=root)
+    grid = comm.Create_cart([comm.size], [True])
+    yield grid.Shift(0.0, 1.5), grid.Get_coords(root)
+
+
 def exercise_random_traffic(mpi, comm):
     """Post the sends and receives of a seeded list of messages in a different order per rank."""
     shared, own = random.Random(1), random.Random(comm.rank)
@@ -489,6 +506,7 @@ def run_program():
             exercise_nonblocking_collectives,
             exercise_groups,
             exercise_argument_forms,
+            exercise_float_ranks,
             exercise_random_traffic,
         ):
             for index, value in enumerate(exercise(MPI, comm)):

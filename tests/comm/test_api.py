@@ -4,6 +4,7 @@ import os
 import pickle
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -131,6 +132,9 @@ def restart_active_receive(comm):
         (lambda comm: comm.send(1, 0, tag=-3), "tag=-3"),
         (lambda comm: comm.recv(source=4), "source=4"),
         (lambda comm: comm.bcast(1, root=2), "root=2"),
+        (lambda comm: comm.send(1, "0"), "dest='0'"),
+        (lambda comm: comm.recv(source=0, tag=float("nan")), "tag=nan"),
+        (lambda comm: comm.Gather(np.zeros(1), np.zeros(1), root=None), "root=None"),
         (lambda comm: comm.Send(np.zeros((4, 4))[:, 1], 0), "not contiguous"),
         (lambda comm: comm.Send(1.5, 0), "float is not a buffer"),
         (lambda comm: comm.Send(np.array([None]), 0), "dtype object"),
@@ -185,3 +189,14 @@ def test_unsupported_constants_and_modules_name_the_alternative():
 def test_abort_passes_a_handler_for_exceptions():
     with pytest.raises(BaseException, match="errorcode=3"), contextlib.suppress(Exception):
         create_serial_world().Abort(3)
+
+
+@pytest.mark.parametrize("call", [lambda comm: comm.Barrier(), lambda comm: comm.send(1, 0)])
+def test_communication_from_another_thread_fails_the_step(call):
+    def run(comm, host):
+        with ThreadPoolExecutor(1) as executor:
+            assert comm.allreduce(executor.submit(len, "ab").result()) == 4
+            executor.submit(call, comm)  # Nothing reads the exception of this future.
+
+    with pytest.raises(RankError, match="communicates in the thread 'ThreadPoolExecutor"):
+        run_ranks(run, 2, 1)

@@ -1,5 +1,8 @@
 """Communicators across restores. Each `Process` is a world of one rank with the same program."""
 
+import functools
+from types import SimpleNamespace
+
 import pytest
 
 from tideover.comm import mpi
@@ -18,14 +21,15 @@ class Process:
         self.run_to(1)
 
     def run_to(self, end_step):
-        """Return the collective calls that the steps made on the world, and their diagnoses."""
+        """Return the collective calls that the steps made on the world."""
         observations = []
         for self.step in range(self.step, end_step):  # noqa: B020
             self.endpoint.begin_step(self.step)
             self.advance(self.world, self.variables, self.step)
             call_count = self.world._collectives.identify_next_call()[-1]
             self.endpoint.end_step()
-            observations.append(self.endpoint.creations.end_step(self.step) or call_count)
+            self.endpoint.creations.end_step(self.step)
+            observations.append(call_count)
         self.step = end_step
         return observations
 
@@ -185,27 +189,126 @@ def test_restore_gives_persistent_requests_their_activity_after_step_0():
     assert mpi.Request.Waitsome(sends) == [0]
 
 
-@pytest.mark.parametrize(("period", "expected_step"), [(1, 53), (10, 60)])
-def test_communicator_that_a_replacement_never_creates_is_reported(period, expected_step):
+def assign_entry(world, variables, step):
+    if step == 5:
+        variables["comm"] = world.Dup()
+
+
+def assign_and_use_irregularly(world, variables, step):
+    if variables.get("comm") is not None and step in (7, 30):
+        variables["comm"].Barrier()
+    if step == 5:
+        variables["comm"] = world.Dup()
+        variables["comm"].Barrier()
+
+
+def assign_in_helper(world, variables, step):
+    model = variables.setdefault("model", SimpleNamespace(rows=None, start_step=5))
+
+    def create_rows():
+        model.rows = world.Split()
+
+    if step == model.start_step:
+        create_rows()
+
+
+def assign_periodically(world, variables, step):
+    if step % 3 == 0:
+        variables["comm"] = world.Dup()
+    variables["comm"].Barrier()
+
+
+def assign_persistent_collective(world, variables, step):
+    if step == 5:
+        variables["request"] = world.Barrier_init()
+
+
+@pytest.mark.parametrize(
+    "advance",
+    [
+        assign_entry,
+        assign_and_use_irregularly,
+        assign_in_helper,
+        assign_periodically,
+        assign_persistent_collective,
+    ],
+)
+def test_communicator_that_no_replacement_would_create_is_reported_without_a_fault(advance):
+    process = Process(advance)
+    process.run_to(3)
+    assert process.endpoint.creations.describe_assigned_comm() is None
+    process.run_to(8)
+    diagnosis = process.endpoint.creations.describe_assigned_comm()
+    assert "test_creations is kept outside the state" in diagnosis
+
+
+def get_after_none_test(world, holder):
+    def create_rows():
+        holder.rows = world.Split()
+
+    if holder.rows is None:
+        create_rows()
+    return holder.rows
+
+
+def get_after_attribute_test(world, holder):
+    if not hasattr(holder, "columns"):
+        holder.columns = world.Split()
+    return holder.columns
+
+
+def get_after_early_return(world, holder):
+    if world.size in holder.cache:
+        return holder.cache[world.size]
+    comm = world.Split()
+    holder.cache[world.size] = comm
+    return comm
+
+
+def get_in_exception_handler(world, holder):
+    try:
+        return holder.cache["rows"]
+    except KeyError:
+        return holder.cache.setdefault("rows", world.Split())
+
+
+def get_with_or(world, holder):
+    holder.rows = holder.rows or world.Split()
+    return holder.rows
+
+
+def get_from_functools(world, holder):
+    return holder.cache.setdefault("get", functools.cache(lambda: world.Split()))()
+
+
+def get_temporary(world, holder):
+    holder.rows = world.Split()
+    return holder.rows
+
+
+@pytest.mark.parametrize(
+    "get_comm",
+    [
+        get_after_none_test,
+        get_after_attribute_test,
+        get_after_early_return,
+        get_in_exception_handler,
+        get_with_or,
+        get_from_functools,
+        get_temporary,
+    ],
+)
+def test_cache_is_not_reported_even_if_its_regular_use_ends_before_a_restore(get_comm):
     def advance(world, variables, step):
-        if step == 5:
-            variables["comm"] = world.Dup()
-        if "comm" in variables and step % period == 0:
-            variables["comm"].Barrier()
+        holder = variables.setdefault("holder", SimpleNamespace(rows=None, cache={}))
+        if 5 <= step < 15:
+            get_comm(world, holder).Barrier()
 
-    piece = Process(advance, "second launch").restore(Process(advance).save(53)).save(53)
-    *earlier, diagnosis = Process(advance, "third launch").restore(piece).run_to(expected_step + 1)
-    assert not any(earlier)
-    assert "step 5 created" in diagnosis and "Keep it in the state" in diagnosis
-
-
-@pytest.mark.parametrize("use_steps", [(5, 6, 7, 8, 20), (5, 7, 9, 11, 12, 14, 20), (5, 14, 30)])
-def test_cache_that_is_used_at_irregular_steps_is_not_reported(use_steps):
-    def advance(world, variables, step):
-        if step in use_steps:
-            use_cache(world, variables, step)
-
-    assert not any(Process(advance).restore(Process(advance).save(15)).run_to(40))
+    survivor = Process(advance)
+    replacement = Process(advance).restore(survivor.save(15))
+    assert not any(replacement.run_to(40))
+    for process in (survivor, replacement):
+        assert process.endpoint.creations.describe_assigned_comm() is None
 
 
 def test_rank_that_was_relaunched_and_its_replacement_both_fill_the_cache():

@@ -84,9 +84,11 @@ def test_replacement_does_not_overwrite_a_scratch_file_with_a_random_name(job):
     assert "Name scratch files with the tempfile module" in job.launcher.stderr
 
 
-@pytest.mark.parametrize("fault", ["reclaim", "kill", "resume"])
-def test_clock_value_outside_the_state_stops_the_job(job, fault):
-    options = ["--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, UNSEEDED_MODEL, "clock"]
+@pytest.mark.parametrize(
+    ("fault", "source"), [("reclaim", "clock"), ("kill", "clock"), ("resume", "broadcast")]
+)
+def test_clock_value_outside_the_state_stops_the_job(job, fault, source):
+    options = ["--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, UNSEEDED_MODEL, source]
     gated.start_gated(job, 2, 1, *options)
     node = gated.find_node(gated.wait_for_progress(job), 1)
     if fault == "resume":
@@ -104,3 +106,21 @@ def test_clock_value_outside_the_state_stops_the_job(job, fault):
     gated.start_gated(job, 2, 1, "--ignore-divergence", *options)
     job.finish()
     assert job.read_events(history.RecoveryFinished)[-1].step > 1
+
+
+def test_takeover_keeps_background_writes_and_an_array_that_enters_the_state_late(job):
+    program = gated.PROGRAMS / "background_model.py"
+    gated.start_gated(job, 2, 1, "--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, program)
+    source = gated.find_node(gated.wait_for_progress(job), 1)
+    gated.reclaim(job, source)
+    gated.wait_for_progress(job, source)
+
+    assert gated.finish_and_compare(job, 2, program)["takeover_count"] == 1
+
+
+def test_communicator_that_a_step_assigns_outside_the_state_stops_the_job(job):
+    program = [gated.PROGRAMS / "background_model.py", "communicator"]
+    gated.start_gated(job, 2, 1, "--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, *program)
+
+    assert job.launcher.wait() == 1
+    assert "that step 3 created at line 31 of __main__ is kept outside" in job.launcher.stderr

@@ -41,10 +41,10 @@ def test_advertised_host_must_lead_to_the_listener(monkeypatch):
 @pytest.mark.parametrize(
     "error", [TimeoutError("timed out"), socket.gaierror(socket.EAI_AGAIN, "")]
 )
-def test_inconclusive_address_check_only_warns(monkeypatch, capsys, error):
+def test_inconclusive_address_check_only_warns(monkeypatch, capfd, error):
     monkeypatch.setattr(socket, "create_connection", raise_error(error))
     check_address(advertise("localhost"))
-    assert "warning" in capsys.readouterr().err
+    assert "warning" in capfd.readouterr().err
 
 
 def test_file_system_without_hard_links_is_refused(tmp_path, monkeypatch):

@@ -21,7 +21,7 @@ from tideover.comm.buffers import (
 )
 from tideover.comm.collectives import Reduction
 from tideover.comm.datatypes import Datatype
-from tideover.comm.messages import OperationCode, Payload, create_signature
+from tideover.comm.messages import OperationCode, Payload, convert_to_integer, create_signature
 from tideover.comm.operations import (
     SUM,
     SYNCHRONIZATION,
@@ -52,15 +52,16 @@ class CollectiveCalls(PointToPoint):
     barrier = Barrier
 
     def Bcast(self, buf: Any, root: int = 0) -> None:
-        is_receiver = not self._is_root(root)
-        view, datatype = parse_buffer(buf, is_receiver)
+        root = self._convert_root(root)
+        view, datatype = parse_buffer(buf, root != self.rank)
         if self._collectives.begin(_create_buffer_signature("Bcast", root, view, datatype)):
             self._collectives.broadcast(view, root)
         # The root's buffer is logged too, so that its replacement agrees with the other ranks.
         self._collectives.finish_buffers([] if view.readonly else [view])
 
     def bcast(self, obj: Any, root: int = 0) -> Any:
-        payload = encode_object(obj) if self._is_root(root) else None
+        root = self._convert_root(root)
+        payload = encode_object(obj) if root == self.rank else None
         blocks = []
         if self._collectives.begin(create_signature("bcast", root)):
             blocks = [self._collectives.broadcast(payload, root)]
@@ -89,7 +90,8 @@ class CollectiveCalls(PointToPoint):
 
     def Reduce(self, sendbuf: Any, recvbuf: Any, op: Op = SUM, root: int = 0) -> None:
         outputs = []
-        if self._is_root(root):
+        root = self._convert_root(root)
+        if root == self.rank:
             view, output, datatype = _parse_reduction_buffers("Reduce", sendbuf, recvbuf)
             outputs.append(output)
         else:
@@ -133,7 +135,7 @@ class CollectiveCalls(PointToPoint):
         return unpack_operand(self._collectives.finish_object(result))
 
     def reduce(self, sendobj: Any, op: ObjectOperation = SUM, root: int = 0) -> Any:
-        self._is_root(root)
+        root = self._convert_root(root)
         result = None
         if reduction := self._begin_object_reduction("reduce", root, op):
             result = self._collectives.reduce(pack_operand(sendobj), reduction, root)
@@ -146,9 +148,10 @@ class CollectiveCalls(PointToPoint):
         return self._scan_objects("exscan", sendobj, op)
 
     def Gather(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
-        self._gather_buffers("Gather", parse_blocks, sendbuf, recvbuf, root)
+        self._gather_buffers("Gather", parse_blocks, sendbuf, recvbuf, self._convert_root(root))
 
     def Gatherv(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
+        root = self._convert_root(root)
         self._gather_buffers("Gatherv", parse_vector_blocks, sendbuf, recvbuf, root)
 
     def Allgather(self, sendbuf: Any, recvbuf: Any) -> None:
@@ -173,12 +176,12 @@ class CollectiveCalls(PointToPoint):
         self._exchange_buffers("Alltoallw", parse_typed_blocks, sendbuf, recvbuf)
 
     def gather(self, sendobj: Any, root: int = 0) -> Any:
-        is_root = self._is_root(root)
+        root = self._convert_root(root)
         blocks = []
         if self._collectives.begin(create_signature("gather", root)):
             blocks = self._collectives.gather(encode_object(sendobj), root)
         objects = self._collectives.finish_pickles(blocks)
-        return objects if is_root else None
+        return objects if root == self.rank else None
 
     def allgather(self, sendobj: Any) -> Any:
         blocks = []
@@ -187,7 +190,8 @@ class CollectiveCalls(PointToPoint):
         return self._collectives.finish_pickles(blocks)
 
     def scatter(self, sendobj: Iterable[Any] | None, root: int = 0) -> Any:
-        items = self._list_one_per_rank("scatter", sendobj) if self._is_root(root) else []
+        root = self._convert_root(root)
+        items = self._list_one_per_rank("scatter", sendobj) if root == self.rank else []
         blocks = []
         if self._collectives.begin(create_signature("scatter", root)):
             blocks = [self._collectives.scatter([*map(encode_object, items)], root)]
@@ -274,7 +278,7 @@ class CollectiveCalls(PointToPoint):
         self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any, root: int | None
     ) -> None:
         outputs: list[memoryview] = []
-        if root is None or self._is_root(root):
+        if root is None or root == self.rank:
             outputs, datatype = parse(recvbuf, self.size, True)
         if outputs and is_in_place(sendbuf):
             view = outputs[self.rank]
@@ -290,7 +294,8 @@ class CollectiveCalls(PointToPoint):
         self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any, root: int
     ) -> None:
         blocks: list[memoryview] = []
-        if self._is_root(root):
+        root = self._convert_root(root)
+        if root == self.rank:
             blocks, datatype = parse(sendbuf, self.size, False)
         if blocks and is_in_place(recvbuf):
             view, outputs = blocks[root], []
@@ -335,11 +340,12 @@ class CollectiveCalls(PointToPoint):
             raise ProgramError(f"{call_name} expects {self.size} items, but got {len(items)}.")
         return items
 
-    def _is_root(self, root: int) -> bool:
-        """Check `root`, and return whether it is this rank."""
+    def _convert_root(self, root: int) -> int:
+        if type(root) is not int:
+            root = convert_to_integer("root", root)
         if not 0 <= root < self.size:
             raise ProgramError(f"Invalid root={root}: the communicator has {self.size} ranks.")
-        return bool(root == self.rank)
+        return root
 
 
 @lru_cache(maxsize=256)

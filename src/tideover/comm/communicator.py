@@ -1,7 +1,6 @@
 """mpi4py's communicator classes: identity, creation and Cartesian topologies."""
 
 import math
-import operator
 import weakref
 from collections.abc import Callable, Sequence
 from itertools import compress
@@ -11,8 +10,9 @@ import msgspec
 import numpy as np
 import xxhash
 
+from tideover.comm.caches import CallStack, capture_call_stack
 from tideover.comm.collectives import Collectives
-from tideover.comm.creations import Creation, find_call_site
+from tideover.comm.creations import Creation, describe_site, find_calling_frame
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.groups import CONGRUENT, IDENT, Group
 from tideover.comm.handles import Handle
@@ -23,16 +23,20 @@ from tideover.comm.members import (
     decode_members,
     encode_members,
 )
-from tideover.comm.messages import PROC_NULL, UNDEFINED, create_signature
+from tideover.comm.messages import (
+    PROC_NULL,
+    SELF_CONTEXT,
+    UNDEFINED,
+    WORLD_CONTEXT,
+    convert_to_integer,
+    create_signature,
+)
 from tideover.comm.nonblocking_calls import NonblockingCalls
 from tideover.comm.operations import SYNCHRONIZATION
 from tideover.comm.point_to_point import TAG_UPPER_BOUND
 from tideover.comm.requests import Request
 from tideover.comm.unsupported import COMM_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
-
-WORLD_CONTEXT = 2
-SELF_CONTEXT = 4
 
 # The values of MPICH.
 CART = 2
@@ -69,6 +73,7 @@ class _UseDetector:
 class Comm(NonblockingCalls, Handle):
     _extents: tuple[int, ...] = ()
     _periods: tuple[int, ...] = ()
+    _call_stack: CallStack = ()
     _is_invalid = False
 
     def __init__(self, comm: "Comm | None" = None) -> None:
@@ -193,7 +198,7 @@ class Comm(NonblockingCalls, Handle):
         return comm, request
 
     def Split(self, color: int = 0, key: int = 0) -> "Intracomm":
-        color, key = int(color), int(key)  # mpi4py also takes a NumPy bool or a float.
+        color, key = convert_to_integer("color", color), convert_to_integer("key", key)
         if color < 0 and color != UNDEFINED:
             raise ProgramError(f"Split needs color >= 0 or UNDEFINED, but got color={color}.")
 
@@ -246,7 +251,8 @@ class Comm(NonblockingCalls, Handle):
     ) -> _CommType:
         """`call` has the name and the arguments. `agree` makes one call of `collectives`."""
         step, endpoint = self._endpoint.matcher.step, self._owner
-        site, call_digest = find_call_site(), _compute_context(self._context, call)
+        frame = find_calling_frame()
+        site, call_digest = describe_site(frame), _compute_context(self._context, call)
         creation = endpoint.creations.claim(site, call_digest, step)
         if creation is None:
             call_id = (collectives or self._collectives).identify_next_call()
@@ -255,11 +261,13 @@ class Comm(NonblockingCalls, Handle):
             # A replayed or repeated call computes the same context.
             context = _compute_context(call_id, encoded_members)
             parent = self._creation if self._creation and self._creation.step == step > 0 else None
-            creation = Creation(site, call_digest, step, context, encoded_members, parent, step)
+            creation = Creation(site, call_digest, step, context, encoded_members, parent)
             endpoint.creations.count_call(site)
         comm = kind.__new__(kind)
         Comm.__init__(comm)
         comm._owner, comm._creation = endpoint, creation
+        if step > 0:
+            comm._call_stack = capture_call_stack(frame)
         comm._restore_validity(is_freed=False)
         endpoint.creations.track(comm)
         return comm
@@ -273,7 +281,7 @@ class Comm(NonblockingCalls, Handle):
         if isinstance(self._endpoint, _UseDetector) and self._creation is not None:
             self._endpoint = self._endpoint._target
             self._collectives = cast(Any, self._collectives)._target
-            self._creation.record_use(self._owner.matcher.step)
+            self._creation.record_use()
 
     def _restore_validity(self, is_freed: bool) -> None:
         """Bind this object to its creation's result, unless `is_freed`."""
@@ -349,7 +357,7 @@ class Intracomm(Comm):
         members, endpoint = self._check_subgroup(group), self._owner
         if self._endpoint.rank not in members:
             return Intracomm()
-        call = ("Create_group", encode_members(members), operator.index(tag))
+        call = ("Create_group", encode_members(members), convert_to_integer("tag", tag))
         context = _compute_context(self._context, call)
         collectives = Collectives(endpoint, members, members.index(endpoint.rank), context)
 
@@ -402,6 +410,7 @@ class Cartcomm(Topocomm):
     coords = property(lambda self: self.topo[2])
 
     def Get_coords(self, rank: int) -> list[int]:
+        rank = convert_to_integer("rank", rank)
         if not 0 <= rank < self.size:
             raise ProgramError(f"Invalid rank={rank}: the communicator has {self.size} ranks.")
         return [int(coordinate) for coordinate in np.unravel_index(rank, self._extents)]
@@ -414,8 +423,10 @@ class Cartcomm(Topocomm):
 
     def Shift(self, direction: int, disp: int) -> tuple[int, int]:
         """Return the source and the destination of a shift by `disp`."""
+        direction = convert_to_integer("direction", direction)
         if not 0 <= direction < len(self._extents):
             raise ProgramError(f"Invalid direction={direction} for the grid {self._extents}.")
+        disp = convert_to_integer("disp", disp)
         source, destination = self.Get_coords(self.rank), self.Get_coords(self.rank)
         source[direction] -= disp
         destination[direction] += disp

@@ -5,6 +5,7 @@ variable outside the state exists only in the processes that ran that step. A pr
 cache repeats the call in a replacement, where no peer joins it. So each piece lists the calls whose
 communicators were alive, and the replacement answers the repeated call from that list. Where a call
 could as well be a new one, all ranks are relaunched, and then they all make it together.
+A communicator outside the state that is in no cache stops the job at the next checkpoint.
 See journal/communicators-across-steps.md.
 """
 
@@ -12,12 +13,14 @@ import gc
 import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from types import FrameType
 from typing import Protocol
 from weakref import WeakValueDictionary
 
 import msgspec
 import xxhash
 
+from tideover.comm.caches import CallStack, is_cache_fill
 from tideover.comm.members import EncodedMembers
 from tideover.comm.setup_objects import ObjectKey, SetupObjects
 from tideover.errors import ProgramError
@@ -37,7 +40,6 @@ class Creation(msgspec.Struct):
         call_digest: Covers the parent communicator, the call's name and its arguments.
         members: Empty if the call gave this rank a null communicator.
         parent: The creation of the parent, if the same step made it. A repeated call repeats it.
-        use_gaps: The steps between the first uses, counted from `step`. See `record_use`.
         is_reused: The communicator, or one derived from it, was used in a later step.
         is_lost: A relaunch has ended every process that had the communicator.
     """
@@ -48,8 +50,6 @@ class Creation(msgspec.Struct):
     context: int
     members: EncodedMembers
     parent: "Creation | None"
-    last_use_step: int
-    use_gaps: tuple[int, ...] = ()
     is_reused: bool = False
     is_in_state: bool = False
     is_lost: bool = False
@@ -60,23 +60,9 @@ class Creation(msgspec.Struct):
             yield creation
             creation = creation.parent
 
-    def record_use(self, step: int) -> None:
-        """After three uses, only one that keeps their period is recorded."""
-        if len(self.use_gaps) < 3 and step > self.last_use_step:
-            self.use_gaps += (step - self.last_use_step,)
-            self.last_use_step = step
-        elif step == self.predict_next_use():
-            self.last_use_step = step
-        elif step > self.last_use_step:
-            self.use_gaps = (0, 0, 0)
+    def record_use(self) -> None:
         for creation in self.list_lineage():
             creation.is_reused = True
-
-    def predict_next_use(self) -> int | None:
-        """Return the step of the next use, if the uses so far have had a constant period."""
-        gaps = self.use_gaps
-        is_periodic = len(gaps) >= 2 and gaps[-1] == gaps[-2] > 0
-        return self.last_use_step + gaps[-1] if is_periodic else None
 
     def describe(self) -> str:
         return f"the communicator that step {max(self.step, 0)} created at {self.site}"
@@ -86,6 +72,7 @@ class TrackedComm(Protocol):
     """What the registry needs of a communicator."""
 
     _creation: Creation | None
+    _call_stack: CallStack  # Empty unless a step after step 0 created it in this process.
     _is_freed: bool
     _is_invalid: bool
 
@@ -166,22 +153,27 @@ class CreationRegistry:
         self._claim_steps[key] = step
         return self._missing.pop(matches[0].context)
 
-    def end_step(self, step: int) -> str | None:
-        """Prepare to see the next step's uses. Describe a communicator that `step` has lacked."""
+    def end_step(self, step: int) -> None:
+        """Prepare to see the next step's uses."""
         if step == 0:
             self._finish_setup()
-        if not self._has_step_work:
+        if self._has_step_work:
+            self._watch_uses()
+
+    def describe_assigned_comm(self) -> str | None:
+        """Describe a communicator that no replacement would create, if the program keeps one.
+
+        Call this after the state was encoded, which marks the creations that it holds.
+        """
+        if self._find_assigned_creation() is not None:
+            gc.collect()
+        if (creation := self._find_assigned_creation()) is None:
             return None
-        self._watch_uses(step)
-        self._has_step_work = bool(self._watched_comms or self._missing)
-        for creation in self._missing.values():
-            if creation.predict_next_use() == step:
-                return (
-                    f"{creation.describe()} is kept outside the state, and this process has none. "
-                    f"The program used it every {creation.use_gaps[-1]} step(s) until a restore, "
-                    f"but step {step} did not create it again. {_ADVICE}"
-                )
-        return None
+        return (
+            f"{creation.describe()} is kept outside the state. A replacement would not have it, "
+            f"since it does not run that step. {_ADVICE}, free it in its step, or create it in a "
+            "function with functools.cache"
+        )
 
     def describe_outside_comms(self) -> str:
         """Return a note for an error message, which is empty for most programs."""
@@ -260,8 +252,7 @@ class CreationRegistry:
         self._recurring_sites = self._find_recurring_sites(present)
         self._claim_steps.clear()
         self._describe_outside(table.live)
-        self._watch_uses(step - 1)
-        self._has_step_work = True
+        self._watch_uses()
 
     def _finish_setup(self) -> None:
         self._setup_objects.finish_setup()
@@ -279,21 +270,27 @@ class CreationRegistry:
             table.freed_contexts += freed_contexts
         return table
 
-    def _watch_uses(self, ended_step: int) -> None:
+    def _watch_uses(self) -> None:
         for key, comm in list(self._watched_comms.items()):
             creation = comm._creation
-            if (
-                creation is None
-                or comm._is_freed
-                or comm._is_invalid
-                or creation.is_in_state
-                or (
-                    len(creation.use_gaps) == 3 and (creation.predict_next_use() or 0) <= ended_step
-                )
-            ):
-                del self._watched_comms[key]
-            else:
+            is_valid = not (comm._is_freed or comm._is_invalid)
+            if creation and is_valid and not (creation.is_in_state or creation.is_reused):
                 comm._detect_next_use()
+            else:
+                del self._watched_comms[key]
+        self._has_step_work = bool(self._watched_comms)
+
+    def _find_assigned_creation(self) -> Creation | None:
+        recurring_sites = self._find_recurring_sites(self._list_creations(is_freed=False))
+        for comm in list(self._comms.values()):
+            creation = comm._creation
+            if creation is None or creation.is_in_state or comm._is_freed or comm._is_invalid:
+                continue
+            # A line that replaces its communicator before any later use only makes temporaries.
+            is_kept = creation.is_reused or creation.site not in recurring_sites
+            if is_kept and comm._call_stack and not is_cache_fill(comm._call_stack):
+                return creation
+        return None
 
     def _check_later_creations(self, step: int) -> None:
         """A cache that an abandoned step filled is empty in a replacement, which would hang."""
@@ -328,9 +325,14 @@ class CreationRegistry:
                 )
 
 
-def find_call_site() -> str:
-    """Name the innermost caller outside this package, in the same way on every node."""
+def find_calling_frame() -> FrameType:
+    """Return the innermost caller outside this package."""
     frame = sys._getframe(1)
     while frame.f_back is not None and frame.f_globals.get("__package__") == __package__:
         frame = frame.f_back
+    return frame
+
+
+def describe_site(frame: FrameType) -> str:
+    """Name the current line of `frame`, in the same way on every node."""
     return f"line {frame.f_lineno} of {frame.f_globals.get('__name__')}"

@@ -5,7 +5,7 @@ from typing import Any
 
 from tideover.comm.handles import LocalHandle
 from tideover.comm.members import Members, create_members, decode_members, encode_members
-from tideover.comm.messages import PROC_NULL, UNDEFINED
+from tideover.comm.messages import PROC_NULL, UNDEFINED, convert_to_integer
 from tideover.comm.setup_objects import record_setup_object
 from tideover.comm.unsupported import GROUP_ALTERNATIVES, add_unsupported_methods
 from tideover.errors import ProgramError
@@ -111,6 +111,7 @@ class Group(LocalHandle):
     free = Free
 
     def _get_member(self, rank: int) -> int:
+        rank = convert_to_integer("rank", rank)
         if not 0 <= rank < len(self.members):
             raise ProgramError(f"Invalid rank={rank}: the group has {len(self.members)} ranks.")
         return self.members[rank]

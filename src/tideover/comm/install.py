@@ -8,17 +8,11 @@ from types import ModuleType, SimpleNamespace
 from typing import Any
 
 from tideover.comm import dtlib, mpi
-from tideover.comm.communicator import (
-    COMM_SELF,
-    COMM_WORLD,
-    SELF_CONTEXT,
-    WORLD_CONTEXT,
-    Comm,
-    Intracomm,
-)
+from tideover.comm.communicator import COMM_SELF, COMM_WORLD, Comm, Intracomm
 from tideover.comm.endpoint import Endpoint
-from tideover.comm.messages import SETUP_STEP
+from tideover.comm.messages import SELF_CONTEXT, SETUP_STEP, WORLD_CONTEXT
 from tideover.comm.shared_memory import GroupChannels
+from tideover.comm.threads import guard_against_threads
 from tideover.comm.unsupported import SUBMODULE_ALTERNATIVES, describe_unsupported
 from tideover.errors import ProgramError
 
@@ -68,6 +62,7 @@ def install_mpi4py(endpoint: Endpoint) -> Comm:
     """Bind COMM_WORLD to `endpoint`, and make `import mpi4py` give this implementation."""
     COMM_WORLD.bind(endpoint, range(endpoint.size), WORLD_CONTEXT)
     COMM_SELF.bind(endpoint, range(endpoint.rank, endpoint.rank + 1), SELF_CONTEXT)
+    guard_against_threads(endpoint)
     options = _Options(initialize=True, threads=False, thread_level="funneled", finalize=None)
     # mpi4py's pkl5 lifts a limit on the size of objects, which this implementation does not have.
     pkl5 = _create_module("mpi4py.util.pkl5", **vars(mpi))

@@ -1,10 +1,13 @@
 """The message header, call signatures, and the state of a send or receive in progress."""
 
+import operator
 import struct
 from enum import IntEnum
 from typing import Any
 
 import numpy as np
+
+from tideover.errors import ProgramError
 
 # The values of MPICH.
 ANY_SOURCE = -2
@@ -19,6 +22,9 @@ BETWEEN_STEPS = -2
 # point-to-point messages. The next odd one carries its collectives, tagged by sequence number.
 # Context 0 carries the acknowledgements of synchronous sends.
 ACKNOWLEDGEMENT_CONTEXT = 0
+WORLD_CONTEXT = 2
+SELF_CONTEXT = 4
+RUNTIME_CONTEXT = 6
 HEADER = struct.Struct("<qQqQ16s")
 
 # Call, element type, operation, root or peer, size in bytes. A negative field does not apply.
@@ -31,7 +37,7 @@ CALL_NAMES = (
     *("reduce", "Allreduce", "allreduce", "Reduce_scatter", "Scan", "scan", "Exscan", "exscan"),
     *("Gather", "Gatherv", "gather", "Scatter", "Scatterv", "scatter", "Allgather", "Allgatherv"),
     *("allgather", "Alltoall", "Alltoallv", "alltoall", "Split", "Dup", "Create_cart"),
-    *("Alltoallw", "Create", "Create_group", "Sub", "Ssend", "Cancel"),
+    *("Alltoallw", "Create", "Create_group", "Sub", "Ssend", "Cancel", "job.run"),
 )
 CALL_CODES = {name: code for code, name in enumerate(CALL_NAMES, 1)}
 FIRST_COLLECTIVE_CODE = CALL_CODES["Barrier"]
@@ -61,6 +67,14 @@ class OperationCode(IntEnum):
 Payload = bytes | memoryview
 # The header of a collective's messages without the size: step, context, tag and signature.
 Envelope = tuple[int, int, int, bytes]
+
+
+def convert_to_integer(parameter: str, value: Any) -> int:
+    """Convert a rank or a tag as mpi4py does, which truncates a float."""
+    try:
+        return operator.index(value.__int__())
+    except (AttributeError, TypeError, ValueError, OverflowError):
+        raise ProgramError(f"Invalid {parameter}={value!r}: it must be an integer.") from None
 
 
 def create_signature(

@@ -20,6 +20,7 @@ from tideover.comm.messages import (
     Payload,
     Receive,
     Send,
+    convert_to_integer,
     create_signature,
     describe_envelope,
 )
@@ -129,7 +130,7 @@ class PointToPoint:
             return Request(self)
         view, datatype = parse_buffer(buf, True, False)
         endpoint = self._endpoint
-        is_simple = endpoint.log is None and datatype.is_dense
+        is_simple = endpoint.log is None and datatype.is_dense and type(source) is type(tag) is int
         if not (is_simple and 0 <= source < self.size and 0 <= tag <= TAG_UPPER_BOUND):
             return self._create_receive_request(view, source, tag)
         receive = Receive(self._members[source], self._context, tag, view, NO_SIGNATURE)
@@ -271,7 +272,7 @@ class PointToPoint:
         def wait_for_match() -> None:
             if not endpoint.is_replaying:
                 envelope = (0, ACKNOWLEDGEMENT_CONTEXT, number, NO_SIGNATURE)
-                task.receive_collective(self._members[dest], envelope)
+                task.receive_collective(self._members[int(dest)], envelope)
             if send is not None:
                 task.wait(send)
 
@@ -282,6 +283,8 @@ class PointToPoint:
         self, payload: Payload, dest: int, tag: int, mode: bytes = NO_SIGNATURE
     ) -> "PendingSend":
         """Send a buffer's memoryview, or the bytes of a pickled object."""
+        if not (type(dest) is type(tag) is int):
+            dest, tag = convert_to_integer("dest", dest), convert_to_integer("tag", tag)
         if not (0 <= dest < self.size and 0 <= tag <= TAG_UPPER_BOUND):
             raise self._create_envelope_error("dest", dest, tag)
         endpoint = self._endpoint
@@ -297,6 +300,8 @@ class PointToPoint:
         return endpoint.start_send(self._members[dest], self._context, tag, mode, payload)
 
     def _start_receive(self, view: memoryview | None, source: int, tag: int) -> Receive:
+        if not (type(source) is type(tag) is int):
+            source, tag = convert_to_integer("source", source), convert_to_integer("tag", tag)
         world_source = self._translate_source(source, tag)
         receive = Receive(world_source, self._context, tag, view, NO_SIGNATURE)
         endpoint = self._endpoint
@@ -324,13 +329,14 @@ class PointToPoint:
         if not (receive.is_complete or endpoint.is_replaying):
             endpoint.wait_for_receive(receive)
         if endpoint.log is not None:
-            endpoint.log.transfer_message(receive, tag)
+            endpoint.log.transfer_message(receive, int(tag))
         if status is not None:
             status.update(self._members.index(receive.source), receive.tag, receive.size)
 
     def _probe(self, call_name: str, source: int, tag: int, status: Status | None) -> bool:
         if source == PROC_NULL:
             return Request(self).Wait(status)
+        source, tag = convert_to_integer("source", source), convert_to_integer("tag", tag)
         world_source = self._translate_source(source, tag)
         endpoint = self._endpoint
         outcome = None

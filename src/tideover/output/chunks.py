@@ -27,7 +27,7 @@ _uploaded_digests: WeakKeyDictionary[Store, set[str]] = WeakKeyDictionary()
 
 def run_in_threads(function: Callable[[Item], object], items: Iterable[Item]) -> None:
     """Call `function` on each item. An exception cancels the calls that have not started."""
-    with ThreadPoolExecutor(THREAD_COUNT, "output") as executor:
+    with ThreadPoolExecutor(THREAD_COUNT, "tideover-output") as executor:
         list(executor.map(function, items))
 
 

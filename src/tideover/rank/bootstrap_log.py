@@ -7,8 +7,6 @@ import mmap
 import os
 import struct
 
-import xxhash
-
 from tideover.comm.endpoint import Endpoint
 from tideover.comm.replay import ReplayMismatchError
 from tideover.rank.messages import RankSpecification
@@ -38,14 +36,12 @@ class BootstrapLog:
     """Records the log into `descriptor`, or replays it from there. Closes `descriptor`.
 
     Attributes:
-        hasher: If set, it is updated with the log's bytes as they are written or read.
         original_files: In a replay, the `FileRecord` of the process that recorded the log.
     """
 
     def __init__(
         self, specification: RankSpecification, descriptor: int, endpoint: Endpoint
     ) -> None:
-        self.hasher: xxhash.xxh3_128 | None = None
         self.original_files = b""
         self._endpoint = endpoint
         self._job_id = specification.job_id
@@ -65,7 +61,7 @@ class BootstrapLog:
         start = end - _RECORD_SIZE.unpack(log[end:])[0]
         self.original_files = bytes(log[start:end])
         self._reader = LogReader(log[len(label) : start])
-        endpoint.start_replay(self._read_into)
+        endpoint.start_replay(self._reader.read_into)
 
     def close(self, files: bytes = b"") -> None:
         """End the replay, or the recording with `files`."""
@@ -87,10 +83,3 @@ class BootstrapLog:
             if len(data) <= MAX_SEARCHED_BYTES:
                 reject_output_path(data, self._job_id, "a message in set-up or step 0")
             self._file.write(data)
-            if self.hasher is not None:
-                self.hasher.update(data)
-
-    def _read_into(self, view: memoryview) -> None:
-        self._reader.read_into(view)
-        if self.hasher is not None:
-            self.hasher.update(view)

@@ -28,7 +28,7 @@ class _Sender:
         self._connection = connection
         self._queued_bytes = self._sent_bytes = 0
         self._queue: queue.SimpleQueue[memoryview | None] = queue.SimpleQueue()
-        threading.Thread(target=self._send_queued, daemon=True).start()
+        threading.Thread(target=self._send_queued, name="tideover-forwarder", daemon=True).start()
 
     @property
     def backlog_bytes(self) -> int:

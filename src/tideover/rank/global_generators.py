@@ -1,21 +1,55 @@
 """The process-wide generators of NumPy and `random`, which a step may use undeclared."""
 
+import hashlib
 import os
 import random
 import secrets
+import sys
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from tideover.rank.variables import is_installed, is_program_module
+
 # JSON, because some generators have 128-bit integers.
 _encoder = msgspec.json.Encoder(enc_hook=np.ndarray.tolist)
 _original_seed = random.seed
+_original_instance_seed = random.Random.seed
+_original_urandom = os.urandom
 _entropy = random.Random(0)
+_is_seeded_by_job = False
+
+
+def _draw_seed() -> int:
+    """`verify` replaces NumPy's function, so as to name every unseeded generator."""
+    seed: int = vars(np.random.bit_generator)["randbits"](128)
+    return seed
 
 
 def _seed(a: Any = None, version: int = 2) -> None:
-    _original_seed(vars(np.random.bit_generator)["randbits"](128) if a is None else a, version)
+    _original_seed(_draw_seed() if a is None else a, version)
+
+
+def _seed_instance(self: random.Random, a: Any = None, version: int = 2) -> None:
+    _original_instance_seed(self, _draw_seed() if a is None and _is_program_draw() else a, version)
+
+
+def _urandom(size: int, /) -> bytes:
+    if size < 0 or not _is_program_draw():
+        return _original_urandom(size)
+    return hashlib.shake_128(_draw_seed().to_bytes(16)).digest(size)
+
+
+def _is_program_draw() -> bool:
+    """Libraries need the system's entropy for unique names and keys, as `secrets.token_*` does."""
+    frame = sys._getframe(2)
+    while frame.f_globals.get("__name__") == "random" and frame.f_back is not None:
+        frame = frame.f_back
+    module_name = frame.f_globals.get("__name__")
+    if module_name == "secrets" and frame.f_code.co_name == "randbelow" and frame.f_back:
+        module_name = frame.f_back.f_globals.get("__name__")
+    return _is_seeded_by_job and is_program_module(module_name) and not is_installed(module_name)
 
 
 # At import, because numba registers `random.seed` by identity when the fork server preloads it.
@@ -27,22 +61,23 @@ def seed_default_generators(seed: str, rank: int) -> None:
 
     Set-up runs again in each replacement, and may leave what it draws outside the state.
     """
+    global _is_seeded_by_job
+    _is_seeded_by_job = True
     _entropy.seed(f"{seed} {rank}")
     # `SeedSequence` calls this when it has no seed, as in `default_rng()`.
     vars(np.random.bit_generator)["randbits"] = _entropy.getrandbits
+    random.Random.seed = _seed_instance  # type: ignore[method-assign]
+    os.urandom = vars(random)["_urandom"] = _urandom
     os.register_at_fork(after_in_child=use_system_entropy)
     random.seed()
     np.random.seed()
 
 
 def use_system_entropy() -> None:
-    """Seed the generators that are created from now on as NumPy does."""
+    """Seed the generators that are created from now on from the system."""
+    global _is_seeded_by_job
+    _is_seeded_by_job = False
     vars(np.random.bit_generator)["randbits"] = secrets.randbits
-
-
-def get_generator_states() -> object:
-    """Return a value that changes when the program draws a number or a missing seed."""
-    return _entropy.getstate(), save_global_generators()
 
 
 def save_global_generators() -> bytes:

@@ -114,9 +114,10 @@ class ProtectedJob(Job):
             self._check_step_count(step_count)
             stepper.start(advance, state)
             if not is_ended(0):
-                stepper.run_first_step(self._bootstrap_log)
+                stepper.run_first_step()
             self._finish_setup(step_count)
             has_ended = self._pass_boundary(is_ended)
+            stepper.check_first_step()
             self._check_imported_step()
             stepper.files.start_steps()
             while not has_ended:

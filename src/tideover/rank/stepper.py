@@ -5,14 +5,13 @@ from collections.abc import Callable
 from typing import Any
 
 import psutil
-import xxhash
 
 from tideover.comm.messages import SETUP_STEP
+from tideover.output.background_writers import wait_for_background_writers
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.bootstrap_log import BootstrapLog
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.global_generators import (
@@ -20,6 +19,7 @@ from tideover.rank.global_generators import (
     save_global_generators,
     use_system_entropy,
 )
+from tideover.rank.initial_digest import combine_initial_digests
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
@@ -34,6 +34,7 @@ from tideover.rank.state.codec import (
     restore_state,
 )
 from tideover.rank.state.encoder import Placements
+from tideover.rank.state.late_entries import LateEntries
 from tideover.rank.state.swaps import SwapCheck
 
 
@@ -63,33 +64,41 @@ class Stepper:
         self._advance: Callable[[Any, int], object] = _do_nothing
         self._state: Any = None
         self._origins = StateOrigins()
+        self._late_entries: LateEntries | None = None
+        self._initial_digest: str | None = None
         self._first_step: FirstStep | None = None
+        self._divergence: DivergenceError | None = None
         self._signatures = b""
 
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
         self._advance, self._state = advance, state
         self.files.check_open_files()
-        self._end_step()
         record_origins(state, self._origins)
+        # A state beyond the memory is about to be refused, which must not wait for its digest.
+        is_hashed = self.encode_state().byte_count < psutil.virtual_memory().total
+        own_state = save_global_generators() + self.compute_digest().encode() if is_hashed else b""
+        digest = combine_initial_digests(self._endpoint, own_state)
+        self._initial_digest = digest if is_hashed else None
+        self._end_step()
 
     def release_program(self) -> None:
         """Drop the state, whose objects may own files that are flushed when they are collected."""
         self._advance, self._state, self._origins = _do_nothing, None, StateOrigins()
+        self._late_entries = None
 
-    def run_first_step(self, log: BootstrapLog) -> None:
+    def run_first_step(self) -> None:
         """Run step 0, which every process runs before it loads a piece."""
-        swap_check = SwapCheck(getattr(self._advance, "__wrapped__", self._advance), self._state)
-        # A state beyond the memory is about to be refused, which must not wait for its digest.
-        if self.encode_state().byte_count < psutil.virtual_memory().total:
-            log.hasher = xxhash.xxh3_128(save_global_generators() + self.compute_digest().encode())
+        advance = getattr(self._advance, "__wrapped__", self._advance)
+        swap_check = SwapCheck(advance, self._state)
         self.run_step()
         use_system_entropy()
         swap_check.verify()
         record_origins(self._state, self._origins)
         self._signatures = encode_signatures(self._origins)
-        if log.hasher is not None:
-            self._first_step = FirstStep(log.hasher.hexdigest(), self.compute_digest())
+        self._late_entries = LateEntries(advance, self._state, self._origins)
+        if self._initial_digest is not None:
+            self._first_step = FirstStep(self._initial_digest, self.compute_digest())
 
     def run_step(self) -> None:
         """Run one step. A load request ends it early, and the state is then invalid."""
@@ -128,7 +137,9 @@ class Stepper:
     def create_piece(self, checkpoint_id: str, state: EncodedState | None = None) -> PieceWriter:
         """Describe the state, the output directory and the unfinished line."""
         encoded_state = state or self.encode_state()
+        self._check_outside_variables(encoded_state)
         reject_output_path(encoded_state.header, self.specification.job_id, "the state")
+        wait_for_background_writers(self.output.path)
         self.output.check_open_files()
         return PieceWriter(
             self._get_label(checkpoint_id),
@@ -151,6 +162,9 @@ class Stepper:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
         self.files.restore(piece.header.files, piece.header.step)
         self._compare_first_step(piece.header.first_step)
+        if self._late_entries is not None:
+            self._late_entries.check_swaps()
+        wait_for_background_writers(self.output.path)
         self.marker.abort_step(self.step)
         restore_output(self.specification, self._link, OutputSection(piece.output))
         creations = self._endpoint.creations
@@ -164,6 +178,18 @@ class Stepper:
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
 
+    def check_first_step(self) -> None:
+        """Raise `DivergenceError` if a restored piece came from another result of step 0."""
+        if self._divergence is not None:
+            raise self._divergence
+
+    def _check_outside_variables(self, state: EncodedState) -> None:
+        if self._late_entries is not None:
+            self._late_entries.check_swaps(state.arrays)
+        diagnosis = self._endpoint.creations.describe_assigned_comm()
+        if diagnosis is not None and self.specification.is_divergence_fatal:
+            raise DivergenceError(f"on rank {self.specification.rank}, {diagnosis}")
+
     def _compare_first_step(self, original: FirstStep | None) -> None:
         own = self._first_step
         if not (own and original and self.specification.is_divergence_fatal):
@@ -172,20 +198,22 @@ class Stepper:
             own.input_digest == original.input_digest
             and own.result_digest != original.result_digest
         ):
-            raise DivergenceError(
+            self._first_step = original
+            self._divergence = DivergenceError(
                 f"rank {self.specification.rank} computed a different state in step 0 when another "
-                "process repeated it from the same state and messages. Either the step uses a "
-                "value outside the state that differs between runs of set-up (a seed from the "
-                "clock, a process id), or it is not deterministic (uninitialised memory, a timer). "
-                "Create such a value in set-up and keep it in the state"
+                "process repeated it from the same state. Either a rank uses a value outside the "
+                "state that differs between runs of set-up (a seed from the clock, a process id), "
+                "or the step is not deterministic (uninitialised memory, a timer, the order of "
+                "ANY_SOURCE). Create such a value in set-up and keep it in the state"
             )
+            # In a new launch another rank's load may name the cause, such as a changed input file.
+            if self.specification.replay_bytes is not None:
+                self.check_first_step()
 
     def _end_step(self) -> None:
         self.files.end_step(self.step)
         self._endpoint.end_step()
-        diagnosis = self._endpoint.creations.end_step(self.step)
-        if diagnosis is not None and self.specification.is_divergence_fatal:
-            raise DivergenceError(f"on rank {self.specification.rank}, {diagnosis}")
+        self._endpoint.creations.end_step(self.step)
         self.marker.end_step(self.step)
         self._words[STEP] = self.step = self.step + 1
 

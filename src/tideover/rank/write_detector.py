@@ -1,10 +1,10 @@
 """Tells whether a step wrote to a file, so that a shadow does not write the same again."""
 
-import fcntl
 import os
-import stat
 from collections.abc import Callable
 from pathlib import Path
+
+from tideover.output.open_files import list_writable_files
 
 
 class WriteDetector:
@@ -37,14 +37,10 @@ def find_open_outside_file(output_directory: Path) -> str | None:
 
     Writes to it may go to a buffer or a mapping, where the kernel's count does not see them.
     """
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        try:
-            status = os.fstat(descriptor)
-        except OSError:  # The descriptor of the listing itself.
-            continue
-        if descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink:
-            path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))
-            is_writable = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
-            if is_writable and not path.is_relative_to(output_directory.resolve()):
-                return str(path)
+    for file in list_writable_files(""):
+        path = Path(file.path)
+        is_regular = path.is_absolute() and path.is_file() and not file.is_deleted
+        is_outside = not path.is_relative_to(output_directory.resolve())
+        if file.descriptor > 2 and is_regular and is_outside:
+            return file.path
     return None

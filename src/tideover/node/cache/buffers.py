@@ -66,10 +66,16 @@ class BufferPool:
         self._free: list[Buffer] = []
         self._lock = threading.Lock()
 
-    def take_free(self, byte_count: int, user: Hashable) -> Buffer | None:
+    def take_free(
+        self, byte_count: int, user: Hashable, *, may_use_memory: bool = True
+    ) -> Buffer | None:
         """Return a suitable free buffer, if there is one. Never blocks for long."""
         with self._lock:
-            suitable = [buffer for buffer in self._free if _is_suitable(buffer, byte_count)]
+            suitable = [
+                buffer
+                for buffer in self._free
+                if _is_suitable(buffer, byte_count) and (may_use_memory or not buffer.is_in_memory)
+            ]
             if not suitable:
                 return None
             buffer = min(
@@ -94,14 +100,8 @@ class BufferPool:
 
     def acquire_on_disk(self, byte_count: int) -> Buffer:
         """Like `acquire`, but outside the memory budget."""
-        with self._lock:
-            for buffer in self._free:
-                if not buffer.is_in_memory and _is_suitable(buffer, byte_count):
-                    self._free.remove(buffer)
-                    buffer.user, buffer.idle_count, buffer.holder_count = None, 0, 1
-                    buffer.check_size()
-                    return buffer
-        return self._allocate(byte_count, may_use_memory=False)
+        free_buffer = self.take_free(byte_count, None, may_use_memory=False)
+        return free_buffer or self._allocate(byte_count, may_use_memory=False)
 
     def retain(self, buffer: Buffer) -> None:
         """Add a holder to an acquired buffer."""

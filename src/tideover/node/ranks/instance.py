@@ -452,14 +452,15 @@ class Instance:
             *(run_in_thread(write_piece, rank, open_directory(rank)) for rank in self.ranks),
             return_exceptions=True,
         )
+        written = [piece for piece in pieces if not isinstance(piece, BaseException)]
+        buffers, sizes = [buffer for buffer, _ in written], [size for _, size in written]
         if self._is_stopped:
+            for buffer in buffers:
+                context.cache.pool.release(buffer)
             return
-        buffers, sizes = [], []
         for piece in pieces:
             if isinstance(piece, BaseException):
                 raise piece
-            buffers.append(piece[0])
-            sizes.append(piece[1])
         bundle = Bundle((request.checkpoint_id, self.group), buffers, sizes)
         context.cache.add_unhashed(bundle)
         summary = CaptureSummary(request.checkpoint_id, request.step, True, 0, sum(sizes), 0.0)

@@ -2,8 +2,8 @@
 
 import resource
 import socket
-import sys
 
+from tideover.console import print_message
 from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
 from tideover.node.settings import NodeSettings
@@ -69,6 +69,6 @@ def check_address(settings: NodeSettings) -> None:
         except (OSError, UnicodeError) as error:
             # Peers may reach an address that a NAT does not loop back, and DNS may recover.
             if isinstance(error, TimeoutError) or error.args[0] == socket.EAI_AGAIN:
-                print(f"tideover: warning: {problem}: {error}", file=sys.stderr, flush=True)
+                print_message(f"warning: {problem}: {error}")
             else:
                 raise ConfigurationError(f"{problem}: {error}; {advice}") from error

@@ -54,7 +54,7 @@ def _relabel_new_objects(
     descriptions = {}
     for label, value in list(origins.values.objects.items()):
         signature = _compute_signature(label, value)
-        if signature not in saved and value is not state:
+        if signature not in saved and value is not state and label not in origins.outside_labels:
             origins.values.set_label(value, signature)
             location = format_path([keys[id(value)]]) if id(value) in keys else "a nested value"
             descriptions[signature] = f"{location} ({_describe_type(value)})"

@@ -43,13 +43,14 @@ class EncodedState:
     """A state's header, with references to its arrays. It is valid until the state changes.
 
     Attributes:
+        arrays: The state's arrays. This reference keeps their addresses valid.
         byte_count: The number of bytes that `write_to` writes.
         unused_placements: Those that are no contiguous array of the state.
     """
 
     def __init__(self, encoder: StateEncoder, placements: Placements) -> None:
         header, addresses, data_byte_count = encoder.create_header(placements)
-        self._arrays = encoder.arrays  # keeps the addresses valid
+        self.arrays = encoder.arrays
         self._prefix, self._header_bytes = form.encode_header(header, data_byte_count)
         self.byte_count = form.DATA_START + data_byte_count + len(self._header_bytes)
         self.unused_placements = dict(placements)

@@ -55,6 +55,7 @@ class StateOrigins:
         values: Arrays, containers, generators and objects with `state_dict()`.
         bases: The arrays that own the memory of those arrays.
         permanent_objects: Objects with `state_dict()`, which a restore cannot create again.
+        outside_labels: Those of the values that were outside the state after step 0.
         record_count: The number of calls of `record_origins`.
     """
 
@@ -62,6 +63,7 @@ class StateOrigins:
         self.values = LabelTable()
         self.bases = LabelTable()
         self.permanent_objects: list[object] = []
+        self.outside_labels: set[int] = set()
         self.record_count = 0
 
     def release_unreferenced(self) -> None:

@@ -4,13 +4,8 @@ A restore does not rebind that variable, so afterwards both could name one array
 those that the step function can reach: globals, closure variables, attributes and container items.
 """
 
-import contextlib
-import functools
 import itertools
-import sys
-import types
 from collections import OrderedDict, deque
-from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -19,25 +14,7 @@ from tideover.errors import ProgramError
 from tideover.rank.state.encoder import Mode, StateEncoder, has_state_dict
 from tideover.rank.state.format import Array
 from tideover.rank.state.origins import StateOrigins
-
-# Bound the search in programs with large object graphs. It visits the nearest variables first.
-MAX_VARIABLE_COUNT = 50_000
-MAX_ITEM_COUNT = 1000
-_LIBRARIES = sys.stdlib_module_names | {"llvmlite", "numba", "numpy", "scipy"}
-_RUNTIME_PACKAGES = tuple(
-    f"tideover.{name}"
-    for name in (
-        "analysis",
-        "cli",
-        "cluster",
-        "comm",
-        "node",
-        "output",
-        "protocol",
-        "rank",
-        "store",
-    )
-)
+from tideover.rank.variables import MAX_ITEM_COUNT, MAX_VARIABLE_COUNT, iterate_variables
 
 
 class SwapCheck:
@@ -117,48 +94,3 @@ def _find_array_variables(advance: object, state: object, mutables: list[Any]) -
             visited[id(value)] = value
             pending += itertools.islice(iterate_variables(name, value), MAX_ITEM_COUNT)
     return arrays
-
-
-def iterate_variables(name: str, value: Any) -> Iterator[tuple[str, object]]:
-    """Yield what `value` refers to, without running any of the program's code."""
-    kind = type(value)
-    if issubclass(kind, dict):
-        for key, item in dict.items(value):
-            if type(key) in (str, int) and key != "__builtins__":
-                yield f"{name}[{key!r}]" if name else str(key), item
-    elif kind in (list, tuple, deque):
-        yield from ((f"{name}[{index}]", item) for index, item in enumerate(value))
-    elif kind is types.MethodType:
-        yield from ((f"{name}.__self__", value.__self__), (name, value.__func__))
-    elif kind is functools.partial:
-        yield from ((name, value.func), (f"{name}.args", value.args), (name, value.keywords))
-    elif kind is types.FunctionType:
-        if is_program_module(value.__module__):
-            for variable, cell in zip(
-                value.__code__.co_freevars, value.__closure__ or (), strict=True
-            ):
-                with contextlib.suppress(ValueError):  # The variable is not bound yet.
-                    yield variable, cell.cell_contents
-            yield f"{name}.__defaults__", value.__defaults__
-            yield "", value.__globals__  # Without a name, so that its keys read as variables.
-    elif kind is types.ModuleType:
-        if is_program_module(value.__name__):
-            yield from ((f"{name}.{key}", item) for key, item in vars(value).items())
-    elif kind is types.SimpleNamespace or is_program_module(kind.__module__):
-        with contextlib.suppress(AttributeError):
-            attributes = object.__getattribute__(value, "__dict__")
-            yield from ((f"{name}.{key}", item) for key, item in attributes.items())
-        for parent in kind.__mro__:
-            for key, member in vars(parent).items():
-                if type(member) is types.MemberDescriptorType and key != "__dict__":
-                    with contextlib.suppress(AttributeError):  # The slot is empty.
-                        yield f"{name}.{key}", member.__get__(value)
-
-
-def is_program_module(name: object) -> bool:
-    """Return whether `name` is neither the runtime's module nor a known library's."""
-    return (
-        isinstance(name, str)
-        and name.partition(".")[0] not in _LIBRARIES
-        and not name.startswith(_RUNTIME_PACKAGES)
-    )

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tideover.rank.state.swaps import is_program_module
+from tideover.rank.variables import is_program_module
 
 
 class UnseededSources:

@@ -1,0 +1,89 @@
+"""Keeps the identity of an object from set-up that enters the state only after step 0.
+
+The program may go on using it through its own variable, so a restore must write into it.
+"""
+
+import itertools
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from tideover.errors import ProgramError
+from tideover.rank.state.encoder import ArrayEntry, Mode, StateEncoder
+from tideover.rank.state.format import NO_LABEL
+from tideover.rank.state.memory import find_base
+from tideover.rank.state.origins import StateOrigins
+from tideover.rank.variables import walk_own_variables
+
+# Each labelled object adds to the time of a capture.
+MAX_OBJECT_COUNT = 1000
+_LABELLED_TYPES = (np.ndarray, list, dict, OrderedDict, np.random.Generator, np.random.RandomState)
+
+
+class LateEntries:
+    """Labels the objects outside the state by their variables. Create this after step 0."""
+
+    def __init__(self, advance: object, state: object, origins: StateOrigins) -> None:
+        self._advance, self._state, self._origins = advance, state, origins
+        self._array_names: defaultdict[int, list[str]] = defaultdict(list)  # By label.
+        recorded_labels = set(origins.values.objects)
+        candidates = (
+            (name, value)
+            for name, value in walk_own_variables(advance, state)
+            if name
+            and type(value) in _LABELLED_TYPES
+            and origins.values.get_label(value) not in recorded_labels
+        )
+        for name, value in itertools.islice(candidates, MAX_OBJECT_COUNT):
+            label = origins.values.get_label(value) or self._assign_label(value, name)
+            if type(value) is np.ndarray:
+                self._array_names[label].append(name)
+
+    def check_swaps(self, entries: Iterable[ArrayEntry] | None = None) -> None:
+        """Raise `ProgramError` if one of the state's arrays, `entries`, has left its variable.
+
+        A restore would make that variable and the state name one array.
+        """
+        if not self._array_names:
+            return
+        if entries is None:
+            mode = Mode.ASSIGN_LABELS_AND_SKIP_ERRORS
+            entries = StateEncoder(self._state, StateOrigins(), mode).arrays
+        get_label = self._origins.values.get_label
+        arrays = {get_label(entry.array): entry.array for entry in entries}
+        if not (entered_labels := arrays.keys() & self._array_names.keys()):
+            return
+        variables = dict(walk_own_variables(self._advance, self._state))
+        outside_ids = {id(value) for name, value in variables.items() if name[:6] != "state["}
+        for label in entered_labels:
+            for name in self._array_names[label]:
+                successor = variables.get(name)
+                if type(successor) is not np.ndarray or successor is arrays[label]:
+                    continue
+                successor_label = get_label(successor)
+                has_left_state = (
+                    successor_label not in self._origins.outside_labels
+                    and successor_label not in (NO_LABEL, *arrays)
+                )
+                if has_left_state or id(arrays[label]) not in outside_ids:
+                    raise ProgramError(
+                        f"a step moved the array of `{name}` into the state and rebound that "
+                        "variable, which is outside the state. A restore cannot rebind it, so it "
+                        "could then name the same array as the state. Put both arrays in the "
+                        "state, or choose the scratch array from the state in each step"
+                    )
+
+    def _assign_label(self, value: Any, name: str) -> int:
+        origins, name_hash = self._origins, xxhash.xxh3_64_intdigest(ascii(name).encode())
+        label = origins.values.assign_label(value, name_hash)
+        origins.outside_labels.add(label)
+        if type(value) is np.ndarray:
+            origins.bases.assign_label(find_base(value)[0], name_hash)
+        elif type(value) is np.random.Generator:
+            self._assign_label(value.bit_generator, f"{name}.bits")
+        elif type(value) is np.random.RandomState:
+            self._assign_label(value._bit_generator, f"{name}.bits")
+        return label
