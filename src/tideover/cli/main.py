@@ -1,5 +1,6 @@
 """The `tideover` command. Each command imports the runtime only when it runs."""
 
+import gc
 import sys
 from typing import Annotated, cast
 
@@ -82,3 +83,5 @@ def main() -> None:
     except TideoverError as error:
         print_message(f"error: {error}")
         sys.exit(1)
+    finally:
+        gc.freeze()  # The collections at the interpreter's exit would traverse every module.
