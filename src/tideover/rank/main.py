@@ -60,6 +60,7 @@ def run_rank(
     atexit.register(_release_globals, main_module)
     try:
         job.start_setup(log_descriptor)
+        files.lookups.start()
         _run_program(main_module, target, is_module, arguments)
         files.raise_violation()
         if not job.has_returned:

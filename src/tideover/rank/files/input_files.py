@@ -1,15 +1,16 @@
 """Notices that a file which a rank reads has changed, appeared or vanished during the job."""
 
 import contextlib
+import glob
 import os
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Container
 from datetime import datetime
 from pathlib import Path
 
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
-from tideover.rank.files.record import InputRecord
+from tideover.rank.files.record import InputRecord, hash_path
 from tideover.rank.files.scope import FileScope
 
 _ADVICE = (
@@ -27,8 +28,9 @@ class InputFiles:
     def __init__(self, scope: FileScope, fingerprints: Fingerprints, rank: int, pid: int) -> None:
         self.record = InputRecord(scope.working_prefix)
         self._scope, self._fingerprints, self._rank, self._pid = scope, fingerprints, rank, pid
-        self._start_ns = time.time_ns()
-        self._is_restored = False
+        self._start_ns = self._check_ns = time.time_ns()
+        self._is_restored = self._has_started_steps = False
+        self._patterns: list[bytes] = []
         self._opened_paths: set[bytes] = set()
         self._held_paths: set[bytes] = set()
         self._reader_ids: set[int] = set()
@@ -62,6 +64,13 @@ class InputFiles:
         if not self.is_unchanged(path):
             raise self._create_change_error(path, self.record.fingerprints[path])
 
+    def add_lookups(self, patterns: list[bytes]) -> None:
+        """Note the glob patterns that set-up has looked for."""
+        scope = self._scope
+        self._patterns = [
+            item for item in patterns if scope.includes(item) and not scope.is_temporary(item)
+        ]
+
     def finish_setup(self, written_paths: Collection[bytes]) -> None:
         """An input that set-up has overwritten is compared only with other processes' set-up."""
         for path in list(self.record.generated_paths):  # Its writer may not have been done.
@@ -71,12 +80,13 @@ class InputFiles:
             self._opened_paths = {
                 path for path in self._opened_paths if os.path.realpath(path) not in written_paths
             }
-        self.record.setup_end_ns = time.time_ns()
+        self._record_lookups()
 
     def start_steps(self) -> None:
-        """Note that all ranks have finished step 0."""
+        """Note that all ranks have finished step 0, so that no set-up creates a further file."""
+        self._has_started_steps, self._check_ns = True, time.time_ns()
         if not self._is_restored:
-            self.record.setup_end_ns = time.time_ns()
+            self._record_lookups()
 
     def check_used_files(self) -> None:
         """Check the files that were open at any time since the last call."""
@@ -84,13 +94,27 @@ class InputFiles:
         if self._opened_paths:
             self._held_paths = self._select_open_files(paths)
         self._opened_paths = set()
-        for path in paths:
+        previous_ns, self._check_ns = self._check_ns, time.time_ns()
+        for path in filter(self.__contains__, paths):
             # A file that was only removed is read to its end, or fails to open.
-            if path in self and not self.is_unchanged(path) and os.path.exists(path):
+            if not self.is_unchanged(path) and os.path.exists(path):
                 raise self._create_change_error(path, self.record.fingerprints[path])
+            is_shared = self._has_started_steps and path in self.record.generated_paths
+            if is_shared and _get_change_time(path) > previous_ns:
+                raise DivergenceError(
+                    f"a spare's set-up overwrote {self._scope.describe(path)} while rank "
+                    f"{self._rank} was using it. Create it before the job, or only if it is missing"
+                )
 
-    def restore(self, original: InputRecord, written_paths: Collection[bytes]) -> None:
-        """Compare this process's set-up with the `original`, which wrote `written_paths`."""
+    def restore(
+        self, original: InputRecord, setup_paths: Collection[bytes], written_paths: Container[bytes]
+    ) -> None:
+        """Compare this process's set-up with the `original`.
+
+        Args:
+            setup_paths: What the original's set-up wrote.
+            written_paths: What this set-up and all steps wrote.
+        """
         own, prefix = self.record, original.working_prefix
 
         def translate(path: bytes) -> bytes:
@@ -101,7 +125,7 @@ class InputFiles:
         recorded |= original.fingerprints
         if not self._is_restored:
             generated_paths = {*original.generated_paths, *map(translate, original.generated_paths)}
-            known_paths = {*written_paths, *map(translate, written_paths)}
+            known_paths = {*setup_paths, *map(translate, setup_paths)}
             for path in sorted(own.setup_paths):
                 if path in generated_paths and path in own.generated_paths:
                     recorded.pop(path, None)
@@ -112,9 +136,37 @@ class InputFiles:
             for path in sorted(original.setup_paths - original.generated_paths - own.setup_paths):
                 if not (self._scope.is_temporary(path) or os.path.exists(translate(path))):
                     raise self._create_error(path, "has been removed")
+            self._compare_lookups(original, written_paths)
         self._is_restored = True
         original.fingerprints = own.fingerprints | recorded
         self.record = original
+
+    def _record_lookups(self) -> None:
+        """Omit the patterns that match a file of any rank's set-up."""
+        self.record.setup_end_ns, self.record.lookups = time.time_ns(), {}
+        for pattern in self._patterns:
+            matches = self._list_matches(pattern)
+            if all(_get_change_time(path) < self._start_ns for path in matches.values()):
+                self.record.lookups[pattern] = set(matches)
+
+    def _compare_lookups(self, original: InputRecord, written_paths: Container[bytes]) -> None:
+        own_prefix, prefix = map(glob.escape, (self._scope.working_prefix, original.working_prefix))
+        for pattern in self._patterns:
+            translated = os.path.join(prefix, pattern.removeprefix(own_prefix))
+            expected = original.lookups.get(pattern, original.lookups.get(translated))
+            if expected is None:
+                continue
+            matches = self._list_matches(pattern)
+            if expected - matches.keys():
+                event = "has lost a match" if glob.has_magic(pattern) else "has been removed"
+                raise self._create_error(pattern, event)
+            for key, path in matches.items():
+                if key not in expected and os.path.realpath(path) not in written_paths:
+                    raise self._create_error(path, "has appeared")
+
+    def _list_matches(self, pattern: bytes) -> dict[int, bytes]:
+        paths = filter(self._scope.includes, glob.iglob(pattern, recursive=True))
+        return {hash_path(os.path.basename(path)): path for path in filter(os.path.isfile, paths)}
 
     def _compare_versions(self, path: bytes, recorded: Fingerprint) -> None:
         own = self.record.fingerprints[path]

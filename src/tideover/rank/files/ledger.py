@@ -85,7 +85,7 @@ class FileLedger:
                 if request.mode == _PRIVATE_DIRECTORY_MODE and not os.path.lexists(path):
                     self._writes.add_unique_path(real_path)
             elif request.action == "remove" or index:
-                self._writes.remove(real_path)
+                self._writes.remove(real_path, is_rename=index > 0)
             else:
                 self._check_input_write(path)
                 self._writes.overwrite(real_path, is_append=False, is_readable=False)
@@ -114,6 +114,10 @@ class FileLedger:
         for path, is_append in files:
             self._writes.check_open_file(path, is_append=is_append)
 
+    def add_lookups(self, patterns: list[bytes]) -> None:
+        """Note what set-up has looked for; see `LookupRecorder`."""
+        self._inputs.add_lookups(patterns)
+
     def finish_setup(self) -> None:
         """Note the end of step 0."""
         self._inputs.finish_setup(self._writes.record.setup_paths)
@@ -140,7 +144,7 @@ class FileLedger:
         if original is not None:
             self._writes.restore(original.writes)
             if self._is_strict:
-                self._inputs.restore(original.inputs, original.writes.setup_paths)
+                self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
 
     def _observe_open(self, request: FileRequest, path: bytes, proceed: Callable[[], None]) -> None:
         flags, access_mode = request.flags, request.flags & os.O_ACCMODE

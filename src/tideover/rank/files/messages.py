@@ -42,6 +42,7 @@ class Command(msgspec.Struct, frozen=True):
         "observe",
         "end_step",
         "check_open_files",
+        "add_lookups",
         "finish_setup",
         "start_steps",
         "check_inputs",
@@ -50,6 +51,7 @@ class Command(msgspec.Struct, frozen=True):
     ]
     request: FileRequest | None = None
     open_files: list[tuple[bytes, bool]] = []
+    patterns: list[bytes] = []
     record: bytes = b""
 
 

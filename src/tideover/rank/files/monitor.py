@@ -138,6 +138,8 @@ class _Session:
             self._ledger.observe(command.request, self._words[messages.STEP], lambda: None)
         elif command.name == "check_open_files":
             self._ledger.check_open_files(command.open_files)
+        elif command.name == "add_lookups":
+            self._ledger.add_lookups(command.patterns)
         elif command.name == "restore":
             # An imported piece has no record.
             original, self._original = _decode_record(command.record) or self._original, None

@@ -1,6 +1,7 @@
 """What a rank's processes know about its files. Pieces and bootstrap logs carry it."""
 
 import msgspec
+import xxhash
 
 from tideover.rank.files.fingerprints import Fingerprint
 
@@ -12,6 +13,7 @@ class InputRecord(msgspec.Struct):
         working_prefix: The first process's current directory. A resume may start in another.
         setup_paths: The files that the first process read through step 0.
         generated_paths: Those of them that changed after its start: another rank wrote them.
+        lookups: For each glob pattern that its set-up looked for, the hashed names of the matches.
         setup_end_ns: When all ranks of the first launch had finished step 0.
     """
 
@@ -19,6 +21,7 @@ class InputRecord(msgspec.Struct):
     fingerprints: dict[bytes, Fingerprint] = {}
     setup_paths: set[bytes] = set()
     generated_paths: set[bytes] = set()
+    lookups: dict[bytes, set[int]] = {}
     setup_end_ns: int = 0
 
 
@@ -27,11 +30,13 @@ class WriteRecord(msgspec.Struct):
 
     Attributes:
         setup_paths: Written through step 0.
-        scratch_paths: Those of them that are also read, or whose names should be unique.
+        truncated_paths: Those of them that were created or truncated, and not for appending.
+        scratch_paths: Those that are also read, or whose names should be unique.
         step_files: For a hash of each path that later steps wrote, whether they appended to it.
     """
 
     setup_paths: set[bytes] = set()
+    truncated_paths: set[bytes] = set()
     scratch_paths: set[bytes] = set()
     step_files: dict[int, bool] = {}
 
@@ -41,3 +46,8 @@ class FileRecord(msgspec.Struct):
 
     inputs: InputRecord
     writes: WriteRecord
+
+
+def hash_path(path: bytes) -> int:
+    """Return a short name for one of very many files, which every piece lists."""
+    return xxhash.xxh3_64_intdigest(path)

@@ -18,6 +18,7 @@ from tideover.output.open_files import list_writable_files
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
+from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, STEP, Command
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.messages import RankSpecification
@@ -30,11 +31,15 @@ class FileWatch:
     """Has the monitor behind `registry` observe this process and its children.
 
     After a violation, every method raises its `ProgramError`.
+
+    Attributes:
+        lookups: A Python program starts it before set-up, and `check_open_files` stops it.
     """
 
     def __init__(self, registry: socket.socket, specification: RankSpecification) -> None:
         self._registry, self._specification = registry, specification
         self._lock = threading.RLock()
+        self.lookups = LookupRecorder()
         self._is_calling = False
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
@@ -103,6 +108,8 @@ class FileWatch:
 
     def check_open_files(self) -> None:
         """Check the files that set-up has left open for writing."""
+        if patterns := self.lookups.stop():
+            self._call(Command("add_lookups", patterns=patterns))
         files = [file for file in list_writable_files("") if not file.is_deleted]
         open_files = [(os.fsencode(file.path), file.is_append) for file in files]
         self._call(Command("check_open_files", open_files=open_files))

@@ -6,10 +6,8 @@ original still computes. Paths are real paths, and "set-up" includes step 0.
 
 import os
 
-import xxhash
-
 from tideover.errors import ProgramError
-from tideover.rank.files.record import WriteRecord
+from tideover.rank.files.record import WriteRecord, hash_path
 from tideover.rank.files.scope import FileScope
 
 _OUTSIDE = "outside job.output_directory"
@@ -27,11 +25,13 @@ class WrittenFiles:
         self._scope, self._original = scope, original
         self._step = -1
         self._created_paths: set[bytes] = set()  # Created or truncated in the current step.
-        self._truncated_paths: set[bytes] = set()  # In set-up.
+        self._removed_paths: set[bytes] = set()  # In set-up.
         self._unique_paths: set[bytes] = set()  # Named by mkstemp or mkdtemp.
 
-    def __contains__(self, path: bytes) -> bool:
-        return path in self.record.setup_paths or _hash_path(path) in self.record.step_files
+    def __contains__(self, path: object) -> bool:
+        return path in self.record.setup_paths or (
+            isinstance(path, bytes) and hash_path(path) in self.record.step_files
+        )
 
     def begin_step(self, step: int) -> None:
         """Set the step of the following calls."""
@@ -47,11 +47,11 @@ class WrittenFiles:
         self.check_conflict(path, is_destructive=True)
         self._created_paths.add(path)
         if self._step > 0:
-            self.record.step_files[_hash_path(path)] = is_append
+            self.record.step_files[hash_path(path)] = is_append
             return
         self.record.setup_paths.add(path)
         if not is_append:
-            self._truncated_paths.add(path)
+            self.record.truncated_paths.add(path)
         if self._is_unique(path) or (is_readable and self._step == 0):
             self.record.scratch_paths.add(path)
 
@@ -60,32 +60,38 @@ class WrittenFiles:
         self.check_conflict(path, is_destructive=False)
         if path in self._created_paths:
             return
-        if path in self._truncated_paths and not self._is_unique(path):
+        is_erased = path in self.record.truncated_paths or path in self._removed_paths
+        if is_erased and not self._is_unique(path):
             raise self._create_erasure_error(path)
         if self._step > 0:
-            self.record.step_files[_hash_path(path)] = True
+            self.record.step_files[hash_path(path)] = True
         else:
             self.record.setup_paths.add(path)
 
-    def remove(self, path: bytes) -> None:
+    def remove(self, path: bytes, *, is_rename: bool) -> None:
         """Observe the removal of a file or directory. Raise `ProgramError` to prevent it."""
+        is_replaying = self._original is not None and self._step <= 0
+        if is_rename and is_replaying and os.path.isdir(path) and not self._is_unique(path):
+            raise self._create_conflict_error(path)
         self.check_conflict(path, is_destructive=True)
         self._unique_paths.discard(path)
-        self.record.step_files.pop(_hash_path(path), None)
+        if self._step <= 0:
+            self._removed_paths.add(path)
+        self.record.step_files.pop(hash_path(path), None)
 
     def read(self, path: bytes) -> str | None:
         """Observe a read of a written file. Return a diagnosis if a fault could change the data."""
         name, record = self._scope.describe(path), self.record
         if self._step <= 0:
-            if path in self._truncated_paths:
+            if path in self.record.truncated_paths:
                 record.scratch_paths.add(path)
             return None
-        if path in self._truncated_paths and path not in record.scratch_paths:
+        if path in self.record.truncated_paths and path not in record.scratch_paths:
             return (
                 f"step {self._step} reads {name} {_OUTSIDE}, which every spare overwrites in its "
                 "set-up or step 0. Keep the data in the state, or name the file with tempfile"
             )
-        is_constant = path in record.scratch_paths and _hash_path(path) not in record.step_files
+        is_constant = path in record.scratch_paths and hash_path(path) not in record.step_files
         if path in self._created_paths or is_constant:
             return None
         return (
@@ -95,11 +101,11 @@ class WrittenFiles:
 
     def is_log(self, path: bytes) -> bool:
         """Return whether steps have appended to `path`."""
-        return self.record.step_files.get(_hash_path(path), False)
+        return self.record.step_files.get(hash_path(path), False)
 
     def check_open_file(self, path: bytes, *, is_append: bool) -> None:
         """Raise `ProgramError` if `path` may not be open for writing when `job.run` is called."""
-        if path not in self._truncated_paths:
+        if path not in self.record.truncated_paths and path not in self._removed_paths:
             return
         if self._is_unique(path) or self._scope.is_temporary(path):
             self.record.scratch_paths.add(path)
@@ -114,20 +120,15 @@ class WrittenFiles:
 
     def check_conflict(self, path: bytes, *, is_destructive: bool) -> None:
         """Raise `ProgramError` if a change of `path` could affect the original process."""
-        original = self._original
-        if original is None or self._step > 0:
+        if self._original is None or self._step > 0:
             return
-        # A file that the original's set-up did not write is one of a later step.
-        is_foreign = path not in original.setup_paths and path not in self.record.setup_paths
-        if path in original.scratch_paths or (
-            is_destructive and is_foreign and os.path.isfile(path) and not os.path.islink(path)
-        ):
-            raise ProgramError(
-                f"it would overwrite or remove {self._scope.describe(path)}, which the rank's "
-                "original process may be using. Name scratch files with the tempfile module, since "
-                "every process of a rank draws the same random numbers in set-up, and write "
-                "results to job.output_directory"
-            )
+        if path in self._original.scratch_paths:
+            raise self._create_conflict_error(path)
+        if not is_destructive or not os.path.isfile(path) or os.path.islink(path):
+            return
+        # Any other file has content from the original's later steps.
+        if path not in self._original.truncated_paths and path not in self.record.truncated_paths:
+            raise self._create_conflict_error(path)
 
     def restore(self, original: WriteRecord) -> None:
         """Add what earlier processes wrote. A file that a rolled back step wrote stays written."""
@@ -139,13 +140,16 @@ class WrittenFiles:
             path = path.rpartition(b"/")[0]
         return bool(path)
 
+    def _create_conflict_error(self, path: bytes) -> ProgramError:
+        return ProgramError(
+            f"it would overwrite or remove {self._scope.describe(path)}, which the rank's original "
+            "process may be using. Name scratch files with the tempfile module, since every "
+            "process of a rank draws the same random numbers in set-up, and write results to "
+            "job.output_directory"
+        )
+
     def _create_erasure_error(self, path: bytes) -> ProgramError:
         return ProgramError(
             f"set-up creates {self._scope.describe(path)} {_OUTSIDE}, so every spare would erase "
             "what later code adds to it. Write it below job.output_directory"
         )
-
-
-def _hash_path(path: bytes) -> int:
-    """Steps may write very many files, and every piece lists them."""
-    return xxhash.xxh3_64_intdigest(path)

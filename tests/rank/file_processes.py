@@ -1,0 +1,142 @@
+"""Processes of one rank that run statements under a real file monitor."""
+
+import multiprocessing
+import os
+import threading
+
+from tideover.rank.channel import create_socket_pair
+from tideover.rank.files.monitor import run_monitor
+from tideover.rank.files.watch import FileWatch
+from tideover.rank.messages import RankSpecification
+
+PREAMBLE = """
+import glob, os, shutil, subprocess, tempfile
+from pathlib import Path
+import netCDF4, numpy as np
+
+def shell(command):
+    subprocess.run(command, shell=True, check=True, stderr=subprocess.DEVNULL)
+
+def read(name):
+    return Path(name).read_bytes()
+
+def write(name, mode="w"):
+    with open(name, mode) as file:
+        file.write("data")
+
+def append_like_fortran(name):
+    with open(os.open(name, os.O_RDWR | os.O_CREAT), "r+") as file:
+        file.seek(0, os.SEEK_END)
+        file.write("line")
+"""
+_processes = []
+
+
+class RankProcess:
+    """Runs `setup` and `first_step`. With `original`, it is a replacement. Each has its own node.
+
+    Every method raises the monitor's error in the caller, which is not observed.
+    """
+
+    def __init__(self, setup="", first_step="", original=None, *, may_filter=True, is_strict=True):
+        self._namespace = {}
+        exec(PREAMBLE, self._namespace)
+        monitor_end, rank_end = create_socket_pair()
+        specification = RankSpecification(
+            job_id="job",
+            launch_id="launch",
+            rank=0,
+            rank_count=1,
+            group_size=1,
+            output_directory=os.path.abspath("output"),
+            staging_directory=os.path.abspath("staging"),
+            replay_bytes=None,
+            replay_digest=None,
+            is_divergence_fatal=is_strict,
+        )
+        self._step = -1
+        self._connection, child_end = multiprocessing.Pipe()
+        context, arguments = (
+            multiprocessing.get_context("fork"),
+            (child_end, rank_end, specification),
+        )
+        _processes.append(context.Process(target=self._serve, args=arguments))
+        _processes[-1].start()
+        rank_end.close()
+        child_end.close()
+        threading.Thread(target=_run_monitor, args=(monitor_end,), daemon=True).start()
+        log = original.bootstrap_record if original else b""
+        self.bootstrap_record = self._call("_set_up", setup, first_step, log, may_filter)
+
+    def run_steps(self, *statements):
+        for statement in statements:
+            self._call("_run_step", statement)
+
+    def save(self):
+        return self._call("_save")
+
+    def restore(self, piece):
+        self._call("_restore", *piece)
+
+    def return_and_run(self, statement):
+        self._call("_return_and_run", statement)
+
+    def _call(self, name, *arguments):
+        self._connection.send((name, arguments))
+        result = self._connection.recv()
+        if isinstance(result, Exception):
+            raise result
+        return result
+
+    def _serve(self, connection, registry, specification):
+        self._files = FileWatch(registry, specification)
+        while True:
+            name, arguments = connection.recv()
+            try:
+                try:
+                    result = getattr(self, name)(*arguments)
+                finally:
+                    self._files.raise_violation()
+            except Exception as error:
+                result = error
+            connection.send(result)
+
+    def _set_up(self, setup, first_step, log, may_filter):
+        self._files.start(log, may_filter=may_filter)
+        self._files.lookups.start()
+        exec(setup, self._namespace)
+        self._files.check_open_files()
+        self._run_step("")
+        self._run_step(first_step)
+        record = self._files.finish_setup()
+        self._files.save()
+        self._files.start_steps()
+        return record
+
+    def _run_step(self, statement):
+        exec(statement, self._namespace)
+        self._files.end_step(self._step)
+        self._step += 1
+
+    def _save(self):
+        return self._files.save(), self._step
+
+    def _restore(self, record, step):
+        self._files.restore(record, step)
+        self._step = step
+
+    def _return_and_run(self, statement):
+        self._files.finish_steps()
+        exec(statement, self._namespace)
+
+
+def kill_processes():
+    while _processes:
+        process = _processes.pop()
+        process.kill()
+        process.join()
+
+
+def _run_monitor(connection):
+    with connection:
+        run_monitor(connection, ["--forcing=../.named"])

@@ -1,0 +1,259 @@
+"""Which uses of files outside the output directory stop a job, and which must not."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.end_to_end.harness import wait_until
+from tests.rank.file_processes import RankProcess, kill_processes
+from tideover.errors import ProgramError
+from tideover.output.scanner import has_current_timestamp
+from tideover.rank.failures import DivergenceError
+from tideover.rank.files.fingerprints import MAX_SMALL_FILE_BYTES, Fingerprints
+
+INPUT = "../data/input"
+
+
+def write_file(name, content="1"):
+    """Return once a later change would have a later timestamp."""
+    Path(name).parent.mkdir(parents=True, exist_ok=True)
+    Path(name).write_text(content)
+    wait_until(lambda: not has_current_timestamp(os.stat(name)), "the next clock tick")
+
+
+def wait_for_clock_tick():
+    write_file("../tick")
+
+
+@pytest.fixture(autouse=True)
+def enter_directory(tmp_path, monkeypatch):
+    (tmp_path / "work/output").mkdir(parents=True)
+    (tmp_path / "tmp").mkdir()
+    monkeypatch.chdir(tmp_path / "work")
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "tmp"))
+    write_file(INPUT)
+    yield
+    kill_processes()
+
+
+@pytest.mark.parametrize(
+    "statement", [f"read('{INPUT}')", f"np.fromfile('{INPUT}')", f"shell('cat {INPUT} >&2')"]
+)
+def test_changed_input_stops_a_step_and_a_replacement(statement):
+    original = RankProcess(statement)
+    piece = original.save()
+    write_file(INPUT, "2")
+
+    original.run_steps("")
+    original.restore(original.save())  # It has finished with the file.
+    with pytest.raises(DivergenceError, match="input', which the set-up of rank 0 reads, has chan"):
+        RankProcess(statement, original=original).restore(piece)
+    with pytest.raises(DivergenceError, match="has changed"):
+        original.run_steps(statement)
+    RankProcess(statement, is_strict=False).restore(piece)
+    write_file(INPUT, "1")
+    RankProcess(statement).restore(piece)
+
+
+@pytest.mark.parametrize("may_filter", [True, False])
+def test_input_of_a_step_is_remembered_across_processes(may_filter):
+    original = RankProcess(may_filter=may_filter)
+    original.run_steps(f"read('{INPUT}')")
+    second, third = RankProcess(may_filter=may_filter), RankProcess(may_filter=may_filter)
+    second.restore(original.save())
+    third.restore(second.save())
+    write_file(INPUT, "2")
+    with pytest.raises(DivergenceError, match="which a step of rank 0 reads, has changed"):
+        third.run_steps(f"read('{INPUT}')")
+
+
+@pytest.mark.parametrize("statement", [f"open('{INPUT}')", f"np.memmap('{INPUT}')"])
+def test_change_of_an_open_input_prevents_the_checkpoint(statement):
+    process = RankProcess(f"file = {statement}")
+    process.save()
+    write_file(INPUT, "2")
+    with pytest.raises(DivergenceError, match="has changed"):
+        process.save()
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "shell('test ! -e option || cat option >&2')",
+        "os.path.exists('option')",
+        "Path('option').is_file()",
+        "glob.glob('opt*')",
+        "list(Path().rglob('opt*'))",
+    ],
+)
+def test_optional_input_may_not_appear_or_vanish(setup):
+    piece_without = RankProcess(setup).save()
+    wait_for_clock_tick()
+    write_file("unrelated")
+    RankProcess(setup).restore(piece_without)
+    write_file("option")
+    with pytest.raises(DivergenceError, match=r"'option', which the set-up .* has appeared"):
+        RankProcess(setup).restore(piece_without)
+
+    piece_with = RankProcess(setup).save()
+    os.remove("option")
+    with pytest.raises(DivergenceError, match=r"opt.* has (been removed|lost a match)"):
+        RankProcess(setup).restore(piece_with)
+
+
+def test_resume_in_another_directory_compares_relative_names(monkeypatch):
+    setup = "os.path.exists('parameters') and read('parameters')"
+    write_file("parameters")
+    piece = RankProcess(setup).save()
+    write_file("../copy/parameters")
+    monkeypatch.chdir("../copy")
+    RankProcess(setup).restore(piece)
+    write_file("parameters", "2")
+    with pytest.raises(DivergenceError, match="'parameters'"):
+        RankProcess(setup).restore(piece)
+
+
+def test_hidden_directory_is_watched_only_if_an_argument_names_it():
+    names = ["output/a", ".cache/a", "__pycache__/a.nbi", "../site-packages/a", "../.named/a"]
+    for name in names:
+        write_file(name)
+    process = RankProcess(f"[read(name) for name in {names}]")
+    for name in names:
+        write_file(name, "2")
+    process.run_steps(f"[read(name) for name in {names[:-1]}]; read('/proc/uptime')")
+    with pytest.raises(DivergenceError, match="named/a"):
+        process.run_steps(f"read('{names[-1]}')")
+
+
+# Set-up and every step. A replacement runs them beside the original, and then takes over.
+HARMLESS_PROGRAMS = {
+    "log": ("write('log', 'a')", "write('log', 'a'); shell('echo >> other.log')"),
+    "open log": ("log = open('log', 'a+')", "print(file=log, flush=True)"),
+    "Fortran log": ("", "'started' in dir() and append_like_fortran('log'); started = True"),
+    "overwritten status": ("write('parameters')", "write('new'); os.replace('new', 'status')"),
+    "NetCDF dump": ("netCDF4.Dataset('grid.nc', 'w').close()", ""),
+    "later NetCDF snapshots and scratch": (
+        "count = 0",
+        "count += 1\nif count > 1: netCDF4.Dataset('a.nc', 'w').close(); write('b'); read('b')",
+    ),
+    "temporary files": (
+        "file = tempfile.NamedTemporaryFile(dir='.'); directory = tempfile.mkdtemp(dir='.')\n"
+        "write(f'{directory}/table')",
+        "read(f'{directory}/table'); write(f'{directory}/a'); read(f'{directory}/a')\n"
+        "with tempfile.TemporaryDirectory() as name: shell(f'echo > {name}/a; cat {name}/a >&2')",
+    ),
+    "cache": ("read('cache') if os.path.exists('cache') else write('cache')", ""),
+    "output and devices": (
+        "write('output/a'); write(os.devnull)",
+        "read('output/a'); write('output/a', 'a'); write(os.devnull, 'a')",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HARMLESS_PROGRAMS)
+def test_harmless_program_is_taken_over(name):
+    setup, step = HARMLESS_PROGRAMS[name]
+    process = original = RankProcess(setup, step)
+    for _ in range(2):
+        process.run_steps(step, step)
+        wait_for_clock_tick()
+        piece, process = process.save(), RankProcess(setup, step, original)
+        process.restore(piece)
+    process.run_steps(step, step)
+    assert process.save()[1] == 7
+
+
+# Set-up, step 0 and a later step, which leaves its data in the file "a".
+CONFLICTS = {
+    "read in set-up": ("write('a'); read('a')", "", "read('a')"),
+    "child process": ("", "shell('echo > a; cat a >&2')", "write('a'); read('a')"),
+    "mapping": ("", "np.memmap('a', mode='w+', shape=1)", "np.memmap('a', mode='w+', shape=1)"),
+    "clean-up": ("shell('rm -f a')", "", "write('a'); read('a')"),
+    "backup": ("os.path.exists('a') and os.rename('a', 'b')", "write('a', 'a')", "write('a', 'a')"),
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "may_filter"), [*((name, True) for name in CONFLICTS), ("read in set-up", False)]
+)
+def test_replacement_fails_before_it_changes_a_file_of_the_original(name, may_filter):
+    setup, first_step, step = CONFLICTS[name]
+    original = RankProcess(setup, first_step, may_filter=may_filter)
+    original.run_steps(step, step)
+    write_file("a", "in use")
+    with pytest.raises(ProgramError, match="would overwrite or remove 'a'"):
+        RankProcess(setup, first_step, original, may_filter=may_filter)
+    assert Path("a").read_text() == "in use"
+
+
+# Set-up, the steps from 1 on, and the error.
+STATE_IN_FILES = {
+    "read of set-up's file": ("write('a')", ["read('a')"], "which every spare overwrites"),
+    "read of a step's file": ("", ["shell('echo > a')", "np.fromfile('a')"], "an earlier step"),
+    "read of a log": ("write('a', 'a')", ["write('a', 'a'); read('a')"], "an earlier step"),
+    "append": ("write('a')", ["shell('echo >> a')"], "set-up creates 'a'"),
+    "append after removal": ("shell('rm -f a')", ["write('a', 'a')"] * 2, "set-up creates 'a'"),
+    "open file": ("file = netCDF4.Dataset('a', 'w')", [], "'a' is open for writing"),
+    "NetCDF history": (
+        "",
+        ["netCDF4.Dataset('a', 'w').close()", "netCDF4.Dataset('a', 'a').close()"],
+        "step 2 reads 'a'",
+    ),
+    "NetCDF read and overwritten": (
+        "",
+        ["netCDF4.Dataset('a', 'w').close()", "[netCDF4.Dataset('a', m).close() for m in 'rw']"],
+        "step 2 reads 'a'",
+    ),
+    "overwritten input": ("", [f"read('{INPUT}'); write('{INPUT}')"], "step 1 writes"),
+    "updated input": ("", [f"write('{INPUT}', 'r+')"], "step 1 writes"),
+}
+
+
+@pytest.mark.parametrize("name", STATE_IN_FILES)
+def test_state_in_a_file_is_refused(name):
+    setup, steps, message = STATE_IN_FILES[name]
+    with pytest.raises(ProgramError, match=message):
+        RankProcess(setup).run_steps(*steps)
+
+
+def test_file_of_an_earlier_process_or_a_rolled_back_step_is_state():
+    original, replacement = RankProcess(), RankProcess()
+    first_piece = original.save()
+    original.run_steps("write('a')")
+    replacement.restore(original.save())
+    original.restore(first_piece)
+    for process in (original, replacement):
+        with pytest.raises(DivergenceError, match="reads 'a', which an earlier step wrote"):
+            process.run_steps("read('a')")
+
+
+def test_log_may_be_read_after_the_run_only_without_a_fault():
+    original, replacement = RankProcess(), RankProcess()
+    original.run_steps("write('log', 'a'); write('snapshot')")
+    replacement.restore(original.save())
+    original.return_and_run("read('log')")
+    replacement.return_and_run("read('snapshot')")
+    with pytest.raises(DivergenceError, match=r"after job\.run reads 'log'"):
+        replacement.return_and_run("read('log')")
+
+
+def test_large_file_is_compared_by_content_on_another_node():
+    path = os.fsencode(os.path.abspath(INPUT))
+    os.truncate(path, MAX_SMALL_FILE_BYTES + 1)
+    shutil.copyfile(path, b"copy")
+    wait_for_clock_tick()
+    recorded = Fingerprints(node_count=10**9).get(path)  # Its background hashing takes days.
+    assert recorded.digest is None
+    assert Fingerprints(10**9).is_unchanged(b"copy", recorded)
+
+    hashed = Fingerprints(node_count=1).get(path)
+    wait_until(lambda: hashed.digest, "the digest")
+    shutil.copyfile(path, b"later copy")
+    assert Fingerprints(10**9).is_unchanged(b"later copy", hashed)
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), b"2", 500_000)  # Between two sampled blocks.
+    assert not Fingerprints(10**9).is_unchanged(path, hashed)
+    assert not Fingerprints(10**9).is_unchanged(path, recorded)
