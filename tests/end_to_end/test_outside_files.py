@@ -65,4 +65,4 @@ def test_replacement_does_not_overwrite_the_scratch_file_of_a_child_process(job)
 def test_state_in_a_file_stops_the_job(job):
     (job.directory / "model.py").write_text(COUNTING_PROGRAM)
     assert job.start("--nodes", 1, "--ranks-per-node", 1, "--spares", 0, "model.py").wait() == 1
-    assert "step 2 reads 'count.bin', which an earlier step wrote" in job.launcher.stderr
+    assert "step 1 writes 'count.bin', which the program has read" in job.launcher.stderr

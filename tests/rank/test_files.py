@@ -146,6 +146,7 @@ HARMLESS_PROGRAMS = {
         "with tempfile.TemporaryDirectory() as name: shell(f'echo > {name}/a; cat {name}/a >&2')",
     ),
     "cache": ("read('cache') if os.path.exists('cache') else write('cache')", ""),
+    "cache of step 0": ("", "read('cache') if os.path.exists('cache') else write('cache')"),
     "output and devices": (
         "write('output/a'); write(os.devnull)",
         "read('output/a'); write('output/a', 'a'); write(os.devnull, 'a')",
@@ -191,21 +192,23 @@ def test_replacement_fails_before_it_changes_a_file_of_the_original(name, may_fi
 
 # Set-up, the steps from 1 on, and the error.
 STATE_IN_FILES = {
-    "read of set-up's file": ("write('a')", ["read('a')"], "which every spare overwrites"),
-    "read of a step's file": ("", ["shell('echo > a')", "np.fromfile('a')"], "an earlier step"),
+    "set-up's file as scratch": ("write('a')", ["write('a'); read('a')"], "every spare overwrites"),
+    "set-up's file rewritten": ("write('a')", ["write('a')", "read('a')"], "an earlier step"),
+    "counter": ("", ["shell('echo > a')", "np.fromfile('a'); write('a')"], "step 2 writes 'a'"),
+    "temporary file": ("a = tempfile.mkdtemp() + '/a'", ["write(a)", "read(a)"], "an earlier step"),
     "read of a log": ("write('a', 'a')", ["write('a', 'a'); read('a')"], "an earlier step"),
     "append": ("write('a')", ["shell('echo >> a')"], "set-up creates 'a'"),
     "append after removal": ("shell('rm -f a')", ["write('a', 'a')"] * 2, "set-up creates 'a'"),
     "open file": ("file = netCDF4.Dataset('a', 'w')", [], "'a' is open for writing"),
     "NetCDF history": (
         "",
-        ["netCDF4.Dataset('a', 'w').close()", "netCDF4.Dataset('a', 'a').close()"],
-        "step 2 reads 'a'",
+        ["netCDF4.Dataset('a', 'w').close()", "with netCDF4.Dataset('a', 'a') as a: a.b = 1"],
+        "step 2 writes 'a'",
     ),
     "NetCDF read and overwritten": (
         "",
         ["netCDF4.Dataset('a', 'w').close()", "[netCDF4.Dataset('a', m).close() for m in 'rw']"],
-        "step 2 reads 'a'",
+        "step 2 writes 'a'",
     ),
     "overwritten input": ("", [f"read('{INPUT}'); write('{INPUT}')"], "step 1 writes"),
     "updated input": ("", [f"write('{INPUT}', 'r+')"], "step 1 writes"),
@@ -219,15 +222,31 @@ def test_state_in_a_file_is_refused(name):
         RankProcess(setup).run_steps(*steps)
 
 
-def test_file_of_an_earlier_process_or_a_rolled_back_step_is_state():
-    original, replacement = RankProcess(), RankProcess()
-    first_piece = original.save()
-    original.run_steps("write('a')")
-    replacement.restore(original.save())
-    original.restore(first_piece)
-    for process in (original, replacement):
-        with pytest.raises(DivergenceError, match="reads 'a', which an earlier step wrote"):
-            process.run_steps("read('a')")
+def test_file_that_steps_write_once_survives_a_rollback_and_a_move():
+    process, steps = RankProcess(), ["", "write('a')", "read('a')"]
+    first_piece = process.save()
+    for _ in range(2):
+        process.restore(first_piece)
+        process.run_steps(*steps)
+    replacement = RankProcess()
+    replacement.restore(process.save())
+    os.remove("a")  # The node has another disk.
+    replacement.run_steps("os.path.exists('a') or write('a')", "read('a')")
+
+    process.restore(first_piece)
+    with pytest.raises(DivergenceError, match="which a step wrote that was then rolled back"):
+        process.run_steps("read('a')")
+
+
+def test_spare_that_rewrites_a_file_in_use_prevents_the_checkpoint():
+    original = RankProcess("write('table')")
+    original.run_steps("read('table')")
+    original.save()
+    original.run_steps("read('table')")
+    wait_for_clock_tick()
+    RankProcess("write('table')", original=original)
+    with pytest.raises(DivergenceError, match="set-up overwrote 'table' while rank 0 was using"):
+        original.save()
 
 
 def test_log_may_be_read_after_the_run_only_without_a_fault():

@@ -138,7 +138,11 @@ class InputFiles:
                     raise self._create_error(path, "has been removed")
             self._compare_lookups(original, written_paths)
         self._is_restored = True
-        original.fingerprints = own.fingerprints | recorded
+        # A repeated step may write again what a later step has read.
+        for path in own.fingerprints.keys() - recorded.keys():
+            if os.path.realpath(path) not in written_paths:
+                recorded[path] = own.fingerprints[path]
+        original.fingerprints = recorded
         self.record = original
 
     def _record_lookups(self) -> None:

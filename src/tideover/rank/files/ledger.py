@@ -87,7 +87,7 @@ class FileLedger:
             elif request.action == "remove" or index:
                 self._writes.remove(real_path, is_rename=index > 0)
             else:
-                self._check_input_write(path)
+                self._check_input_write(path, real_path)
                 self._writes.overwrite(real_path, is_append=False, is_readable=False)
 
     def end_step(self) -> None:
@@ -99,12 +99,12 @@ class FileLedger:
                 self._writes.append(update.real_path)
             elif path in self._inputs and not self._inputs.is_unchanged(path):
                 if self._step > 0:
-                    self._check_input_write(path)
+                    self._check_input_write(path, update.real_path)
                     continue
                 # Another process's set-up must leave the same content.
                 self._inputs.add(path, 0, is_setup=False)
                 self._writes.overwrite(update.real_path, is_append=False, is_readable=False)
-                self._writes.read(update.real_path)
+                self._writes.is_scratch(update.real_path)
         diagnoses, self._diagnoses = self._diagnoses, {}
         if diagnoses and self._is_strict:
             raise DivergenceError(next(iter(diagnoses.values())))
@@ -177,11 +177,11 @@ class FileLedger:
                 if read_bytes <= _MAX_PROBE_BYTES:
                     self._retract_read(path)
             self._updates.pop(path, None)
-            self._check_input_write(path)
+            self._check_input_write(path, real_path)
             is_append &= not flags & os.O_TRUNC
             self._writes.overwrite(real_path, is_append=is_append, is_readable=is_readable)
         elif is_append or not is_readable:
-            self._check_input_write(path)
+            self._check_input_write(path, real_path)
             self._writes.append(real_path)
         else:
             self._writes.check_conflict(real_path, is_destructive=False)
@@ -206,19 +206,25 @@ class FileLedger:
                     "lines. Write it below job.output_directory"
                 )
             return
-        is_known = path in self._inputs and not is_written
-        if is_known and not (self._step <= 0 and path in self._inputs.record.generated_paths):
+        is_scratch = is_written and self._writes.is_scratch(real_path)
+        is_incomplete = self._step <= 0 and path in self._inputs.record.generated_paths
+        if path in self._inputs and not (is_scratch or is_incomplete):
             if self._is_strict and path not in self._updates:
                 self._inputs.check_open(path, request.thread_id)
             return
+        if self._has_returned:
+            return
         if path != self._probe[0]:
             self._probe = path, _count_read_bytes(request.thread_id)
-        if not is_written and not self._has_returned:
+        if is_written and (diagnosis := self._writes.diagnose_read(real_path)):
+            if os.path.isfile(path):
+                self._diagnoses.setdefault(path, diagnosis)
+        elif not is_scratch:
             proceed()
             self._inputs.add(path, request.thread_id, is_setup=self._step <= 0)
             self._new_inputs.add(path)
-        elif is_written and os.path.isfile(path) and (diagnosis := self._writes.read(real_path)):
-            self._diagnoses.setdefault(path, diagnosis)
+            if real_path in self._writes.record.setup_paths:
+                self._inputs.record.generated_paths.add(path)
 
     def _retract_read(self, path: bytes) -> None:
         self._probe = (b"", 0)
@@ -226,8 +232,11 @@ class FileLedger:
         if path in self._new_inputs:
             self._inputs.remove(path)
 
-    def _check_input_write(self, path: bytes) -> None:
-        if self._step > 0 and self._is_strict and path in self._inputs:
+    def _check_input_write(self, path: bytes, real_path: bytes) -> None:
+        if self._step <= 0 or not self._is_strict or path not in self._inputs:
+            return
+        # On a node with another disk, a step may fill its cache again.
+        if os.path.exists(path) or not self._writes.is_step_file(real_path):
             raise DivergenceError(
                 f"step {self._step} writes {self._scope.describe(path)}, which the program has "
                 "read, outside job.output_directory, so a rollback would read the new content. "

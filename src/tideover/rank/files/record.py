@@ -5,6 +5,8 @@ import xxhash
 
 from tideover.rank.files.fingerprints import Fingerprint
 
+APPENDED = -1
+
 
 class InputRecord(msgspec.Struct):
     """The files that a rank has read and not written, by absolute path.
@@ -32,13 +34,13 @@ class WriteRecord(msgspec.Struct):
         setup_paths: Written through step 0.
         truncated_paths: Those of them that were created or truncated, and not for appending.
         scratch_paths: Those that are also read, or whose names should be unique.
-        step_files: For a hash of each path that later steps wrote, whether they appended to it.
+        step_files: For a hash of each path that later steps wrote, the last step, or `APPENDED`.
     """
 
     setup_paths: set[bytes] = set()
     truncated_paths: set[bytes] = set()
     scratch_paths: set[bytes] = set()
-    step_files: dict[int, bool] = {}
+    step_files: dict[int, int] = {}
 
 
 class FileRecord(msgspec.Struct):

@@ -7,7 +7,7 @@ original still computes. Paths are real paths, and "set-up" includes step 0.
 import os
 
 from tideover.errors import ProgramError
-from tideover.rank.files.record import WriteRecord, hash_path
+from tideover.rank.files.record import APPENDED, WriteRecord, hash_path
 from tideover.rank.files.scope import FileScope
 
 _OUTSIDE = "outside job.output_directory"
@@ -29,8 +29,8 @@ class WrittenFiles:
         self._unique_paths: set[bytes] = set()  # Named by mkstemp or mkdtemp.
 
     def __contains__(self, path: object) -> bool:
-        return path in self.record.setup_paths or (
-            isinstance(path, bytes) and hash_path(path) in self.record.step_files
+        return isinstance(path, bytes) and (
+            path in self.record.setup_paths or self.is_step_file(path)
         )
 
     def begin_step(self, step: int) -> None:
@@ -47,7 +47,7 @@ class WrittenFiles:
         self.check_conflict(path, is_destructive=True)
         self._created_paths.add(path)
         if self._step > 0:
-            self.record.step_files[hash_path(path)] = is_append
+            self.record.step_files[hash_path(path)] = APPENDED if is_append else self._step
             return
         self.record.setup_paths.add(path)
         if not is_append:
@@ -64,7 +64,7 @@ class WrittenFiles:
         if is_erased and not self._is_unique(path):
             raise self._create_erasure_error(path)
         if self._step > 0:
-            self.record.step_files[hash_path(path)] = True
+            self.record.step_files[hash_path(path)] = APPENDED
         else:
             self.record.setup_paths.add(path)
 
@@ -79,29 +79,44 @@ class WrittenFiles:
             self._removed_paths.add(path)
         self.record.step_files.pop(hash_path(path), None)
 
-    def read(self, path: bytes) -> str | None:
-        """Observe a read of a written file. Return a diagnosis if a fault could change the data."""
-        name, record = self._scope.describe(path), self.record
+    def is_scratch(self, path: bytes) -> bool:
+        """Observe a read of a written file. Return whether the same step or set-up wrote it."""
+        if self._step <= 0 and path in self.record.truncated_paths:
+            self.record.scratch_paths.add(path)
+        return self._step <= 0 or path in self._created_paths
+
+    def diagnose_read(self, path: bytes) -> str | None:
+        """Return why a fault could change what this step reads from the written file `path`.
+
+        Otherwise the file is an input from now on, such as a cache.
+        """
+        record, write_step = self.record, self.record.step_files.get(hash_path(path))
         if self._step <= 0:
-            if path in self.record.truncated_paths:
-                record.scratch_paths.add(path)
             return None
-        if path in self.record.truncated_paths and path not in record.scratch_paths:
-            return (
-                f"step {self._step} reads {name} {_OUTSIDE}, which every spare overwrites in its "
-                "set-up or step 0. Keep the data in the state, or name the file with tempfile"
-            )
-        is_constant = path in record.scratch_paths and hash_path(path) not in record.step_files
-        if path in self._created_paths or is_constant:
+        if path in self._created_paths:
+            if path not in record.truncated_paths or path in record.scratch_paths:
+                return None
+            reason = "which every spare overwrites in its set-up or step 0"
+        elif write_step is None and path in record.truncated_paths:
+            return None
+        elif write_step is not None and write_step > self._step:
+            reason = "which a step wrote that was then rolled back"
+        elif write_step == APPENDED or path in record.setup_paths or self._is_unique(path):
+            reason = "which an earlier step wrote and which would not roll back or move"
+        else:
             return None
         return (
-            f"step {self._step} reads {name}, which an earlier step wrote {_OUTSIDE}, so it "
-            "would not roll back or move. Keep the data in the state or below job.output_directory"
+            f"step {self._step} reads {self._scope.describe(path)} {_OUTSIDE}, {reason}. Keep the "
+            "data in the state or below job.output_directory, and name scratch files with tempfile"
         )
+
+    def is_step_file(self, path: bytes) -> bool:
+        """Return whether a step after step 0 has written `path`."""
+        return hash_path(path) in self.record.step_files
 
     def is_log(self, path: bytes) -> bool:
         """Return whether steps have appended to `path`."""
-        return self.record.step_files.get(hash_path(path), False)
+        return self.record.step_files.get(hash_path(path)) == APPENDED
 
     def check_open_file(self, path: bytes, *, is_append: bool) -> None:
         """Raise `ProgramError` if `path` may not be open for writing when `job.run` is called."""
@@ -133,7 +148,7 @@ class WrittenFiles:
     def restore(self, original: WriteRecord) -> None:
         """Add what earlier processes wrote. A file that a rolled back step wrote stays written."""
         self._created_paths.clear()
-        self.record.step_files |= original.step_files
+        self.record.step_files = original.step_files | self.record.step_files
 
     def _is_unique(self, path: bytes) -> bool:
         while path and path not in self._unique_paths:
