@@ -2,9 +2,11 @@
  * --block-size, --steps and --timing-file, and ignores its other options. Every step changes all of
  * the state. The restart file is one fwrite to a new file. */
 #include <fcntl.h>
+#include <libgen.h>
 #include <mpi.h>
 #include <stdint.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <time.h>
 
 #include "tideover.h"
@@ -17,9 +19,9 @@ static const char *get_option(char **argv, const char *name) {
 }
 
 /* A mapping survives a kill. */
-static double *map_times(const char *directory, const char *separator, long number) {
+static double *map_times(const char *directory, long number) {
     char path[4096];
-    snprintf(path, sizeof path, "%s%s%ld", directory, separator, number);
+    snprintf(path, sizeof path, "%s/%ld", directory, number);
     int descriptor = open(path, O_RDWR | O_CREAT, 0600);
     if (ftruncate(descriptor, 8 * MAX_STEP_COUNT)) abort();
     return mmap(NULL, 8 * MAX_STEP_COUNT, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
@@ -45,8 +47,12 @@ int main(int argc, char **argv) {
     size_t cell_count = plane * side;
     const char *timing_file = get_option(argv, "--timing-file");
     const char *times_directory = getenv("STEP_TIMES_DIRECTORY");
-    double *first_times = map_times(timing_file, ".", rank), sum = 0;
-    double *own_times = times_directory ? map_times(times_directory, "/", getpid()) : NULL;
+    /* These times outlive a rollback on purpose, which tideover allows in a hidden directory. */
+    char first_directory[4096];
+    snprintf(first_directory, sizeof first_directory, "%s/.times", dirname(strdup(timing_file)));
+    mkdir(first_directory, 0700);
+    double *first_times = map_times(first_directory, rank), sum = 0;
+    double *own_times = times_directory ? map_times(times_directory, getpid()) : NULL;
     double *field = malloc(8 * (cell_count + plane));
 
     const char *directory = tideover_get_restart_directory();

@@ -1,6 +1,7 @@
 """A change of a file that a model reads stops the job until it is undone."""
 
 import os
+import re
 import signal
 
 from tests.compiled import builds
@@ -14,14 +15,18 @@ def test_edits_during_the_job_and_before_a_resume_are_refused(job):
     velocity_path, modules_path = job.directory / "velocity", job.directory / "modules"
     modules_path.write_text("mpich")
     wrapper = job.directory / "wrapper.sh"
-    wrapper.write_text(f"#!/bin/sh\nln -sf {velocity_path} .\nexec {executable} 1000\n")
+    optional_path = job.directory / "optional"
+    wrapper.write_text(
+        f"#!/bin/sh\n[ -e {optional_path} ] && . {optional_path}\n"
+        f"ln -sf {velocity_path} .\nexec {executable} 1000\n"
+    )
     wrapper.chmod(0o755)
     arguments = ["--nodes", 1, "--spares", 0, *prepare_job(job)]
     arguments += ["--input", "modules", "--exec", wrapper]
 
-    def assert_refused(launcher, name):
+    def assert_refused(launcher, name, event="has changed"):
         assert launcher.wait() == 1
-        assert f"{name!r}, which a step of rank 0 reads, has changed" in launcher.stderr
+        assert re.search(f"{name!r}, which .* reads, {event}", launcher.stderr), launcher.stderr
 
     # The rollback starts no new driver, so no agent compares the job's identity.
     launcher = job.start(*arguments)
@@ -37,6 +42,10 @@ def test_edits_during_the_job_and_before_a_resume_are_refused(job):
         path.write_bytes(content + b"1")
         assert_refused(job.start(*arguments), path.name)
         path.write_bytes(content)
+
+    optional_path.touch()
+    assert_refused(job.start(*arguments), "optional", "has appeared")
+    optional_path.unlink()
 
     gated.open_gate(job)
     job.start(*arguments)

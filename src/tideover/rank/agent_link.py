@@ -13,7 +13,7 @@ from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
 from tideover.rank.channel import receive_message, send_message
 from tideover.rank.mappings import map_file
-from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING
+from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING, NO_LIMIT
 from tideover.rank.standard_output import StepMarker
 
 # A rank alternates between two buffers, and uses a third while a flush pins one.
@@ -62,6 +62,8 @@ class AgentLink:
         self._marker = marker
         self._mappings: dict[int, memoryview] = {}
         self._route_change_count = 0
+        # The limit stays at a cut until all ranks have captured, but does not bind one that has.
+        self._passed_limit = NO_LIMIT
         self.endpoint = Endpoint(
             specification.rank, specification.rank_count, specification.group_size, self
         )
@@ -80,6 +82,52 @@ class AgentLink:
         self.words[IS_WAITING] = 1
         self.endpoint.wait_until(publish_and_test)
         self.words[IS_WAITING] = 0
+
+    def must_wait(self, step: int, limit: int) -> bool:
+        """Return whether a hold or the group's `limit` forbids the start of `step`."""
+        return self.is_held or (step >= limit and limit != self._passed_limit)
+
+    def is_capture_due(self, step: int, is_final: bool) -> bool:
+        """Return whether `capture_request` is to be served at the boundary before `step`."""
+        request = self.capture_request
+        return request is not None and (is_final or step >= request[0].step)
+
+    def accept_capture(self, request: messages.CaptureRequest, byte_count: int) -> bool:
+        """Return whether a piece of `byte_count` fits. If not, ask for a larger buffer."""
+        if byte_count > request.capacity:
+            self.send(messages.BufferTooSmall(request.checkpoint_id, byte_count))
+        return byte_count <= request.capacity
+
+    def report_capture(
+        self,
+        request: messages.CaptureRequest,
+        step: int,
+        is_final: bool,
+        byte_count: int,
+        seconds: float,
+        padding_bytes: int = 0,
+    ) -> None:
+        """Report that the buffer holds the piece, and hold if the request says so."""
+        if request.is_hold:
+            self.is_held, self.held_capture_id = True, request.checkpoint_id
+        # A cancelled request can be served late, at the limit of the next cut, which still binds.
+        self._passed_limit = NO_LIMIT if request.is_hold else request.step
+        self.send(
+            messages.Captured(
+                checkpoint_id=request.checkpoint_id,
+                step=step,
+                is_final=is_final,
+                message_balance=self.endpoint.message_balance,
+                byte_count=byte_count,
+                seconds=seconds,
+                padding_bytes=padding_bytes,
+            )
+        )
+
+    def accept_load(self) -> None:
+        """Take `load_request`, and hold until the agent lets the rank proceed."""
+        self.load_request, self.is_held, self.held_capture_id = None, True, None
+        self._passed_limit = NO_LIMIT
 
     def refuse_waves(self) -> None:
         """Drop the requests of a live takeover that a load has overtaken."""

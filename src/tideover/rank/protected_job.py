@@ -21,7 +21,7 @@ from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.pins import Pins
 from tideover.rank.shadow import Shadow
-from tideover.rank.shared_words import NO_LIMIT, WAVE_COUNT
+from tideover.rank.shared_words import WAVE_COUNT
 from tideover.rank.state.format import Array
 from tideover.rank.stepper import Stepper
 
@@ -54,8 +54,6 @@ class ProtectedJob(Job):
         self._forwarder = Forwarder(link, stepper)
         self._shadow = Shadow(link, stepper)
         self._pins = Pins(link, limit)
-        # The limit stays at a cut until all ranks have captured, but does not bind one that has.
-        self._passed_limit = NO_LIMIT
         self._has_reported_end = False
         self._is_measurement_due = True
 
@@ -174,7 +172,7 @@ class ProtectedJob(Job):
                 is_final = self._load(*link.load_request) and is_ended(stepper.step)
             elif link.shadow_request is not None:
                 is_final = self._shadow.run(*link.shadow_request) and is_ended(stepper.step)
-            elif self._is_capture_due(is_final) and link.capture_request is not None:
+            elif link.is_capture_due(stepper.step, is_final) and link.capture_request is not None:
                 self._capture(is_final, *link.capture_request)
             elif link.wave_requests:
                 self._start_wave(*link.wave_requests.pop(0))
@@ -186,19 +184,15 @@ class ProtectedJob(Job):
         return False
 
     def _may_step(self) -> bool:
-        link, limit = self._link, self._limit[0]
-        is_limited = self._stepper.step >= limit and limit != self._passed_limit
+        link = self._link
+        must_wait = link.must_wait(self._stepper.step, self._limit[0])
         has_request = link.load_request is not None or link.words[WAVE_COUNT] > link.wave_count
-        return not (is_limited or link.is_held or has_request or link.wave_requests)
-
-    def _is_capture_due(self, is_final: bool) -> bool:
-        request = self._link.capture_request
-        return request is not None and (is_final or self._stepper.step >= request[0].step)
+        return not (must_wait or has_request or link.wave_requests)
 
     def _has_work(self, is_final: bool) -> bool:
         link = self._link
         has_request = link.load_request or link.shadow_request or link.wave_requests
-        if has_request or self._is_capture_due(is_final):
+        if has_request or link.is_capture_due(self._stepper.step, is_final):
             return True
         if is_final:
             return not link.is_held and (link.may_return or not self._has_reported_end)
@@ -214,26 +208,14 @@ class ProtectedJob(Job):
         state = self._stepper.encode_state(placements)
         piece = self._stepper.create_piece(request.checkpoint_id, state)
         self._pins.seal(state.unused_placements)
-        if piece.byte_count > request.capacity:
-            link.send(messages.BufferTooSmall(request.checkpoint_id, piece.byte_count))
+        if not link.accept_capture(request, piece.byte_count):
             return
         if request.is_hold:
-            link.is_held, link.held_capture_id = True, request.checkpoint_id
             self._forwarder.announce_cut(request.checkpoint_id)
         piece.write_to(buffer)
-        # A cancelled request can be served late, at the limit of the next cut, which still binds.
-        self._passed_limit = NO_LIMIT if request.is_hold else request.step
-        link.send(
-            messages.Captured(
-                checkpoint_id=request.checkpoint_id,
-                step=step,
-                is_final=is_final,
-                message_balance=link.endpoint.message_balance,
-                byte_count=piece.byte_count,
-                seconds=time.monotonic() - start_time,
-                padding_bytes=0 if placements else self._pins.padding_bytes,
-            )
-        )
+        seconds = time.monotonic() - start_time
+        padding_bytes = 0 if placements else self._pins.padding_bytes
+        link.report_capture(request, step, is_final, piece.byte_count, seconds, padding_bytes)
         if request.is_hold:
             self._forwarder.send_digest()
 
@@ -248,8 +230,8 @@ class ProtectedJob(Job):
     def _load(self, request: messages.LoadRequest, buffer: memoryview) -> bool:
         """Restore the piece and hold. Return whether the state is valid."""
         link, stepper, interrupted_step = self._link, self._stepper, self._stepper.step
-        link.load_request, link.is_held, link.held_capture_id = None, True, None
-        self._passed_limit, self._has_reported_end = NO_LIMIT, False
+        link.accept_load()
+        self._has_reported_end = False
         self._forwarder.stop()
         self._pins.unpin_all()
         link.refuse_waves()

@@ -6,6 +6,7 @@ steps. So either the rank sees the limit, or the agent sees that the rank may ha
 
 import mmap
 import os
+import time
 
 from tideover.comm.messages import SETUP_STEP
 from tideover.system_calls import create_memory_file
@@ -51,6 +52,12 @@ def create_shared_words(group_size: int) -> tuple[SharedWords, int]:
     for rank_words in words.ranks:
         rank_words[STEP] = SETUP_STEP
     return words, descriptor
+
+
+def record_step_time(words: memoryview, start_ns: int) -> None:
+    """Add a step that began at the monotonic time `start_ns` to a rank's moving average."""
+    mean, duration = words[STEP_NANOSECONDS], time.monotonic_ns() - start_ns
+    words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
 
 
 def _get_byte_count(group_size: int) -> int:

@@ -23,7 +23,7 @@ from tideover.rank.initial_digest import combine_initial_digests
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
-from tideover.rank.shared_words import LOG_BYTES, STEP, STEP_NANOSECONDS
+from tideover.rank.shared_words import LOG_BYTES, STEP, record_step_time
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.state.changes import encode_signatures, refuse_dropped_objects
 from tideover.rank.state.codec import (
@@ -115,8 +115,7 @@ class Stepper:
                 raise
         link.is_in_step = False
         if step and link.load_request is None:
-            mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
-            self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
+            record_step_time(self._words, start_time)
 
     def run_measured_step(self) -> None:
         """Run one step, and publish the number of bytes that a shadow would need for it."""

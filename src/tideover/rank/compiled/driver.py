@@ -30,7 +30,6 @@ from tideover.rank.loading import open_piece
 from tideover.rank.main import STACK_DUMP_SIGNAL
 from tideover.rank.shared_words import (
     IS_WAITING,
-    NO_LIMIT,
     STEP,
     SharedWords,
 )
@@ -65,7 +64,6 @@ class Driver:
         self._runner = ModelRunner(
             specification, command, settings, self._link, self._marker, watch
         )
-        self._passed_limit = NO_LIMIT
         self._write_seconds = 0.0
         if specification.replay_bytes is None:
             os.write(log_descriptor, b"\0")  # There is no set-up to replay, but a log is not empty.
@@ -119,11 +117,8 @@ class Driver:
             )
 
         def must_capture() -> bool:
-            request = link.capture_request
-            is_due = request is not None and (
-                self._runner.is_final or self._runner.step >= request[0].step
-            )
-            return is_due and self._runner.is_written
+            runner = self._runner
+            return runner.is_written and link.is_capture_due(runner.step, runner.is_final)
 
         def must_report_end() -> bool:
             return self._runner.is_final and not (link.is_held or has_reported_end)
@@ -151,17 +146,15 @@ class Driver:
         link, limit = self._link, self._limit[0]
         if self._runner.is_final:
             return link.may_return and not link.is_held
-        is_limited = self._runner.step >= limit and limit != self._passed_limit
         is_undecided = not self._runner.is_written and link.is_vote_pending(self._runner.step)
-        return not (link.is_held or is_limited or is_undecided)
+        return not (link.must_wait(self._runner.step, limit) or is_undecided)
 
     def _capture(self, request: messages.CaptureRequest, buffer: memoryview) -> None:
         link, start_time = self._link, time.monotonic()
         link.capture_request = None
         try:
             piece = self._runner.create_piece(request.checkpoint_id)
-            if piece.byte_count > request.capacity:
-                link.send(messages.BufferTooSmall(request.checkpoint_id, piece.byte_count))
+            if not link.accept_capture(request, piece.byte_count):
                 return
             piece.write_to(buffer)
             self._runner.check_model_waits()
@@ -169,27 +162,16 @@ class Driver:
             link.send(messages.CaptureCancelled(request.checkpoint_id))
             self._runner.check_model_waits()
             raise
-        if request.is_hold:
-            link.is_held, link.held_capture_id = True, request.checkpoint_id
-        self._passed_limit = NO_LIMIT if request.is_hold else request.step
         seconds, self._write_seconds = self._write_seconds + time.monotonic() - start_time, 0.0
-        link.send(
-            messages.Captured(
-                checkpoint_id=request.checkpoint_id,
-                step=self._runner.step,
-                is_final=self._runner.is_final,
-                message_balance=0,
-                byte_count=piece.byte_count,
-                seconds=seconds,
-                padding_bytes=0,
-            )
+        link.report_capture(
+            request, self._runner.step, self._runner.is_final, piece.byte_count, seconds
         )
 
     def _load(self, request: messages.LoadRequest, buffer: memoryview) -> None:
         """Restore the piece and hold."""
         link, interrupted_step = self._link, self._runner.step
-        link.load_request, link.is_held, link.held_capture_id = None, True, None
-        self._words[IS_WAITING], self._passed_limit = 0, NO_LIMIT
+        link.accept_load()
+        self._words[IS_WAITING] = 0
         self._runner.discard()
         try:
             piece = open_piece(self._specification, request, buffer)

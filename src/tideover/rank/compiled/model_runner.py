@@ -20,6 +20,7 @@ from tideover.rank.shared_words import (
     STEP,
     STEP_NANOSECONDS,
     STEP_STRIDE,
+    record_step_time,
 )
 from tideover.rank.standard_output import StepMarker
 from tideover.removal_guard import RemovalGuard
@@ -85,6 +86,7 @@ class ModelRunner:
         self._watch.end_step(max(boundary.step, 0))
         self._check_step(boundary, is_first)
         if is_first:
+            self._watch.end_launch()
             self._hints.reach_first_boundary()
             self._files.check_restart(model)
         if self._settings.restart_marker:
@@ -95,11 +97,10 @@ class ModelRunner:
         self._marker.end_step(step)
         self._words[STEP] = self.step = boundary.step
         self.is_beginning, self.is_final, self.is_written = False, boundary.is_final, False
-        mean, duration = self._words[STEP_NANOSECONDS], time.monotonic_ns() - start_time
         self._words[STEP_STRIDE] = boundary.step - step
         # The time to a first boundary includes the model's start-up.
-        if not is_first or (self._settings.restart_marker and not mean):
-            self._words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
+        if not is_first or (self._settings.restart_marker and not self._words[STEP_NANOSECONDS]):
+            record_step_time(self._words, start_time)
 
     def finish(self) -> None:
         """Let the model run from its last boundary to its exit."""
@@ -240,6 +241,7 @@ class ModelRunner:
         step = None if self.is_beginning else self.step
         report_read(self._command[0])
         directory = self._files.run_directory.prepare_launch(step, self._environment)
+        self._watch.begin_launch()
         launch = Launch(
             self._specification,
             link,

@@ -1,6 +1,7 @@
 """Notices that a file which a rank reads has changed, appeared or vanished during the job."""
 
 import contextlib
+import functools
 import glob
 import os
 import time
@@ -31,6 +32,7 @@ class InputFiles:
         self._start_ns = self._check_ns = time.time_ns()
         self._is_restored = self._has_started_steps = False
         self._patterns: list[bytes] = []
+        self._launch: tuple[int, set[bytes]] = (0, set())
         self._opened_paths: set[bytes] = set()
         self._held_paths: set[bytes] = set()
         self._reader_ids: set[int] = set()
@@ -88,6 +90,25 @@ class InputFiles:
         if not self._is_restored:
             self._record_lookups()
 
+    def begin_launch(self) -> None:
+        """Note the start of a compiled model, whose set-up lasts until `end_launch`."""
+        self._launch = time.time_ns(), set(self.record.fingerprints)
+
+    def end_launch(self, written_paths: Container[bytes]) -> None:
+        """Record which files the job's first launch has read, or compare a later one with it."""
+        (start_ns, known_paths), record = self._launch, self.record
+        new_paths = {
+            path
+            for path in record.fingerprints.keys() - known_paths
+            if _get_change_time(path) < start_ns and os.path.realpath(path) not in written_paths
+        }
+        if not record.setup_end_ns:
+            record.setup_paths, record.setup_end_ns = new_paths, time.time_ns()
+            return
+        for path in sorted(new_paths):
+            self._check_new_file(path, record.setup_end_ns)
+        self._check_removed_files(record.setup_paths, record.working_prefix)
+
     def check_used_files(self) -> None:
         """Check the files that were open at any time since the last call."""
         paths = self._opened_paths | self._held_paths
@@ -116,11 +137,7 @@ class InputFiles:
             written_paths: What this set-up and all steps wrote.
         """
         own, prefix = self.record, original.working_prefix
-
-        def translate(path: bytes) -> bytes:
-            is_relative = path.startswith(prefix)
-            return self._scope.working_prefix + path[len(prefix) :] if is_relative else path
-
+        translate = functools.partial(self._translate_path, prefix)
         recorded = {translate(path): item for path, item in original.fingerprints.items()}
         recorded |= original.fingerprints
         if not self._is_restored:
@@ -133,9 +150,8 @@ class InputFiles:
                     self._compare_versions(path, recorded[path])
                 elif os.path.realpath(path) not in known_paths:
                     self._check_new_file(path, original.setup_end_ns)
-            for path in sorted(original.setup_paths - original.generated_paths - own.setup_paths):
-                if not (self._scope.is_temporary(path) or os.path.exists(translate(path))):
-                    raise self._create_error(path, "has been removed")
+            unread_paths = original.setup_paths - original.generated_paths - own.setup_paths
+            self._check_removed_files(unread_paths, prefix)
             self._compare_lookups(original, written_paths)
         self._is_restored = True
         # A repeated step may write again what a later step has read.
@@ -144,6 +160,18 @@ class InputFiles:
                 recorded[path] = own.fingerprints[path]
         original.fingerprints = recorded
         self.record = original
+
+    def _translate_path(self, original_prefix: bytes, path: bytes) -> bytes:
+        """A resume may start in another directory than the first process."""
+        if not path.startswith(original_prefix):
+            return path
+        return self._scope.working_prefix + path.removeprefix(original_prefix)
+
+    def _check_removed_files(self, paths: set[bytes], original_prefix: bytes) -> None:
+        for path in sorted(paths):
+            candidates = (path, self._translate_path(original_prefix, path))
+            if not (self._scope.is_temporary(path) or any(map(os.path.exists, candidates))):
+                raise self._create_error(path, "has been removed")
 
     def _record_lookups(self) -> None:
         """Omit the patterns that match a file of any rank's set-up."""

@@ -130,6 +130,15 @@ class FileLedger:
         """Note the return of `job.run`."""
         self._has_returned = True
 
+    def begin_launch(self) -> None:
+        """Note the start of a compiled model's process."""
+        self._inputs.begin_launch()
+
+    def end_launch(self) -> None:
+        """Note that process's first boundary."""
+        if self._is_strict:
+            self._inputs.end_launch(self._writes)
+
     def check_inputs(self) -> None:
         """Check the inputs that were in use since the last call."""
         if self._is_strict:

@@ -45,6 +45,8 @@ class Command(msgspec.Struct, frozen=True):
         "add_lookups",
         "finish_setup",
         "start_steps",
+        "begin_launch",
+        "end_launch",
         "check_inputs",
         "restore",
         "finish_steps",

@@ -122,6 +122,14 @@ class FileWatch:
         """Call when all ranks have finished step 0."""
         self._call(Command("start_steps"))
 
+    def begin_launch(self) -> None:
+        """Call before a compiled model's process starts."""
+        self._call(Command("begin_launch"))
+
+    def end_launch(self) -> None:
+        """Call at its first boundary, to check for inputs that have appeared or been removed."""
+        self._call(Command("end_launch"))
+
     def save(self) -> bytes:
         """Check the inputs that steps have used since the last call. Return a piece's record."""
         return self._call(Command("check_inputs"))
