@@ -44,7 +44,9 @@ def run_pair(options):
         future = executor.submit(
             run_under_mpiexec, *layout, [*reference_arguments, *turns, 0], PROGRAM
         )
-        run = run_under_tideover(*layout, ["--spares", 0], [*arguments, *turns, 1], module=PROGRAM)
+        # Step 0 reads the turn file, so its later changes look like edits of an input file.
+        run_options = ["--spares", 0, "--ignore-divergence"]
+        run = run_under_tideover(*layout, run_options, [*arguments, *turns, 1], module=PROGRAM)
         return future.result(), run
 
 

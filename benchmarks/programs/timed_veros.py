@@ -50,6 +50,8 @@ def end_turn(step_count):
 
 
 class TimedSetup(ACCSetup):
+    tideover_constants = ("step_end_times", "waited_seconds")
+
     @veros_routine
     def set_parameter(self, state):
         super().set_parameter(state)

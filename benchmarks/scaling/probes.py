@@ -27,10 +27,10 @@ def install_probes():
     def wrap_method(owner, name, kind, get_subject):
         method = getattr(owner, name)
 
-        def record_call(self, argument, *arguments):
+        def record_call(self, argument, *arguments, **keywords):
             with open(os.environ[PATH_VARIABLE], "ab", buffering=0) as file:
                 file.write(f"{time.time()}\t{kind}\t{get_subject(argument)}\n".encode())
-            return method(self, argument, *arguments)
+            return method(self, argument, *arguments, **keywords)
 
         setattr(owner, name, record_call)
 
