@@ -1,9 +1,12 @@
 """Output files and printed lines equal those of an uninterrupted run under mpiexec or python."""
 
+import fcntl
+import os
+
 import pytest
 
 from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files
+from tests.end_to_end.harness import read_files, wait_until
 
 ARGUMENTS = [*gated.FREQUENT_CHECKPOINTS, "--store-interval", "0.3s", gated.VARIED_MODEL]
 
@@ -50,3 +53,30 @@ def test_output_through_the_loss_of_every_node(job):
     lines = job.launcher.stdout.splitlines()
     assert len(set(lines)) == len(lines) >= 2
     assert set(lines) <= set(expected_lines)
+
+
+MERGING_PROGRAM = """
+import os, time, tideover
+job = tideover.init()
+(job.output_directory / f"part_{job.comm.rank}").touch()
+job.run(lambda state, step: None, {}, 2)
+print(job.output_directory.parents[1], flush=True)
+while not os.path.exists("gate"):
+    time.sleep(0.02)
+if job.comm.rank == 0:
+    print(len(list(job.output_directory.glob("part_*"))))
+"""
+
+
+def test_work_directory_is_locked_and_a_merge_that_misses_files_fails(job):
+    (job.directory / "model.py").write_text(MERGING_PROGRAM)
+    gated.start_gated(job, 1, 2, "--spares", 0, "model.py")
+    lines = wait_until(lambda: job.launcher.stdout.split("\n")[:-1], "the work directory")
+    descriptor = os.open(lines[0], os.O_RDONLY)
+    with pytest.raises(BlockingIOError):  # As systemd-tmpfiles tests it.
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(descriptor)
+    gated.open_gate(job)
+
+    assert job.launcher.wait() == 1
+    assert "searched job.output_directory for 'part_*' and did not find" in job.launcher.stderr

@@ -96,6 +96,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     _grow_descriptor_table(min(hard_limit, DESCRIPTOR_TABLE_SIZE))
+    _lock_against_cleaning(settings.work_directory)
     try:
         if supervisor is None:
             preload_modules(settings.program)
@@ -171,6 +172,12 @@ def _grow_descriptor_table(size: int) -> None:
     """Once there are threads, each doubling of the table blocks for an RCU grace period."""
     with open(os.devnull, "rb") as file:
         os.close(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, size - 1))
+
+
+def _lock_against_cleaning(directory: str) -> None:
+    """systemd-tmpfiles skips a locked directory. It would delete old output files otherwise."""
+    with contextlib.suppress(OSError):  # Some network file systems cannot lock a directory.
+        fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_SH)
 
 
 def _check_notice() -> None:

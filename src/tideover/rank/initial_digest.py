@@ -4,10 +4,8 @@ import operator
 
 import xxhash
 
-from tideover.comm.collectives import Collectives
 from tideover.comm.endpoint import Endpoint
-from tideover.comm.messages import RUNTIME_CONTEXT, create_signature
-from tideover.comm.operations import create_object_reduction
+from tideover.rank.runtime_collectives import reduce_over_job
 
 
 def combine_initial_digests(endpoint: Endpoint, own_state: bytes) -> str:
@@ -16,9 +14,5 @@ def combine_initial_digests(endpoint: Endpoint, own_state: bytes) -> str:
     A replacement gets the others' part from its log, so only its own part can differ.
     """
     own_digest = xxhash.xxh3_128_intdigest(own_state, endpoint.rank)
-    collectives = Collectives(endpoint, range(endpoint.size), endpoint.rank, RUNTIME_CONTEXT)
-    job_digest = 0
-    if collectives.begin(create_signature("job.run")):
-        job_digest = collectives.allreduce(own_digest, create_object_reduction(operator.xor))
-    job_digest = collectives.finish_object(job_digest)
+    job_digest = reduce_over_job(endpoint, "job.run", own_digest, operator.xor)
     return xxhash.xxh3_128_hexdigest(f"{job_digest} {own_digest}".encode())

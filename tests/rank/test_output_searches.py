@@ -1,0 +1,51 @@
+import glob
+import os
+
+import pytest
+
+from tests.comm.harness import RankError, run_ranks
+from tideover.rank.output_searches import OutputSearches
+
+
+def run_search(tmp_path, search, searching_ranks):
+    def run(comm, host):
+        directory = tmp_path / str(comm.rank)
+        directory.mkdir()
+        (directory / f"part_{comm.rank}.npy").touch()
+        if comm.rank == 0:
+            (directory / "snapshot_0.nc").touch()
+        searches = OutputSearches(host.endpoint, directory)
+        list(directory.glob("part_?.npy"))  # Set-up may search for anything.
+        host.endpoint.begin_step(0)
+        found = list(search(directory, comm.rank)) if comm.rank in searching_ranks else []
+        searches.check_searches(is_fatal=True)
+        return len(found)
+
+    return run_ranks(run, 2, 2)
+
+
+@pytest.mark.parametrize(
+    ("search", "searching_ranks"),
+    [
+        (lambda directory, rank: glob.glob(f"{directory}/part_*.npy"), [0]),
+        (lambda directory, rank: directory.glob("part_*.npy"), [0, 1]),
+        (lambda directory, rank: directory.rglob("*.npy"), [0]),
+        (lambda directory, rank: os.listdir(directory), [0]),
+        (lambda directory, rank: os.walk(directory), [0]),
+    ],
+)
+def test_search_that_misses_the_file_of_another_rank_is_an_error(tmp_path, search, searching_ranks):
+    with pytest.raises(RankError, match=r"rank \d searched .* did not find 'part_\d.npy'"):
+        run_search(tmp_path, search, searching_ranks)
+
+
+@pytest.mark.parametrize(
+    ("search", "searching_ranks", "expected_counts"),
+    [
+        (lambda directory, rank: directory.glob(f"*_{rank}.npy"), [0, 1], [1, 1]),
+        (lambda directory, rank: directory.glob("snapshot_*.nc"), [0], [1, 0]),
+        (lambda directory, rank: os.listdir(directory), [0, 1], [2, 1]),
+    ],
+)
+def test_search_for_own_files_is_accepted(tmp_path, search, searching_ranks, expected_counts):
+    assert run_search(tmp_path, search, searching_ranks) == expected_counts
