@@ -4,9 +4,9 @@ import textwrap
 
 import pytest
 
-from tests.state.support import save_state, start_process
+from tests.state.support import describe_state, save_state, start_process
 from tideover.errors import ProgramError
-from tideover.rank.state.codec import restore_state
+from tideover.rank.state.codec import read_state, restore_state
 from tideover.rank.state.late_entries import LateEntries
 
 PROGRAMS = {
@@ -24,6 +24,16 @@ PROGRAMS = {
     levels = [state["u"], np.zeros(3), np.zeros(3)]
     def advance(state, step):
         state["u"] = np.add(levels[step % 3], step, out=levels[(step + 1) % 3])
+    """,
+    "rotation in an object that loads by copy": """
+    class Model:
+        def state_dict(self): return {"u": self.u}
+        def load_state_dict(self, values): self.u[:] = values["u"]
+    model = state["model"] = Model()
+    model.u, model.scratch = np.ones(3), [np.zeros(3), np.zeros(3)]
+    def advance(state, step):
+        model.scratch.append(model.u)
+        model.u = np.add(model.u, step, out=model.scratch.pop(0))
     """,
     "constant through a rebound variable": """
     forcings = [np.full(3, value) for value in (1.0, 2.0, 3.0)]
@@ -49,7 +59,7 @@ class Process:
         for step in range(start, end):
             self.advance(self.state, step)
             self.late_entries.check_swaps()
-        return bytes(save_state(self.state, self.origins))
+        return save_state(self.state, self.origins)
 
 
 @pytest.mark.parametrize("program", PROGRAMS)
@@ -57,10 +67,12 @@ class Process:
 def test_restore_writes_into_the_object_that_the_variable_names(program, saved_step):
     survivor, replacement = Process(PROGRAMS[program]), Process(PROGRAMS[program])
     piece = survivor.run_steps(1, saved_step)
-    expected = survivor.run_steps(saved_step, 10)
+    expected = read_state(survivor.run_steps(saved_step, 10))
     for process in (survivor, replacement):
-        restore_state(process.state, memoryview(piece), process.origins)
-        assert process.run_steps(saved_step, 10) == expected
+        restore_state(process.state, piece, process.origins)
+        assert describe_state(read_state(process.run_steps(saved_step, 10))) == describe_state(
+            expected
+        )
 
 
 @pytest.mark.parametrize("swap", SWAPS)

@@ -16,7 +16,7 @@ from tideover.rank.state.encoder import ArrayEntry, Mode, StateEncoder
 from tideover.rank.state.format import NO_LABEL
 from tideover.rank.state.memory import find_base
 from tideover.rank.state.origins import StateOrigins
-from tideover.rank.variables import walk_own_variables
+from tideover.rank.variables import MAX_ITEM_COUNT, iterate_variables, walk_own_variables
 
 # Each labelled object adds to the time of a capture.
 MAX_OBJECT_COUNT = 1000
@@ -30,11 +30,15 @@ class LateEntries:
         self._advance, self._state, self._origins = advance, state, origins
         self._array_names: defaultdict[int, list[str]] = defaultdict(list)  # By label.
         recorded_labels = set(origins.values.objects)
+        # An object's `load_state_dict` decides what becomes of its attributes and their items.
+        attributes = _list_members(origins.permanent_objects)
+        member_ids = set(map(id, [*attributes, *_list_members(attributes)]))
         candidates = (
             (name, value)
             for name, value in walk_own_variables(advance, state)
             if name
             and type(value) in _LABELLED_TYPES
+            and id(value) not in member_ids
             and origins.values.get_label(value) not in recorded_labels
         )
         for name, value in itertools.islice(candidates, MAX_OBJECT_COUNT):
@@ -87,3 +91,11 @@ class LateEntries:
         elif type(value) is np.random.RandomState:
             self._assign_label(value._bit_generator, f"{name}.bits")
         return label
+
+
+def _list_members(owners: Iterable[object]) -> list[object]:
+    return [
+        member
+        for owner in owners
+        for _, member in itertools.islice(iterate_variables("", owner), MAX_ITEM_COUNT)
+    ]
