@@ -81,7 +81,7 @@ def send_signals(recording: LocalRecording, kind: str, pids: list[int]) -> None:
         os.killpg(pids[0], signal.SIGCONT)
     elif kind == "kill_rank":
         record = next(item for item in reversed(recording.records) if item["node_pid"] == pids[0])
-        os.kill(record["pid"], signal.SIGKILL)
+        os.kill(int(record["pid"].partition("-")[0]), signal.SIGKILL)
     elif kind in ("kill_all", "corrupt_store", "stop", "interrupt"):
         if kind == "stop":
             recording.run_command("stop").check_returncode()

@@ -50,8 +50,7 @@ class FleetRecording(Recording):
 
     def add_record(self, record: Item) -> None:
         if "rank" in record:
-            host = record["host"]
-            self.records.append(record | {"pid": f"{host}:{record['pid']}", "node_pid": host})
+            self.records.append(record | {"node_pid": record["host"]})
         else:
             self.messages.append(record | {"arrival_time": time.time()})
 

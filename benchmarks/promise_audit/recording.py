@@ -1,6 +1,7 @@
 """Records the ranks' reports, the job's status and the results of operating commands."""
 
 import contextlib
+import itertools
 import json
 import os
 import socketserver
@@ -34,14 +35,22 @@ def create_environment(host: str, port: int, step_seconds: float, node_name: str
 def start_server(
     address: tuple[str, int], add_record: Callable[[Item], None]
 ) -> socketserver.TCPServer:
-    """Pass each JSON line that arrives at `address` to `add_record`, in background threads."""
+    """Pass each JSON line that arrives at `address` to `add_record`, in background threads.
+
+    Process ids are reused, so a `pid` becomes "PID-INDEX", with the index of its connection.
+    """
+    connection_indices = itertools.count()
 
     class Handler(socketserver.StreamRequestHandler):
         def handle(self) -> None:
+            index = next(connection_indices)
             with contextlib.suppress(ConnectionError):
                 for line in self.rfile:
                     if line.endswith(b"\n"):
-                        add_record(json.loads(line))
+                        record = json.loads(line)
+                        if "pid" in record:
+                            record["pid"] = f"{record['pid']}-{index}"
+                        add_record(record)
 
     class Server(socketserver.ThreadingTCPServer):
         allow_reuse_address = daemon_threads = True
