@@ -16,6 +16,7 @@ import math
 import sys
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -40,6 +41,7 @@ class FleetRecording(Recording):
     """`messages` are the supervisors' reports. All times are converted to this machine's clock."""
 
     poll_seconds = 0.7
+    timeout_seconds = 900
 
     def __init__(
         self, directory: Path, store_location: str, job_name: str, address: tuple[str, int]
@@ -75,20 +77,38 @@ class FleetRecording(Recording):
             offset = sample["monotonic_time"] + offsets[sample["host"]] - sample["time"]
             self._clock_offsets[sample["host"].rpartition("-")[0]].append((sample["time"], offset))
 
+    def _list_notices(self) -> Iterator[Item]:
+        """The ranks of a node that leaves meanwhile, drained or with a notice, may move too."""
+        exit_times = {
+            item["host"]: item["time"] for item in self.messages if item.get("exit_code") == 75
+        }
+        for notice in self.messages:
+            if notice.get("is_isolated"):
+                start_time = notice["time"]
+                end_time = exit_times.get(notice["host"], start_time + checks.MAX_LOSS_SECONDS)
+                end_time += SETTLING_SECONDS
+                hosts = [
+                    host
+                    for host, exit_time in exit_times.items()
+                    if start_time < exit_time < end_time + 2 * SETTLING_SECONDS
+                ]
+                yield {"kind": "notice", "node_pids": hosts, "start": start_time, "end": end_time}
+
+    def get_clock_spread(self) -> float:
+        """Return the largest difference between two machines' clocks."""
+        offsets = [offset for samples in self._clock_offsets.values() for _, offset in samples]
+        return max(offsets) - min(offsets)
+
     def collect_results(self) -> None:
         time.sleep(2 * SETTLING_SECONDS)
+        while self.statuses and self.run_command("status").returncode != 0:  # A store outage.
+            time.sleep(SETTLING_SECONDS)
         self.exit_code = 0 if self.statuses and self.statuses[-1]["state"] == "finished" else 1
         self._measure_clock_offsets()
         self.messages = [message for message in self.messages if message["kind"] != "clock"]
         for item in (*self.records, *self.messages):
             item["time"] = self.correct_time(item["host"], item["time"])
-        exit_times = {item["host"]: item["time"] for item in self.messages if "exit_code" in item}
-        self.faults += [
-            {"kind": "notice", "node_pids": [item["host"]], "start": item["time"]}
-            | {"end": exit_times.get(item["host"], math.inf) + SETTLING_SECONDS}
-            for item in self.messages
-            if item.get("is_isolated")
-        ]
+        self.faults += self._list_notices()
         lines = [json.dumps(item) + "\n" for item in self.messages if item["kind"] != "stdout"]
         (self.directory / "messages.jsonl").write_text("".join(lines))
         store = open_store(self.store_location, self.job_name, self.environment["TIDEOVER_TOKEN"])
@@ -117,6 +137,10 @@ def record_job(arguments: argparse.Namespace) -> bool:
         return print_result("reference", ["the uninterrupted run failed"], [])
     violations, notes = audit_job(recording, reference, case, rank_count, recording.correct_time)
     violations += checks.check_communication(reference, rank_count)
+    result = recording.run_command(
+        "check", f"--clock-tolerance={recording.get_clock_spread() + 1:.0f}s"
+    )
+    violations += [f"tideover check: {result.stdout}{result.stderr}"] if result.returncode else []
     exits = [item for item in recording.messages if "exit_code" in item]
     notes.append("agents: " + format_counts(f"with code {item['exit_code']}" for item in exits))
     violations += [

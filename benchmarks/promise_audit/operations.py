@@ -158,11 +158,11 @@ def check_operations(recording: Recording, reference: Recording) -> Iterator[str
                 yield f"metrics: {name} fell from {previous[name]} to {scrape[name]}"
 
 
-def read_logs(recording: Recording) -> dict[str, list[str]]:
+def read_logs(recording: Recording, *options: str) -> dict[str, list[str]]:
     """Return the lines of standard output that `tideover logs` shows for each rank."""
     lines = defaultdict(list)
     for rank, line in re.findall(
-        r"(?m)^\[rank (\d+)\] (.*)$", recording.run_command("logs").stdout
+        r"(?m)^\[rank (\d+)\] (.*)$", recording.run_command("logs", *options).stdout
     ):
         lines[rank].append(line)
     return lines
@@ -173,10 +173,13 @@ def check_finished_job(
 ) -> Iterator[str]:
     """`logs` has each line once, and `report` and `clean` work. The latter keeps the output."""
     lines, missing_count = read_logs(recording), 0
+    stored_lines = read_logs(recording, "--repeats")
     for rank, expected_lines in read_logs(reference).items():
         if extra_lines := Counter(lines[rank]) - Counter(expected_lines):
             yield f"logs: rank {rank} has repeated or unexpected lines: {list(extra_lines)[:2]}"
-        missing_count += len(set(expected_lines) - set(lines[rank]))
+        if hidden_lines := set(stored_lines[rank]) - set(lines[rank]):
+            yield f"logs: {len(hidden_lines)} lines of rank {rank} appear only with --repeats"
+        missing_count += len(set(expected_lines) - set(stored_lines[rank]))
     # A writer that is killed may lose the lines that it has not yet written.
     notes.append(f"{missing_count} lines missing from the logs")
     token = recording.environment["TIDEOVER_TOKEN"]

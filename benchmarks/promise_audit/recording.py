@@ -68,6 +68,7 @@ class Recording(ABC):
     """
 
     poll_seconds = 0.3
+    timeout_seconds = TIMEOUT_SECONDS
 
     def __init__(
         self,
@@ -92,7 +93,7 @@ class Recording(ABC):
         port = self._server.server_address[1]
         self.environment = create_environment("127.0.0.1", port, step_seconds, "local")
         self.location_options = ["--store", store_location, "--job", job_name]
-        self._deadline = time.monotonic() + TIMEOUT_SECONDS
+        self._deadline = time.monotonic() + self.timeout_seconds
 
     @abstractmethod
     def is_running(self) -> bool:

@@ -48,13 +48,13 @@ def split_replays(
     return live_ends, replays
 
 
-def check_replays(replays: list[tuple[Item, ...]]) -> Iterator[str]:
+def check_replays(replays: list[tuple[Item, ...]], clock_tolerance_seconds: float) -> Iterator[str]:
     """A step is replayed only on another node, after it has ended, and if it wrote no file."""
     for primary_end, start, end in replays:
         subject = f"shadow: process {end['pid']} replayed step {end['step']} of rank {end['rank']}"
         if end["node_pid"] == primary_end["node_pid"]:
             yield f"{subject} on the primary's node"
-        if start["time"] < primary_end["time"]:
+        if start["time"] < primary_end["time"] - clock_tolerance_seconds:
             yield f"{subject} before the primary had ended it"
         if end["rank"] % WRITER_RANK_STRIDE == 0:
             yield f"{subject}, which writes files"

@@ -9,7 +9,12 @@ from pathlib import Path
 from benchmarks.promise_audit import checks
 from benchmarks.promise_audit.cases import Case
 from benchmarks.promise_audit.clients import check_calls
-from benchmarks.promise_audit.history import check_history, read_events, read_log
+from benchmarks.promise_audit.history import (
+    CLOCK_SKEW_SECONDS,
+    check_history,
+    read_events,
+    read_log,
+)
 from benchmarks.promise_audit.operations import check_finished_job, check_operations
 from benchmarks.promise_audit.recording import (
     LocalRecording,
@@ -107,7 +112,7 @@ def audit_job(
         *checks.check_results(recording, reference),
         *checks.check_restarts(recording, restarts),
         *checks.check_signals(recording, restarts, live_ends, case.is_compiled),
-        *check_replays(replays),
+        *check_replays(replays, CLOCK_SKEW_SECONDS if correct_time else 0),
         *check_calls(recording, reference),
         *check_history(recording.job_directory, notes, correct_time),
     ]
