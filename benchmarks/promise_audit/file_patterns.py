@@ -1,10 +1,8 @@
-"""Small programs that use files as models do. `pattern_audit.py` runs them through faults.
+"""Small programs that use files as models do.
 
-Usage: file_patterns.py PATTERN python|client DATA_DIRECTORY. Each pattern does its set-up and
-returns a function of the step, whose result enters the state.
+Each pattern does its set-up and returns a function of the step, whose result enters the state.
 """
 
-import functools
 import importlib
 import json
 import logging
@@ -18,7 +16,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -260,6 +257,30 @@ def append_netcdf_output(context: Context) -> StepFunction:
 
 
 @register_pattern
+def stage_forcing_in_scratch_file(context: Context) -> StepFunction:
+    path = context.data_directory / f"staged_{context.comm.rank}.nc"
+
+    def read_forcing(step: int) -> object:
+        shutil.copyfile(path.with_name(f"forcing_{step % FORCING_FILE_COUNT}.nc"), path)
+        return read_netcdf(path)
+
+    return read_forcing
+
+
+@register_pattern
+def look_for_control_files(context: Context) -> StepFunction:
+    """The directory's other entries change, and the control files never appear."""
+    directory = context.data_directory
+
+    def is_paused(step: int) -> object:
+        if step % 30 == 0:
+            (directory / f"milestone_{step}_{context.comm.rank}").touch()
+        return (directory / "PAUSE").exists() or list(directory.glob("*.stop"))
+
+    return is_paused
+
+
+@register_pattern
 def keep_state_in_scratch_file(context: Context) -> StepFunction:
     """Breaks the contract: the file carries a value from step to step."""
     path = context.data_directory / f"counter_{context.comm.rank}.txt"
@@ -285,40 +306,3 @@ def keep_state_in_temporary_file(context: Context) -> StepFunction:
         return path.read_text(), directory is None
 
     return count_steps
-
-
-def advance(context: Context, run_step: StepFunction, step: int) -> None:
-    state, comm = context.state, context.comm
-    state["digest"] = comm.allreduce(zlib.crc32(repr((state["digest"], run_step(step))).encode()))
-    if comm.rank == 0:
-        print(f"step {step}", flush=True)
-    time.sleep(float(os.environ["AUDIT_STEP_SECONDS"]))
-
-
-def main() -> None:
-    from mpi4py import MPI
-
-    import tideover
-    from tideover import client
-
-    name, mode, data_directory = sys.argv[1:]
-    state: dict[str, Any] = {"digest": 0, "step": 0}
-    output_directory = tideover.init().output_directory if mode == "python" else Path()
-    context = Context(MPI.COMM_WORLD, Path(data_directory), output_directory, state)
-    run_step = functools.partial(advance, context, PATTERNS[name](context))
-    if mode == "python":
-        tideover.init().run(lambda _, step: run_step(step), state, STEP_COUNT)
-    else:
-        if directory := client.get_restart_directory():
-            state.update(json.loads(Path(directory, "state").read_text()))
-        while state["step"] < STEP_COUNT:
-            run_step(state["step"])
-            state["step"] += 1
-            if directory := client.begin_checkpoint(state["step"], state["step"] == STEP_COUNT):
-                Path(directory, "state").write_text(json.dumps(state))
-                client.end_checkpoint()
-    (output_directory / f"digest_{context.comm.rank}.txt").write_text(str(state["digest"]))
-
-
-if __name__ == "__main__":
-    main()

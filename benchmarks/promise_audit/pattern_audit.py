@@ -1,10 +1,11 @@
-"""Run `file_patterns.py` through a notice, a loss and a resume. Exits with 1 on a violation.
+"""Run small programs through a notice, a loss and a resume. Exits with 1 on a violation.
 
 python -m benchmarks.promise_audit.pattern_audit [--mode python|client] [--jobs N] [PATTERN]...
 
 A correct program must give the files of `mpiexec`, although its inputs are replaced with equal
 copies before the resume. After an edit of an input, or for a program that breaks the contract, the
-job may also stop with an error. Undoing the edit must then resume it.
+job may also stop with an error. Undoing the edit must then resume it. A program that fails must stop
+with a diagnosis, and resume from its newest commit once the cause is gone.
 """
 
 import argparse
@@ -23,8 +24,9 @@ from pathlib import Path
 import netCDF4
 import numpy as np
 
-from benchmarks.promise_audit import file_patterns
+from benchmarks.promise_audit import file_patterns, pattern_program
 from benchmarks.promise_audit.checks import read_output
+from benchmarks.promise_audit.history import read_log
 from benchmarks.promise_audit.recording import COMMAND, DUMMY_TOKEN
 from tideover.rank.compiled.environment import LOOPBACK_VARIABLES
 
@@ -48,10 +50,31 @@ EDITED_INPUTS = {
     "import_in_step": "physics.py",
     "query_database_in_thread": "stations.db",
 }
+# A part of each failure's diagnosis.
+DIAGNOSES = {
+    "fail_with_exception": "ZeroDivisionError",
+    "fail_with_crash": "signal 11",
+    "fail_with_hang": "step-timeout",
+    "fail_with_deadlock": "deadlock",
+    "fail_with_unreceived_message": "tag 77",
+    "fail_with_second_thread": "thread",
+}
+# These also continue in a new job with --restart-from, and with another layout.
+EXTENDED_PATTERNS = ["read_forcing_in_steps", "rotate_output", "cache_communicators"]
+ENVIRONMENT = os.environ | {
+    "PYTHONPATH": os.pathsep.join(
+        [str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH", "")]
+    ),
+    "TIDEOVER_TOKEN": DUMMY_TOKEN,
+}
 INPUT_NAMES = [
     *("parameters.json", "grid.nc", "large.npy", "physics.py", "stations.db", "kernels.py"),
     *(f"forcing_{index}.nc" for index in range(file_patterns.FORCING_FILE_COUNT)),
 ]
+
+
+class ExitCodeError(Exception):
+    """A job ended in an unexpected way. The arguments are its exit code and its last messages."""
 
 
 def write_input(path: Path, value: int) -> None:
@@ -78,7 +101,7 @@ class PatternJob:
     def __init__(self, directory: Path, pattern: str, mode: str) -> None:
         self._directory = directory
         self._mode = mode
-        self._program = [file_patterns.__file__, pattern, mode]
+        self._program = [pattern_program.__file__, pattern, mode]
         self._data_directory = directory / "data"
         self._data_directory.mkdir(parents=True)
         for name in INPUT_NAMES:
@@ -93,26 +116,26 @@ class PatternJob:
         subprocess.run(
             [*command, *self._program, str(data_directory)],
             cwd=directory,
-            env=os.environ | LOOPBACK_VARIABLES | {"AUDIT_STEP_SECONDS": "0"},
+            env=ENVIRONMENT | LOOPBACK_VARIABLES | {"AUDIT_STEP_SECONDS": "0"},
             capture_output=True,
             check=True,
         )
         return read_output(directory / ("output" if self._mode == "python" else ""))
 
-    def run_job(self, *, is_first: bool) -> int:
+    def run_job(self, *options: str, is_first: bool = False) -> int:
         """Return the exit code. The first run has the faults, and is stopped at `STOP_STEP`."""
         (self._directory / "trace.json").write_text(json.dumps(TRACE))
         command = ["timeout", "--foreground", "--signal=KILL", str(TIMEOUT_SECONDS), *COMMAND]
-        command += ["run", "--job=audit", "--checkpoint-interval=1s"]
+        command += ["run", "--job=audit", "--checkpoint-interval=1s", *options]
         command += ["--faults=trace.json"] if is_first else []
         command += ["--exec", sys.executable] if self._mode == "client" else []
-        variables = {"AUDIT_STEP_SECONDS": "0.035", "TIDEOVER_TOKEN": DUMMY_TOKEN}
+        variables = {"AUDIT_STEP_SECONDS": "0.035", "AUDIT_IS_FIRST_RUN": "1" if is_first else ""}
         with (
             open(self._directory / "stderr", "a") as stderr,
             subprocess.Popen(
                 [*command, *self._program, str(self._data_directory)],
                 cwd=self._directory,
-                env=os.environ | variables,
+                env=ENVIRONMENT | variables,
                 stdout=subprocess.PIPE,
                 stderr=stderr,
             ) as launcher,
@@ -128,52 +151,83 @@ class PatternJob:
         if name in INPUT_NAMES:
             shutil.copyfile(self._directory / "originals" / name, self._data_directory / name)
 
-    def audit(self, edited_name: str | None, *, may_fail: bool) -> tuple[bool, str]:
-        """Return whether the job passed, and its outcome."""
-        expected_files, outcome = self.run_reference(), "equal"
-        if (exit_code := self.run_job(is_first=True)) == 130:
-            for name in INPUT_NAMES:
-                self.restore_input(name)
-            (self._data_directory / "notes.md").write_text("A file that no program reads.")
-            if edited_name:
-                write_input(self._data_directory / edited_name, 2)
-            if (exit_code := self.run_job(is_first=False)) == 1 and edited_name:
-                self.restore_input(edited_name)
-                exit_code, outcome = self.run_job(is_first=False), "refused, then equal"
-        elif exit_code == 0:
-            return False, "the job ended before it was stopped"
-        if exit_code != 0:
-            message = (self._directory / "stderr").read_text()[-450:]
-            return may_fail and exit_code == 1, f"exit code {exit_code}: {message!r}"
-        if read_output(self._directory / "tideover-store/audit/output") != expected_files:
-            return False, "WRONG RESULT with exit code 0"
-        return True, outcome
+    def read_errors(self) -> str:
+        return (self._directory / "stderr").read_text()
+
+    def stop_job(self) -> None:
+        """Run the job through the faults to its stop, and replace its inputs with copies."""
+        self.require_exit_code(self.run_job(is_first=True), 130)
+        for name in INPUT_NAMES:
+            self.restore_input(name)
+        (self._data_directory / "notes.md").write_text("A file that no program reads.")
+
+    def require_exit_code(self, exit_code: int, expected_code: int) -> None:
+        if exit_code != expected_code:
+            raise ExitCodeError(exit_code, self.read_errors()[-600:])
+
+    def run_variant(self, pattern: str, variant: str) -> Path:
+        """Run the job to its end, and return the directory of the job that has the result."""
+        job_directory = self._directory / "tideover-store" / "audit"
+        options = []
+        if variant == "failing":
+            self.require_exit_code(self.run_job("--step-timeout=8s", is_first=True), 1)
+            newest_commit = read_log(job_directory)[-1]["commits"][0]
+            if DIAGNOSES[pattern] not in self.read_errors() or newest_commit["level"] != "store":
+                raise ExitCodeError(1, f"{newest_commit['level']}: {self.read_errors()[-600:]}")
+        else:
+            self.stop_job()
+        if variant == "edited":
+            write_input(self._data_directory / EDITED_INPUTS[pattern], 2)
+            if self.run_job() == 1:
+                self.restore_input(EDITED_INPUTS[pattern])
+        elif variant == "extended":
+            self.require_exit_code(self.run_job("--nodes=3"), 1)
+            options = ["--job=next", "--restart-from=audit", "--nodes=1", "--ranks-per-node=2"]
+            job_directory = job_directory.with_name("next")
+        self.require_exit_code(self.run_job(*options), 0)
+        return job_directory
+
+
+def audit_pattern(root: Path, mode: str, pattern: str, variant: str) -> bool:
+    """Print one job's outcome, and return whether it passed."""
+    directory = root / f"{pattern}-{variant}"
+    job = PatternJob(directory, pattern, mode)
+    expected_files = job.run_reference()
+    try:
+        has_passed = read_output(job.run_variant(pattern, variant) / "output") == expected_files
+        outcome = "equal files" if has_passed else "WRONG RESULT with exit code 0"
+    except ExitCodeError as error:
+        has_passed = pattern.startswith("keep_state") and error.args[0] == 1
+        outcome = "refused" if has_passed else f"exit code and standard error: {error}"
+    print(f"{'passed' if has_passed else 'VIOLATION'}: {directory.name}: {outcome}", flush=True)
+    if has_passed:
+        shutil.rmtree(directory)
+    return has_passed
 
 
 def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", default=list(file_patterns.PATTERNS))
+    parser.add_argument("patterns", nargs="*", default=list(pattern_program.PATTERNS))
     parser.add_argument("--mode", choices=["python", "client"], default="python")
     parser.add_argument("--jobs", type=int, default=3, help="how many run at a time")
     arguments = parser.parse_args()
     root = Path(tempfile.mkdtemp(prefix=f"pattern-audit-{arguments.mode}-"))
     print(f"The records are in {root}", flush=True)
-    cases: list[tuple[str, str | None]] = [(pattern, None) for pattern in arguments.patterns]
-    cases += [item for item in EDITED_INPUTS.items() if item[0] in arguments.patterns]
+    variants = {
+        "plain": [name for name in pattern_program.PATTERNS if name not in DIAGNOSES],
+        "edited": list(EDITED_INPUTS),
+    }
+    if arguments.mode == "python":
+        variants |= {"failing": list(DIAGNOSES), "extended": EXTENDED_PATTERNS}
     # The NetCDF library is not thread-safe, so the jobs are audited in processes.
     with ProcessPoolExecutor(arguments.jobs) as executor:
-        futures = [executor.submit(audit_case, root, arguments.mode, *case) for case in cases]
+        futures = [
+            executor.submit(audit_pattern, root, arguments.mode, pattern, variant)
+            for variant, patterns in variants.items()
+            for pattern in patterns
+            if pattern in arguments.patterns
+        ]
     return all(future.result() for future in futures)
-
-
-def audit_case(root: Path, mode: str, pattern: str, edited_name: str | None) -> bool:
-    name = f"{pattern}_edited" if edited_name else pattern
-    job = PatternJob(root / name, pattern, mode)
-    has_passed, outcome = job.audit(edited_name, may_fail=pattern.startswith("keep_state"))
-    print(f"{'passed' if has_passed else 'VIOLATION'}: {name}: {outcome}", flush=True)
-    if has_passed:
-        shutil.rmtree(root / name)
-    return has_passed
 
 
 if __name__ == "__main__":
