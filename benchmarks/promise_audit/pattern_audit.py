@@ -4,8 +4,8 @@ python -m benchmarks.promise_audit.pattern_audit [--mode python|client] [--jobs 
 
 A correct program must give the files of `mpiexec`, although its inputs are replaced with equal
 copies before the resume. After an edit of an input, or for a program that breaks the contract, the
-job may also stop with an error. Undoing the edit must then resume it. A program that fails must stop
-with a diagnosis, and resume from its newest commit once the cause is gone.
+job may also stop with an error. Undoing the edit must then resume it. A program that fails must
+stop with a diagnosis, and resume from its newest commit once the cause is gone.
 """
 
 import argparse
@@ -56,7 +56,7 @@ DIAGNOSES = {
     "fail_with_crash": "signal 11",
     "fail_with_hang": "step-timeout",
     "fail_with_deadlock": "deadlock",
-    "fail_with_unreceived_message": "tag 77",
+    "fail_with_unreceived_message": "tag=77",
     "fail_with_second_thread": "thread",
 }
 # These also continue in a new job with --restart-from, and with another layout.
