@@ -84,7 +84,7 @@ server on four cores of its own, 3 or 4 flushes each:
 | 64 | +4.7%, +3.5% | 532, 458 ms | 7.2, 5.8 s |
 
 An earlier run with 64, on a disturbed host and with two threads per S3 client, gave +72% and appends of up to 4.3 s.
-So the limit is 16 again. Not tried: 64 with the nodes' parts out of phase, and a separate upload process
+So the limit is 16 again. Commit `cb05f3c` has the variant with a selectable limit. Not tried: 64 with the nodes' parts out of phase, and a separate upload process
 at idle priority.
 
 `SCHED_IDLE` gained nothing on two cores with 8.6 times the lab's rate per rank either: +5.4% against +5.8%, with
