@@ -92,3 +92,47 @@ standard errors of 1.7 and 1.9. It would also let a starved thread hold the inte
 
 Those three runs flushed in 3.1 to 3.3 s, although their pace allowed 4.7 s. An upload waited before each part
 but not after the last, so bundles below 8 MiB were not paced at all. It now waits.
+
+## Runs of 64 and 1,000 nodes
+
+Measured on an AMD EPYC virtual machine.
+
+```sh
+uv run python -m benchmarks.storm --cases steps --steps 2200 --no-file-server
+uv run python -m benchmarks.storm --cases steps --steps 1000
+uv run python -m benchmarks.storm --cases reclaims restore --steps 800
+uv run python -m benchmarks.storm --cases steps reclaims --nodes 1000 --time-scale 300 --piece-bytes 500000 \
+    --step-seconds 1 --steps 70 --reclaims 5 --notice-seconds 5 --no-file-server -- --failure-timeout 10s
+uv run python -m benchmarks.storm --cases restore --nodes 1000 --time-scale 300 --piece-bytes 500000 \
+    --step-seconds 1 --steps 80 --reclaims 5 --notice-seconds 5 -- --failure-timeout 10s
+uv run python -m benchmarks.storm_simulation
+```
+
+Each row is one run on 32 cores, with one rank per node. The 64 nodes have 14 MB each and the bandwidth limits of the
+[scaled lab](../docs/performance.md#time-lost), and keep every core busy. The 1,000 nodes have 0.5 MB each and sleep for most of a step, so they
+show the cost of the protocol but not that of the data. The slowdown compares the steps during each flush
+with those around it. Rows marked † ran with 64 concurrent uploads instead of today's 16.
+
+| Nodes, store | Slowdown during a flush | Appends during it: median, maximum | Other appends |
+|---|---|---|---|
+| 64, directory, paced | +1.25%, standard error 0.8; 7 flushes, -1.5% to +4.6% | 17 ms, 78 ms | 4.4 ms, 13 ms |
+| 64, capped file server on 4 of the cores; two runs | +9.4% and +1.5%, standard errors 2.5 and 3.6; 4 and 3 flushes | 71 and 49 ms, 0.33 s | 13 and 21 ms, 0.16 s |
+| 1,000, directory, paced † | -0.15%, standard error 0.2; 2 flushes | 5.3 ms, 74 ms | 4.5 ms, 49 ms |
+
+| Nodes, store | Phase | Faults during it, the coordinator's reclaim included | Time | At the store's limit | Nodes' states transferred |
+|---|---|---|---|---|---|
+| 64, file server † | Flush | 4 reclaims | 7.8 s | 4.3 s | 67 uploads started |
+| 64, file server † | Restore | 4 reclaims, a silent loss and a 3 s store outage | 7.9 s | 4.3 s | 64 downloads finished |
+| 1,000, directory † | Flush | 5 reclaims | 17.7 s | 13.3 s | 1,000 uploads started |
+| 1,000, directory | Restore | None: it ended before the first fault | 1.2 s | No limit | 1,000 downloads finished |
+| 1,000, file server | Restore | 5 reclaims, a silent loss and a 3 s store outage | 27.4 s | 13.3 s | Not counted |
+| 1,000, file server, 8 cores | Restore | The same | 50.3 s | 13.3 s | 1,002 downloads finished |
+| 1,000, simulated | Flush | 22 reclaims, 1 without notice | 4,020 s | 4,000 s | 1,000.7 |
+| 1,000, simulated | Restore | 23 reclaims | 4,117 s | 4,000 s | 1,009.6 |
+
+- A restore counts from the revocation of the lost commit until the job resumes. On 32 cores it began 45 s after the kill of
+  all 1,000 nodes, which restart, elect a coordinator and wait two failure timeouts for a node that holds the commit.
+- The two restores of 1,000 nodes on 32 cores resumed, but were stopped before the job's end, so their results were not checked.
+- The job on 8 shared cores ran a NumPy model instead of the stencil, with notices of 15 s and a failure timeout of 40 s.
+  Its result matched a serial computation.
+- The simulator runs the production state machines with the fleet's times, steps of 10 s and unpaced uploads.
