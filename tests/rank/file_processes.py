@@ -56,13 +56,10 @@ class RankProcess:
         )
         self._step = -1
         self._connection, child_end = multiprocessing.Pipe()
-        context, arguments = (
-            multiprocessing.get_context("fork"),
-            (child_end, rank_end, specification),
-        )
-        _processes.append(context.Process(target=self._serve, args=arguments))
-        _processes[-1].start()
-        rank_end.close()
+        arguments = (child_end, rank_end, specification)
+        process = multiprocessing.get_context("fork").Process(target=self._serve, args=arguments)
+        process.start()
+        _processes.append((process, rank_end))  # The monitor runs until this is closed.
         child_end.close()
         threading.Thread(target=_run_monitor, args=(monitor_end,), daemon=True).start()
         log = original.bootstrap_record if original else b""
@@ -132,9 +129,10 @@ class RankProcess:
 
 def kill_processes():
     while _processes:
-        process = _processes.pop()
+        process, rank_end = _processes.pop()
         process.kill()
         process.join()
+        rank_end.close()
 
 
 def _run_monitor(connection):

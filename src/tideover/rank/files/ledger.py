@@ -4,6 +4,7 @@ import contextlib
 import importlib.util
 import os
 import stat
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +19,8 @@ from tideover.rank.files.written_files import WrittenFiles
 # NetCDF and HDF5 open a file and read its magic number before they truncate it.
 _MAX_PROBE_BYTES = 256
 _TAIL_BYTES = 256
+# An input or a log that every step opens is examined only this often, and before each checkpoint.
+_EXAMINATION_SECONDS = 0.25
 # The modes with which mkstemp and mkdtemp create.
 _PRIVATE_FILE_MODE, _PRIVATE_DIRECTORY_MODE = 0o600, 0o700
 
@@ -52,6 +55,8 @@ class FileLedger:
         self._updates: dict[bytes, _Update] = {}
         # A path whose reads may be a probe, and the reader's count of bytes before them.
         self._probe = (b"", 0)
+        # Until when an open with this path and these flags tells nothing new.
+        self._expiry_times: dict[tuple[bytes, int], float] = {}
 
     @property
     def record(self) -> FileRecord:
@@ -61,6 +66,18 @@ class FileLedger:
     def has_pending_checks(self) -> bool:
         """Whether `end_step` must be called."""
         return bool(self._diagnoses or self._updates)
+
+    def can_skip(self, request: FileRequest) -> bool:
+        """Return whether `observe` is needless. It does no I/O, and any thread may call it."""
+        for path in request.paths:
+            if request.action == "open":
+                if self._expiry_times.get((path, request.flags), 0) > time.monotonic():
+                    return True
+                if path.endswith(b".pyc"):
+                    path = path.replace(b"/__pycache__/", b"/")
+            if not self._scope.is_ignored(path):
+                return False
+        return True
 
     def observe(self, request: FileRequest, step: int, proceed: Callable[[], None]) -> None:
         """Observe a call before its execution. `proceed` may be called to let it start early."""
@@ -72,6 +89,7 @@ class FileLedger:
         if request.action == "open" and paths:
             self._observe_open(request, self._scope.follow_links(paths[0]), proceed)
             return
+        self._expiry_times.clear()
         if self._has_returned:
             return
         for index, path in reversed(list(enumerate(paths))):
@@ -141,12 +159,14 @@ class FileLedger:
 
     def check_inputs(self) -> None:
         """Check the inputs that were in use since the last call."""
+        self._expiry_times.clear()
         if self._is_strict:
             self._inputs.check_used_files()
 
     def restore(self, original: FileRecord | None) -> None:
         """Continue from a piece. Forget the interrupted step."""
         self._is_restored = True
+        self._expiry_times.clear()
         self._updates.clear()
         self._diagnoses.clear()
         self._step = -1  # The next call begins a step, even if that is the interrupted one.
@@ -186,12 +206,15 @@ class FileLedger:
                 if read_bytes <= _MAX_PROBE_BYTES:
                     self._retract_read(path)
             self._updates.pop(path, None)
+            self._expiry_times.clear()
             self._check_input_write(path, real_path)
             is_append &= not flags & os.O_TRUNC
             self._writes.overwrite(real_path, is_append=is_append, is_readable=is_readable)
         elif is_append or not is_readable:
             self._check_input_write(path, real_path)
             self._writes.append(real_path)
+            if self._writes.is_log(real_path):
+                self._skip_repetitions(request)
         else:
             self._writes.check_conflict(real_path, is_destructive=False)
             is_input = path in self._inputs and not (
@@ -220,6 +243,7 @@ class FileLedger:
         if path in self._inputs and not (is_scratch or is_incomplete):
             if self._is_strict and path not in self._updates:
                 self._inputs.check_open(path, request.thread_id)
+                self._skip_repetitions(request)
             return
         if self._has_returned:
             return
@@ -234,6 +258,11 @@ class FileLedger:
             self._new_inputs.add(path)
             if real_path in self._writes.record.setup_paths:
                 self._inputs.record.generated_paths.add(path)
+
+    def _skip_repetitions(self, request: FileRequest) -> None:
+        if self._step > 0:
+            key = request.paths[0], request.flags
+            self._expiry_times[key] = time.monotonic() + _EXAMINATION_SECONDS
 
     def _retract_read(self, path: bytes) -> None:
         self._probe = (b"", 0)

@@ -1,13 +1,18 @@
-"""The file monitor: one process per node, with a thread and a ledger for each rank process.
+"""The file monitor: one process per node, with a ledger for each rank process.
 
 It must be an ancestor of the ranks, because many systems let no other process read their memory.
+The main thread answers the calls that need no decision, since a hand-over of the GIL costs more
+than they do. Each rank has a thread for the others, which may wait for a file server.
 """
 
+import contextlib
 import mmap
 import os
+import queue
 import select
 import socket
 import threading
+import traceback
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -23,7 +28,12 @@ from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.ledger import FileLedger
 from tideover.rank.files.record import FileRecord
 from tideover.rank.files.scope import FileScope
-from tideover.rank.files.system_call_filter import answer_request, read_string, receive_request
+from tideover.rank.files.system_call_filter import (
+    FileRequest,
+    answer_request,
+    read_string,
+    receive_request,
+)
 from tideover.rank.files.written_files import WrittenFiles
 
 _register_decoder = msgspec.msgpack.Decoder(messages.Register)
@@ -33,15 +43,59 @@ _record_decoder = msgspec.msgpack.Decoder(FileRecord)
 
 def run_monitor(connection: socket.socket, arguments: Sequence[str]) -> None:
     """Serve the ranks that register, until `connection` ends. See `FileScope` for `arguments`."""
-    scope, fingerprints = FileScope(arguments, []), None
-    while True:
+    with contextlib.suppress(EOFError):
+        _Dispatcher(connection, FileScope(arguments, [])).run()
+
+
+class _Dispatcher:
+    """Receives from all listeners and channels. Unlike epoll, poll wakes on the caller's core."""
+
+    def __init__(self, connection: socket.socket, scope: FileScope) -> None:
+        self._connection, self._scope = connection, scope
+        self._fingerprints: Fingerprints | None = None
+        self._poller = select.poll()
+        self._handlers: dict[int, Callable[[int], None]] = {}
+        self._add_handler(connection.fileno(), self._register)
+
+    def run(self) -> None:
+        """Raise `EOFError` when the connection ends."""
+        while True:
+            for descriptor, events in self._poller.poll():
+                self._handlers[descriptor](events)
+
+    def _register(self, _: int) -> None:
+        registration, descriptors = receive_message(self._connection, _register_decoder)
+        self._fingerprints = self._fingerprints or Fingerprints(registration.node_count)
+        session = _Session(registration, descriptors, self._scope, self._fingerprints)
+        self._add_handler(session.channel.fileno(), partial(self._receive_command, session))
+
+    def _receive_command(self, session: "_Session", _: int) -> None:
         try:
-            registration, descriptors = receive_message(connection, _register_decoder)
+            command, descriptors = receive_message(session.channel, _command_decoder)
         except EOFError:
+            self._remove_handler(session.channel.fileno())
+            session.release(session.channel.close)
             return
-        fingerprints = fingerprints or Fingerprints(registration.node_count)
-        session = _Session(registration, descriptors, scope, fingerprints)
-        threading.Thread(target=session.run, daemon=True).start()
+        if command.name == "listen":
+            session.add_listener(descriptors[0])
+            self._add_handler(descriptors[0], partial(self._receive_request, session))
+        session.submit_command(command)
+
+    def _receive_request(self, session: "_Session", events: int) -> None:
+        if events & select.POLLIN:
+            if request := receive_request(session.listener):
+                session.submit_request(request)
+        elif events & select.POLLHUP:  # The rank and all its children have ended.
+            self._remove_handler(session.listener)
+            session.release(partial(os.close, session.listener))
+
+    def _add_handler(self, descriptor: int, handler: Callable[[int], None]) -> None:
+        self._handlers[descriptor] = handler
+        self._poller.register(descriptor, select.POLLIN)
+
+    def _remove_handler(self, descriptor: int) -> None:
+        del self._handlers[descriptor]
+        self._poller.unregister(descriptor)
 
 
 class _Session:
@@ -55,7 +109,7 @@ class _Session:
         fingerprints: Fingerprints,
     ) -> None:
         self._registration = registration
-        self._channel = socket.socket(fileno=descriptors[0])
+        self.channel = socket.socket(fileno=descriptors[0])
         self._words = memoryview(mmap.mmap(descriptors[1], messages.SHARED_BYTES)).cast("q")
         os.close(descriptors[1])
         scope = scope.exclude(
@@ -70,60 +124,56 @@ class _Session:
             is_strict=registration.is_strict,
         )
         self._error: ProgramError | None = None
-        self._poller = select.poll()
-        self._listener = -1
+        self.listener = -1
+        self._descriptor_count = 1
+        self._tasks: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._tasks.put(self._test_memory_access)
+        threading.Thread(target=self._run_tasks, daemon=True).start()
 
-    def run(self) -> None:
-        """After an exception, the rank's calls fail and its channel ends."""
-        try:
-            self._serve()
-        finally:
-            self._channel.close()
-            if self._listener >= 0:
-                os.close(self._listener)
+    def add_listener(self, listener: int) -> None:
+        self.listener = listener
+        self._descriptor_count += 1
 
-    def _serve(self) -> None:
+    def release(self, close: Callable[[], None]) -> None:
+        """Close the channel or the listener after the waiting tasks. The thread ends with both."""
+        self._tasks.put(close)
+        self._descriptor_count -= 1
+        if not self._descriptor_count:
+            self._tasks.put(None)
+
+    def submit_request(self, request: FileRequest) -> None:
+        if self._ledger.can_skip(request):
+            answer_request(self.listener, request, is_allowed=True)
+        else:
+            self._tasks.put(partial(self._answer_request, request, self._words[messages.STEP]))
+
+    def submit_command(self, command: messages.Command) -> None:
+        self._tasks.put(partial(self._answer_command, command))
+
+    def _run_tasks(self) -> None:
+        for task in iter(self._tasks.get, None):
+            task()
+
+    def _test_memory_access(self) -> None:
         try:
             read_string(self._registration.pid, self._registration.address)
             self._send(messages.Reply())
         except OSError as error:
             self._send(messages.Reply(f"cannot read the rank's memory: {error.strerror}"))
-        self._poller.register(self._channel, select.POLLIN)
-        ended_count = 0
-        while ended_count < 1 + (self._listener >= 0):
-            for descriptor, events in self._poller.poll():
-                if descriptor == self._listener and events & select.POLLIN:
-                    self._answer_system_call()
-                elif descriptor == self._listener and not events & select.POLLHUP:
-                    continue  # POLLERR: a signal interrupted the poll.
-                elif descriptor == self._listener or not self._answer_command():
-                    self._poller.unregister(descriptor)
-                    ended_count += 1
 
-    def _answer_system_call(self) -> None:
-        if (request := receive_request(self._listener)) is None:
-            return
+    def _answer_request(self, request: FileRequest, step: int) -> None:
         is_answered = False
 
         def answer(is_allowed: bool = True) -> None:
             nonlocal is_answered
             if not is_answered:
                 is_answered = True
-                answer_request(self._listener, request, is_allowed=is_allowed)
+                answer_request(self.listener, request, is_allowed=is_allowed)
 
-        step = self._words[messages.STEP]
         answer(self._apply(partial(self._ledger.observe, request, step, answer)))
 
-    def _answer_command(self) -> bool:
-        """Return whether the channel is still open."""
-        try:
-            command, descriptors = receive_message(self._channel, _command_decoder)
-        except EOFError:
-            return False
-        if command.name == "listen":
-            self._listener = descriptors[0]
-            self._poller.register(self._listener, select.POLLIN)
-        elif command.name != "get_violation":
+    def _answer_command(self, command: messages.Command) -> None:
+        if command.name not in ("listen", "get_violation"):
             self._apply(partial(self._execute, command))
         if self._error is not None:
             self._send(messages.Reply(str(self._error), isinstance(self._error, DivergenceError)))
@@ -131,7 +181,6 @@ class _Session:
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._ledger.record)))
         else:
             self._send(messages.Reply())
-        return True
 
     def _execute(self, command: messages.Command) -> None:
         if command.request is not None:
@@ -154,6 +203,9 @@ class _Session:
         except ProgramError as error:
             self._error = self._error or error
             return False
+        except Exception:  # The rank would otherwise wait for ever.
+            self._error = ProgramError(f"the file monitor failed:\n{traceback.format_exc()}")
+            return False
         finally:
             has_checks = self._error is not None or self._ledger.has_pending_checks
             self._words[messages.HAS_PENDING_CHECKS] = has_checks
@@ -161,8 +213,8 @@ class _Session:
 
     def _send(self, reply: messages.Reply) -> None:
         try:
-            send_message(self._channel, reply)
-        except ConnectionError:  # The rank was killed.
+            send_message(self.channel, reply)
+        except OSError:  # The rank was killed.
             return
 
 

@@ -66,12 +66,21 @@ class FileScope:
         is_setting = directory == self._home and name.startswith(b".")
         if self.is_excluded(path) or directory == b"/dev" or is_setting:
             return False
-        roots = [root for root in self._root_prefixes if (path + b"/").startswith(root)]
-        if not roots and (path.startswith(self._system_prefixes) or directory == b"/dev/shm"):
+        root_length = 0
+        if (prefix := path + b"/").startswith(self._root_prefixes):
+            root_length = max(len(root) for root in self._root_prefixes if prefix.startswith(root))
+        elif path.startswith(self._system_prefixes) or directory == b"/dev/shm":
             return False
         # Libraries and tools keep their caches in hidden directories.
-        parts = directory[max(map(len, roots), default=0) :].split(b"/")
-        return not any(part.startswith(b".") or part in _LIBRARY_NAMES for part in parts)
+        relative = directory[max(0, root_length - 1) :]
+        return b"/." not in relative and _LIBRARY_NAMES.isdisjoint(relative.split(b"/"))
+
+    def is_ignored(self, path: bytes) -> bool:
+        """Return whether the unnormalised `path` is surely not the user's. It does no I/O."""
+        if b"/../" in path:
+            return False
+        path = os.path.normpath(path)
+        return not (path.startswith(self._run_prefixes) or self.includes(path))
 
     def is_temporary(self, path: bytes) -> bool:
         """Return whether `path` is in the temporary directory, and in no root inside that."""
