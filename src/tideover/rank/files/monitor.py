@@ -48,7 +48,7 @@ def run_monitor(connection: socket.socket, arguments: Sequence[str]) -> None:
 
 
 class _Dispatcher:
-    """Receives from all listeners and channels. Unlike epoll, poll wakes on the caller's core."""
+    """Receives from all listeners and channels."""
 
     def __init__(self, connection: socket.socket, scope: FileScope) -> None:
         self._connection, self._scope = connection, scope

@@ -4,7 +4,6 @@ This is seccomp's user notification (seccomp_unotify(2)). It needs no privilege,
 code and child processes. It guards against accidents and is no security boundary.
 """
 
-import contextlib
 import ctypes
 import errno
 import fcntl
@@ -71,8 +70,7 @@ _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16
 _ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x00050000
 _SET_MODE_FILTER, _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE_RECV = 1, 4, 8, 32
-_RECEIVE, _SEND, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082104
-_CONTINUE = _SYNC_WAKE_UP = 1
+_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _PR_SET_NO_NEW_PRIVS = 38
 _AT_FDCWD = -100
 _INSTRUCTION = struct.Struct("HBBI")
@@ -124,8 +122,6 @@ def install_filter(*, includes_reads: bool) -> int:
     listener: int = _libc.syscall(number, _SET_MODE_FILTER, flags, program)
     if listener < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    with contextlib.suppress(OSError):  # Since Linux 6.6, the listener runs on the caller's core.
-        fcntl.ioctl(listener, _SET_FLAGS, _SYNC_WAKE_UP)
     return listener
 
 
