@@ -12,13 +12,14 @@ import pytest
 
 from tests.comm import api_program, generated_program
 from tests.comm.harness import RankError, run_ranks
+from tests.end_to_end.harness import MPIEXEC
 from tideover.comm import mpi
 from tideover.comm.install import create_serial_world
 from tideover.errors import ProgramError
 
 
 def run_under_mpiexec(size, *arguments):
-    command = [Path(sys.executable).with_name("mpiexec"), "-n", str(size), sys.executable]
+    command = [MPIEXEC, "-n", str(size), sys.executable]
     subprocess.run(
         [*command, "-m", "mpi4py", *map(str, arguments)],
         # Yielding keeps MPICH usable when ranks outnumber cores.

@@ -8,6 +8,12 @@ import sys
 import pytest
 
 from tests.compiled import builds
+from tests.compiled.gated_models import (
+    assert_reference_result,
+    prepare_job,
+    read_steps,
+    wait_for_commit,
+)
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import is_running, read_files, wait_until
 from tideover.errors import ConfigurationError
@@ -19,42 +25,6 @@ SQUEEZE = [
     {"time_s": 0.2, "kind": "no_capacity", "duration_s": 2},
     {"time_s": 0.3, "kind": "reclaim", "selector": "all", "notice_s": 1.5},
 ]
-
-
-def read_steps(job, rank):
-    path = job.directory / f"trace.{rank}"
-    lines = path.read_text().splitlines() if path.exists() else []
-    return [tuple(map(int, line.split())) for line in lines]
-
-
-def wait_for_commit(job, *departed_nodes):
-    """Wait until the job runs without these nodes, has a spare, and commits a further step."""
-    departed_ids = {node.id for node in departed_nodes}
-
-    def is_settled(status):
-        has_spare = any(not node.ranks for node in status.nodes)
-        has_departed = not departed_ids & {node.id for node in status.nodes}
-        return status.state == "running" and has_spare and has_departed
-
-    job.wait_for_status(is_settled, "a settled cluster")
-    step = max((step for _, step in read_steps(job, 0)), default=0) + 3
-    return job.wait_for_status(lambda status: is_settled(status) and status.committed_step > step)
-
-
-def prepare_job(job):
-    job.environment["CONTROL_DIRECTORY"] = str(job.directory)
-    return gated.FREQUENT_CHECKPOINTS
-
-
-def assert_reference_result(job, model, rank_count, restart_interval):
-    files = read_files(job.output_path)
-    history_data = files["history.0"]
-    step_count = history_data.count(b"\n") if model is builds.C_MODEL else len(history_data) // 16
-    command = [job.directory / model.source.stem, restart_interval, step_count]
-    inputs = {model.input_name: model.input_text}
-    expected, _ = builds.run_reference(job, model.programs, rank_count, command, inputs)
-    assert files == expected
-    assert any("restart" in name for name in files)
 
 
 @pytest.mark.parametrize("has_client", [True, False], ids=["client", "marker"])

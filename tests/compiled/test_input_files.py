@@ -5,7 +5,7 @@ import re
 import signal
 
 from tests.compiled import builds
-from tests.compiled.test_faults import assert_reference_result, prepare_job, read_steps
+from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
 from tests.end_to_end import gated_jobs as gated
 
 

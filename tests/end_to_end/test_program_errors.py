@@ -224,8 +224,8 @@ def test_program_edited_while_it_runs_is_never_mixed_in(job, fault):
         gated.kill(gated.find_node(status, 1))
     else:
         (job.directory / "crash").touch()
-    assert job.launcher.wait() != 0
-    assert "script" in job.launcher.stderr or "model.py" in job.launcher.stderr
+    assert job.launcher.wait() == 1
+    assert "script: expected" in job.launcher.stderr.partition("the job 'job' failed: ")[2]
 
     assert gated.start_gated(job, 2, 1, *arguments).wait() == 1
     assert "different program" in job.launcher.stderr

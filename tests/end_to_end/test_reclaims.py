@@ -6,7 +6,6 @@ import signal
 import pytest
 
 from tests.end_to_end import gated_jobs as gated
-from tideover.protocol import history
 
 
 @pytest.mark.parametrize("is_coordinator", [False, True])
@@ -73,4 +72,4 @@ def test_without_a_replacement_the_job_commits_and_pauses(job):
     gated.assert_stencil_result(job, 2, survivor.stdout)
     gated.assert_no_step_repeated(job, 2)
     assert [gated.count_processes(job, rank) for rank in range(2)] == [1, 2]
-    assert [entry.method for entry in job.read_events(history.TakeoverFinished)] == ["pause"]
+    assert job.list_takeover_methods() == ["pause"]

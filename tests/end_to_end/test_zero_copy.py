@@ -44,4 +44,4 @@ def test_rollback_to_a_checkpoint_whose_arrays_were_written_afterwards(job):
     summary = finish_and_compare(job, MODEL)
     assert (summary["rollback_count"], summary["revocation_count"]) == (1, 0)
     assert not any(entry.is_corrupt for entry in job.read_events(history.BundleReleased))
-    assert [entry.method for entry in job.read_events(history.TakeoverFinished)] == ["live"]
+    assert job.list_takeover_methods() == ["live"]
