@@ -89,11 +89,32 @@ A test that kills the model hung once. The driver handles the first ready event 
 dead process's descriptor stayed ready, so the agent's requests were never read. The descriptor is now
 unregistered at the exit.
 
+## A review of the caveats
+
+A later review took each caveat of the guide that could hide a wrong result.
+
+| Case | Before | Now |
+|---|---|---|
+| Exit code 0 after the last step and before the last write, as from Fortran's `stop` or a wrapper that hides a crash | The job finished. | PMI's `finalize` is required, and the model is relaunched without it. The trial had dropped this, because MPICH 5 does not send it for `MPI_Finalize` followed by `_exit`, and sends nothing else in that call. Such a model now needs `--ignore-divergence`. |
+| A history file that is recreated for its first record after a restart, later than the first boundary | Classified as rewritten | The first change after a restart is judged, whenever it comes. |
+| A history file that was empty at the first boundary | Its first growth was not counted. | It counts as an append. |
+| A wrapper script with `rm -f history*` | Earlier files were lost. | Missing files are listed during `MPI_Init`. A list at the first boundary would include the model's own deletions. |
+| An open Python file with markers, or a gzip stream in either mode | Buffered data was lost. | Every open file must be a C stream, flushed by the client, or gfortran's. |
+| An `--input` or the executable is edited, and the model crashes | The rollback started no new driver, so nothing compared the identity. | The driver registers with the file monitor of Python ranks. |
+| An input that is read by its absolute path or through a link | Not checked | The same. The monitor follows links out of the working directory. |
+| A step leaves `gzip` or an executor's task in the background | A relaunch lost its file. | The driver adopts orphans, waits for them at a checkpoint and kills them at a rollback. The Python client waits for threads. |
+| Markers on rank 0 only; a gathered restart file with no shared directory | No message before `--step-timeout` | A message after 10 s. It is no error: a rank may run many steps ahead of a distant one, and rank 0 may scatter its file. |
+| A node is killed during a start-up | MPICH's segment and the agent's directories stayed. | `xargs rm` waits on a pipe in another session. MPICH 5 creates its segment after its last PMI request, so the first version missed it. Its name is now derived from the FNV-1a hash of the key-value space's name. |
+
+The monitor first added about 150 ms to the 400 ms from a rollback's end to the next step, with two ranks per node
+(medians of three alternating runs on a busy machine). hwloc makes 1,136 of the 1,450 opens of a start-up, all with the directory
+descriptor -1, which the filter now lets pass. With that and the monitor's single dispatcher thread, `MPI_Init` of four ranks
+takes 105 to 142 ms. It took 684 to 798 ms before both, and takes 41 to 71 ms without the monitor.
+
 ## Not fixed
 
-- A rank that exits with 0 after its last step, but before `MPI_Finalize` and its last write, finishes the
-  job. Requiring PMI's `finalize` was dropped: MPICH 5 does not send it for `MPI_Finalize` followed by `_exit`,
-  and `mpiexec` too returns 0 if all ranks skip the call.
-- A marker or a client call on rank 0 only is reported at the model's exit or at `--step-timeout`.
-- The client with a gathered restart file and no shared directory hung at the end, since the other ranks
-  had started from the beginning.
+- A false `--flushed-files` declaration. A classic file's record count shows it once the library's buffer overflows, but a
+  NetCDF-4 file stayed at 6,144 bytes with a consistent superblock through 25 unflushed records of 800 KB. A flush by the client
+  would make the file's bytes depend on the times of the checkpoints.
+- A closed file with one record, which a restart replaces with another single record, looks like a progress file.
+- A file that is only tested for existence, and never opened, is not seen.

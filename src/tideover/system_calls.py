@@ -4,6 +4,7 @@ import ctypes
 import os
 
 _MFD_CLOEXEC = 1
+_PR_SET_CHILD_SUBREAPER = 36
 # glibc wraps this call only from version 2.36. Its number is the same on x86-64, Arm and POWER.
 _SYS_PIDFD_OPEN = 434
 
@@ -18,6 +19,11 @@ def create_memory_file(name: str) -> int:
 def open_process_descriptor(pid: int) -> int:
     """Return a descriptor that becomes readable when `pid` exits, as pidfd_open(2) does."""
     return _check_descriptor(_libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def adopt_orphans() -> None:
+    """Make this process the parent of each descendant whose own parent ends."""
+    _libc.prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
 
 
 def _check_descriptor(result: int) -> int:

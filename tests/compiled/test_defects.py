@@ -29,12 +29,13 @@ def start_model(job, *defects, prologue=""):
 
 
 def test_kill_in_start_up_leaks_nothing_and_an_early_exit_is_repeated(job):
-    start_model(job, "kill_node", "early_exit", "open_file")
+    start_model(job, "kill_node", "early_exit", "open_file", "background")
 
     job.finish()
     (segment,) = set((job.directory / "segments").read_text().split())
     assert not os.path.exists(segment)
     assert read_files(job.output_path)["summary.1"] == b"complete"
+    assert len(list(job.output_path.glob("late.*"))) == 6
 
 
 @pytest.mark.parametrize("defects", [("marker", "open_file"), ("open_gzip",)], ids="-".join)

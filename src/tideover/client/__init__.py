@@ -5,9 +5,11 @@ nothing. The clients for C and Fortran are in this directory too.
 """
 
 import os
+import signal
 import sys
 from pathlib import Path
 
+from tideover.output.background_writers import wait_for_background_writers
 from tideover.output.open_files import OpenFileTracker
 
 DESCRIPTOR_VARIABLE = "TIDEOVER_CLIENT_DESCRIPTOR"
@@ -28,7 +30,9 @@ def begin_checkpoint(step: int, is_last: bool) -> Path | None:
 
 
 def end_checkpoint() -> None:
-    """Report that the restart files are complete. Flushes Python's and C's open files."""
+    """Report that the restart files are complete. Waits for writers, and flushes open files."""
+    if DESCRIPTOR_VARIABLE in os.environ:
+        wait_for_background_writers(Path.cwd())
     request = "end"
     while path := _call_driver(request):
         tracker = OpenFileTracker(path.parent.resolve())
@@ -45,3 +49,13 @@ def _call_driver(request: str) -> Path | None:
     if not (reply := os.read(descriptor, MAX_MESSAGE_BYTES)):
         raise ConnectionError("tideover: the connection to the rank's driver is closed")
     return Path(os.fsdecode(reply)) if reply.startswith(b"/") else None
+
+
+def _allow_termination() -> None:
+    """The model ignores SIGTERM, with which `multiprocessing` ends the workers that it forks."""
+    if signal.getsignal(signal.SIGTERM) == signal.SIG_IGN:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+if DESCRIPTOR_VARIABLE in os.environ:
+    os.register_at_fork(after_in_child=_allow_termination)

@@ -5,7 +5,6 @@ shares those pages with all others.
 """
 
 import contextlib
-import ctypes
 import gc
 import os
 import select
@@ -32,8 +31,8 @@ from tideover.cluster.helper_process import connect_to_launcher
 from tideover.errors import TideoverError
 from tideover.node.main import preload_modules, run_agent
 from tideover.node.settings import NodeSettings
+from tideover.system_calls import adopt_orphans
 
-_PR_SET_CHILD_SUBREAPER = 36
 _HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
 
@@ -50,7 +49,7 @@ class ForkServer:
     def run(self) -> None:
         """Serve, then kill every descendant and delete the nodes' directories."""
         # The ranks of a dead agent become children of this process, which can then reap them.
-        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        adopt_orphans()
         self._wakeup_writer.setblocking(False)
         signal.set_wakeup_fd(self._wakeup_writer.fileno(), warn_on_full_buffer=False)
         for signal_number in _HANDLED_SIGNALS:

@@ -8,6 +8,7 @@ import os
 import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import psutil
@@ -25,9 +26,23 @@ _IDLE_FUNCTIONS = {
 
 
 def wait_for_background_writers(directory: Path) -> None:
-    """Raise `ProgramError` if one is still at work after `TIMEOUT_SECONDS`."""
+    """Wait for this process's threads and children."""
+    wait_for_writers(lambda: _describe_busy_thread() or _describe_writing_child(directory))
+
+
+def may_write_to(process: psutil.Process, directory: Path) -> bool:
+    """Return whether `process` names `directory` in its arguments, or has a file open in it."""
+    prefix = f"{directory.resolve()}/"
+    # A forked child inherits the open logs.
+    files = (file for file in process.open_files() if file.mode not in ("r", "a"))
+    is_named = any(str(directory) in argument for argument in process.cmdline())
+    return is_named or any(file.path.startswith(prefix) for file in files)
+
+
+def wait_for_writers(describe_writer: Callable[[], str | None]) -> None:
+    """Raise `ProgramError` if `describe_writer` still finds one after `TIMEOUT_SECONDS`."""
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while writer := _describe_busy_thread() or _describe_writing_child(directory):
+    while writer := describe_writer():
         if time.monotonic() > deadline:
             raise ProgramError(
                 f"{writer} is still at work {TIMEOUT_SECONDS:g} s after the end of its step, so a "
@@ -60,17 +75,12 @@ def _is_idle(thread: threading.Thread) -> bool:
 
 
 def _describe_writing_child(directory: Path) -> str | None:
-    """Find one that names the directory in its arguments, or has a file open in it."""
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:  # Without a child, the slow scan of all processes is not needed.
         return None
-    prefix = f"{directory.resolve()}/"
     for child in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.Error):
-            # A forked child inherits the open logs.
-            files = (file for file in child.open_files() if file.mode not in ("r", "a"))
-            is_named = any(str(directory) in argument for argument in child.cmdline())
-            if is_named or any(file.path.startswith(prefix) for file in files):
+            if may_write_to(child, directory):
                 return f"the child process {child.name()!r}"
     return None

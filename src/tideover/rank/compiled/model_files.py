@@ -88,6 +88,7 @@ class ModelFiles:
         self.clear_restart_directory()
         if model is not None:
             model.write_restart(self.restart_directory)
+            model.wait_for_child_writes()
             if not self._settings.restart_marker:
                 self.check_open_files(model, step)
         for directory in self._get_roots().values():

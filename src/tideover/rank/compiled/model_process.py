@@ -14,6 +14,7 @@ from typing import NamedTuple
 import psutil
 
 from tideover.errors import ProgramError
+from tideover.rank.compiled.child_processes import ChildProcesses
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.pmi import PmiConnection
 from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS, iterate_writable_descriptors
@@ -63,6 +64,7 @@ class ModelProcess(abc.ABC):
         self.has_reached_boundary = False
         self._specification = specification
         self._link = link
+        self._children = ChildProcesses()
         self._cleanup = contextlib.ExitStack()
         self._pmi = PmiConnection(
             specification,
@@ -134,6 +136,8 @@ class ModelProcess(abc.ABC):
         if not self.has_reached_boundary:
             self.has_reached_boundary = True
             self._segments.unlink(self.mpi_pid)
+            if self.mpi_pid is None:
+                self._children.record_startup()
         if self.mpi_pid is None and self._specification.rank_count > 1:
             raise create_no_pmi_error()
         return self.boundary
@@ -151,15 +155,20 @@ class ModelProcess(abc.ABC):
             for root in filter(target.is_relative_to, roots)
         )
 
+    def wait_for_child_writes(self) -> None:
+        """Return when no process that the model has started is at work on its files."""
+        self._children.wait_for_writes(self._process.pid, self.directory)
+
     def kill(self) -> None:
         """End the process, and free its resources."""
         self._segments.unlink(self.mpi_pid)
         self._process.kill()
         self._cleanup.close()
         self._process.wait()
-        # The MPI process of a script must not write to the directory that is about to be restored.
+        # No descendant may write to the directory that is about to be restored.
         if self.mpi_pid not in (None, self._process.pid):
             wait_for_status(self.mpi_pid, ())
+        self._children.kill_all()
 
     def _start(
         self,
@@ -197,6 +206,7 @@ class ModelProcess(abc.ABC):
         if self.mpi_pid is not None:
             raise ProgramError("the executable started a second MPI program; run one per job")
         self.mpi_pid = pid
+        self._children.record_startup()
         self._tie_to_driver(pid)
 
     def _tie_to_driver(self, pid: int) -> None:

@@ -118,6 +118,7 @@ class ModelRunner:
                 "exited with code 0 without MPI_Finalize, or through _exit, so its last output "
                 "may be missing. If it is complete, resume with --ignore-divergence"
             )
+        model.wait_for_child_writes()
         self.kill_model()
         self._watch.raise_violation()
         if is_launched:

@@ -199,5 +199,9 @@ def _compile_filter(includes_reads: bool) -> list[tuple[int, int, int, int]]:
                 branch += [(_JUMP_IF_ANY_BIT, 0, 1, os.O_DIRECTORY | os.O_PATH), allow, notify]
             else:
                 branch += [(_JUMP_IF_ANY_BIT, 0, 1, WRITE_FLAGS), notify, allow]
+            if includes_reads and call.paths[0][1] is not None:
+                # In MPI_Init hwloc opens over 1,000 files of /sys, with the descriptor -1.
+                load_directory = (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * call.paths[0][1])
+                branch = [load_directory, (_JUMP_IF_EQUAL, 0, 1, 0xFFFFFFFF), allow, *branch]
         instructions += [(_JUMP_IF_EQUAL, 0, len(branch), number), *branch]
     return [*instructions, allow]

@@ -1,0 +1,57 @@
+"""The processes that a model starts, as with `system("gzip FILE &")`."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+from tideover.output.background_writers import may_write_to, wait_for_writers
+from tideover.rank.compiled.process_files import list_child_pids
+from tideover.system_calls import adopt_orphans
+
+
+class ChildProcesses:
+    """Create it before a launch. The driver's other children, such as its guard, are left alone."""
+
+    def __init__(self) -> None:
+        adopt_orphans()
+        self._driver = psutil.Process()
+        self._other_pids = set(list_child_pids(self._driver.pid))
+        self._startup_pids: set[int] = set()
+
+    def record_startup(self) -> None:
+        """Exempt the processes that exist in `MPI_Init`: the model, its wrapper and their tools."""
+        self._startup_pids = {pid for pid, _ in self._iterate_descendants(self._driver.pid)}
+
+    def wait_for_writes(self, launched_pid: int, directory: Path) -> None:
+        """Wait for later processes that were left in the background, or that use `directory`."""
+
+        def describe_writer() -> str | None:
+            for pid, parent_pid in self._iterate_descendants(self._driver.pid):
+                if pid == launched_pid or pid in self._startup_pids:
+                    continue
+                with contextlib.suppress(psutil.Error):
+                    process, is_orphan = psutil.Process(pid), parent_pid == self._driver.pid
+                    if process.status() == psutil.STATUS_ZOMBIE:
+                        if is_orphan:
+                            process.wait()
+                    elif is_orphan or may_write_to(process, directory):
+                        return f"the child process {process.name()!r}"
+            return None
+
+        wait_for_writers(describe_writer)
+
+    def kill_all(self) -> None:
+        """Call after the launched process is reaped. Each round adopts the last one's children."""
+        while pids := set(list_child_pids(self._driver.pid)) - self._other_pids:
+            for process in map(psutil.Process, pids):
+                process.kill()
+                process.wait()
+
+    def _iterate_descendants(self, parent_pid: int) -> Iterator[tuple[int, int]]:
+        """Yield each process id with its parent's."""
+        for pid in list_child_pids(parent_pid):
+            if pid not in self._other_pids:
+                yield pid, parent_pid
+                yield from self._iterate_descendants(pid)
