@@ -1,0 +1,46 @@
+"""The manual names every option, and its links have targets."""
+
+import re
+from pathlib import Path
+
+import typer.main
+
+from tideover.cli.main import app
+
+ROOT = Path(__file__).parents[1]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+
+
+def list_options(command):
+    names = {name for parameter in command.params for name in parameter.opts}
+    for subcommand in getattr(command, "commands", {}).values():
+        names |= list_options(subcommand)
+    return {name for name in names if name.startswith("--")}
+
+
+def read_prose(page):
+    return re.sub(r"^```.*?^```", "", page.read_text(), flags=re.DOTALL | re.MULTILINE)
+
+
+def has_target(page, link):
+    name, _, anchor = link.partition("#")
+    target = page.parent / name if name else page
+    if not anchor or not target.exists():
+        return target.exists()
+    headings = re.findall(r"^#+ (.*)", read_prose(target), re.MULTILINE)
+    return anchor in (re.sub(r"[^\w\- ]", "", text.lower()).replace(" ", "-") for text in headings)
+
+
+def test_reference_names_exactly_the_options_of_the_commands():
+    documented = set(re.findall(r"[` ](--[a-z-]+)", read_prose(ROOT / "docs/reference.md")))
+    assert documented == list_options(typer.main.get_command(app)) | {"--help"}
+
+
+def test_relative_links_have_targets():
+    broken_links = [
+        (page.name, link)
+        for page in PAGES
+        for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(page))
+        if not has_target(page, link)
+    ]
+    assert broken_links == []
