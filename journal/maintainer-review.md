@@ -1,6 +1,6 @@
 # Maintainer's review
 
-A reading of the source by a reviewer that wrote none of it, with a duplicate detector and `vulture`.
+A model that wrote none of the source read it, with a duplicate detector and `vulture`.
 
 ## `protocol`, `store`, `analysis`, `cluster`, `cli` and the top-level modules
 
