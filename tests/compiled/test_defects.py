@@ -35,7 +35,7 @@ def test_kill_in_start_up_leaks_nothing_and_an_early_exit_is_repeated(job):
     (segment,) = set((job.directory / "segments").read_text().split())
     assert not os.path.exists(segment)
     assert read_files(job.output_path)["summary.1"] == b"complete"
-    assert len(list(job.output_path.glob("late.*"))) == 6
+    assert len(list(job.output_path.glob("late.*"))) == len(list(job.output_path.glob("*.gz"))) == 6
 
 
 @pytest.mark.parametrize("defects", [("marker", "open_file"), ("open_gzip",)], ids="-".join)

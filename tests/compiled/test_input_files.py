@@ -1,5 +1,6 @@
 """A change of a file that a model reads stops the job until it is undone."""
 
+import copy
 import os
 import re
 import signal
@@ -7,6 +8,9 @@ import signal
 from tests.compiled import builds
 from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
 from tests.end_to_end import gated_jobs as gated
+from tideover.rank.files.fingerprints import Fingerprints
+from tideover.rank.files.input_files import InputFiles
+from tideover.rank.files.scope import FileScope
 
 
 def test_edits_during_the_job_and_before_a_resume_are_refused(job):
@@ -51,3 +55,17 @@ def test_edits_during_the_job_and_before_a_resume_are_refused(job):
     job.start(*arguments)
     job.finish()
     assert_reference_result(job, model, 1, 1000)
+
+
+def test_rollback_to_the_beginning_finds_no_new_input(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "namelist").touch()
+    inputs = InputFiles(FileScope([], []), Fingerprints(1), 0, os.getpid())
+    first_record = copy.deepcopy(inputs.record)
+    inputs.begin_launch()
+    inputs.add(path := bytes(tmp_path / "namelist"), os.getpid(), is_setup=False)
+    inputs.end_launch(())
+
+    inputs.restore(first_record, (), ())
+
+    assert inputs.record.setup_paths == {path}

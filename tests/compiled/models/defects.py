@@ -3,7 +3,7 @@
 marker: it uses markers in place of the client.
 crash: the last rank dies once, after the last step, so that the model is restarted.
 early_exit: the last rank exits with 0 once, after the last step and before its last write.
-background: each step leaves a process that writes a file later.
+background: each step leaves an orphan and a child that write files later.
 kill_node: the node is killed once, before the first step. `segments` gets MPICH's shared memory.
 open_file, open_gzip: a file stays open.
 """
@@ -12,6 +12,7 @@ import gzip
 import os
 import re
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -46,6 +47,7 @@ for step in range(start_step + 1, FINAL_STEP + 1):
     restart_path.write_text(str(step))
     if "background" in defects:
         os.system(f"(sleep 0.3; echo complete > late.{step}.{comm.rank}) &")
+        subprocess.Popen(["sh", "-c", f"sleep 0.6; gzip record.{step}.{comm.rank}"])
     if "marker" in defects:
         print(f"step {step}")
     elif client.begin_checkpoint(step, step == FINAL_STEP):

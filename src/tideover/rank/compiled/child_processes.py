@@ -1,6 +1,7 @@
 """The processes that a model starts, as with `system("gzip FILE &")`."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,9 +20,11 @@ class ChildProcesses:
         self._driver = psutil.Process()
         self._other_pids = set(list_child_pids(self._driver.pid))
         self._startup_pids: set[int] = set()
+        self._startup_ns = 0
 
     def record_startup(self) -> None:
         """Exempt the processes that exist in `MPI_Init`: the model, its wrapper and their tools."""
+        self._startup_ns = time.time_ns()
         self._startup_pids = {pid for pid, _ in self._iterate_descendants(self._driver.pid)}
 
     def wait_for_writes(self, launched_pid: int, directory: Path) -> None:
@@ -36,7 +39,9 @@ class ChildProcesses:
                     if process.status() == psutil.STATUS_ZOMBIE:
                         if is_orphan:
                             process.wait()
-                    elif is_orphan or may_write_to(process, directory):
+                    elif (
+                        is_orphan or may_write_to(process, directory) or self._names_output(process)
+                    ):
                         return f"the child process {process.name()!r}"
             return None
 
@@ -48,6 +53,18 @@ class ChildProcesses:
             for process in map(psutil.Process, pids):
                 process.kill()
                 process.wait()
+
+    def _names_output(self, process: psutil.Process) -> bool:
+        """Return whether an argument is the relative path of a file written since start-up."""
+        directory, command = Path(process.cwd()), process.cmdline()
+        if command == psutil.Process(process.ppid()).cmdline():  # A worker that was only forked.
+            return False
+        for path in map(Path, " ".join(command[1:]).split()):
+            with contextlib.suppress(OSError):
+                is_file = not path.is_absolute() and (directory / path).is_file()
+                if is_file and (directory / path).stat().st_mtime_ns > self._startup_ns:
+                    return True
+        return False
 
     def _iterate_descendants(self, parent_pid: int) -> Iterator[tuple[int, int]]:
         """Yield each process id with its parent's."""

@@ -93,6 +93,7 @@ class InputFiles:
     def begin_launch(self) -> None:
         """Note the start of a compiled model, whose set-up lasts until `end_launch`."""
         self._launch = time.time_ns(), set(self.record.fingerprints)
+        self._is_restored = True  # `end_launch` compares the set-up, and `restore` does not.
 
     def end_launch(self, written_paths: Container[bytes]) -> None:
         """Record which files the job's first launch has read, or compare a later one with it."""
@@ -159,6 +160,8 @@ class InputFiles:
             if os.path.realpath(path) not in written_paths:
                 recorded[path] = own.fingerprints[path]
         original.fingerprints = recorded
+        if not original.setup_end_ns:  # The piece precedes a compiled model's first launch.
+            original.setup_paths, original.setup_end_ns = own.setup_paths, own.setup_end_ns
         self.record = original
 
     def _translate_path(self, original_prefix: bytes, path: bytes) -> bytes:
