@@ -39,6 +39,8 @@ So a large file is identified by size, samples and time until a paced background
 - **"A read of an earlier step's file is state."** The independent pattern audit had a table that one step caches and later steps read, and that
   job stopped. Such a file now becomes an input, and only a later write is an error.
 - **"Comparing the files that set-up opens covers optional files."** A `glob` in set-up changes which files steps open.
+- **"A change time after the process's start means that set-up wrote the file."** On separate machines, a clock that was stepped back 5 minutes
+  stopped jobs that wrote nothing. A time in the future now says nothing, and a rewrite is found by comparing two change times of the same file.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -102,6 +103,24 @@ def test_optional_input_may_not_appear_or_vanish(setup):
     os.remove("option")
     with pytest.raises(DivergenceError, match=r"opt.* has (been removed|lost a match)"):
         RankProcess(setup).restore(piece_with)
+
+
+@pytest.mark.parametrize("offset_seconds", [-300, 300])
+def test_clock_that_differs_from_the_file_systems_changes_nothing(monkeypatch, offset_seconds):
+    get_time = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: get_time() + offset_seconds * 10**9)
+    statement = f"os.path.exists('option'); read('{INPUT}')"
+    process = original = RankProcess(statement)
+    for _ in range(2):
+        process.run_steps(statement)
+        piece, process = process.save(), RankProcess(statement, original=original)
+        process.restore(piece)
+    write_file("option")
+    with pytest.raises(DivergenceError, match="has appeared"):
+        RankProcess(statement).restore(piece)
+    write_file(INPUT, "2")
+    with pytest.raises(DivergenceError, match="has changed"):
+        process.run_steps(statement)
 
 
 def test_resume_in_another_directory_compares_relative_names(monkeypatch):

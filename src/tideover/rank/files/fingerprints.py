@@ -35,6 +35,7 @@ class Fingerprint(msgspec.Struct, array_like=True):
     recorded_ns: int
     sample_digest: bytes = b""
     digest: bytes | None = None
+    inode: int = 0
 
     def matches(self, other: "Fingerprint") -> bool:
         """Compare the digests, or the modification times if a digest is missing."""
@@ -86,7 +87,8 @@ class Fingerprints:
         try:
             if recorded.digest is None:
                 # Another node's copy has not changed since the job first read the file.
-                return os.stat(path).st_ctime_ns < recorded.recorded_ns
+                is_copy = current.inode != recorded.inode
+                return is_copy and os.stat(path).st_ctime_ns < recorded.recorded_ns
             if current.digest is None:
                 with self._locks[(id(current),)]:
                     self._hash_file(path, current, is_paced=False)
@@ -101,8 +103,10 @@ class Fingerprints:
         with self._locks[key]:
             if fingerprint := self._versions.get(key):
                 return fingerprint
-            fingerprint = Fingerprint(size, status.st_mtime_ns, time.time_ns())
-            is_settled = not has_current_timestamp(status)
+            fingerprint = Fingerprint(size, status.st_mtime_ns, time.time_ns(), inode=status.st_ino)
+            # A time in the future is from another clock, and must not disable the cache.
+            is_future = status.st_ctime_ns > fingerprint.recorded_ns
+            is_settled = is_future or not has_current_timestamp(status)
             if size <= MAX_SMALL_FILE_BYTES:
                 fingerprint.digest = xxhash.xxh3_128_digest(os.pread(descriptor, size, 0))
             else:

@@ -29,7 +29,8 @@ class InputFiles:
     def __init__(self, scope: FileScope, fingerprints: Fingerprints, rank: int, pid: int) -> None:
         self.record = InputRecord(scope.working_prefix)
         self._scope, self._fingerprints, self._rank, self._pid = scope, fingerprints, rank, pid
-        self._start_ns = self._check_ns = time.time_ns()
+        self._start_ns = time.time_ns()
+        self._change_times: dict[bytes, int] = {}  # Of the files in use, when that use began.
         self._is_restored = self._has_started_steps = False
         self._patterns: list[bytes] = []
         self._launch: tuple[int, set[bytes]] = (0, set())
@@ -47,7 +48,7 @@ class InputFiles:
             self._mark_opened(path, thread_id)
             if is_setup:
                 self.record.setup_paths.add(path)
-                if _get_change_time(path) > self._start_ns:
+                if self._is_generated(path):
                     self.record.generated_paths.add(path)
 
     def remove(self, path: bytes) -> None:
@@ -86,7 +87,8 @@ class InputFiles:
 
     def start_steps(self) -> None:
         """Note that all ranks have finished step 0, so that no set-up creates a further file."""
-        self._has_started_steps, self._check_ns = True, time.time_ns()
+        self._has_started_steps = True
+        self._change_times = {path: _get_change_time(path) for path in self._change_times}
         if not self._is_restored:
             self._record_lookups()
 
@@ -104,7 +106,7 @@ class InputFiles:
             if _get_change_time(path) < start_ns and os.path.realpath(path) not in written_paths
         }
         if not record.setup_end_ns:
-            record.setup_paths, record.setup_end_ns = new_paths, time.time_ns()
+            record.setup_paths, record.setup_end_ns = new_paths, self._get_setup_end_time()
             return
         for path in sorted(new_paths):
             self._check_new_file(path, record.setup_end_ns)
@@ -116,13 +118,14 @@ class InputFiles:
         if self._opened_paths:
             self._held_paths = self._select_open_files(paths)
         self._opened_paths = set()
-        previous_ns, self._check_ns = self._check_ns, time.time_ns()
+        previous_times = self._change_times
+        self._change_times = {path: _get_change_time(path) for path in self._held_paths}
         for path in filter(self.__contains__, paths):
             # A file that was only removed is read to its end, or fails to open.
             if not self.is_unchanged(path) and os.path.exists(path):
                 raise self._create_change_error(path, self.record.fingerprints[path])
             is_shared = self._has_started_steps and path in self.record.generated_paths
-            if is_shared and _get_change_time(path) > previous_ns:
+            if is_shared and _get_change_time(path) not in (previous_times.get(path), 0):
                 raise DivergenceError(
                     f"a spare's set-up overwrote {self._scope.describe(path)} while rank "
                     f"{self._rank} was using it. Create it before the job, or only if it is missing"
@@ -176,12 +179,20 @@ class InputFiles:
             if not (self._scope.is_temporary(path) or any(map(os.path.exists, candidates))):
                 raise self._create_error(path, "has been removed")
 
+    def _is_generated(self, path: bytes) -> bool:
+        """A time in the future is from another clock, and says nothing about the file's age."""
+        return self._start_ns < _get_change_time(path) <= time.time_ns()
+
+    def _get_setup_end_time(self) -> int:
+        """The file system's clock may be ahead of this node's."""
+        return max([time.time_ns(), *map(_get_change_time, self.record.fingerprints)])
+
     def _record_lookups(self) -> None:
         """Omit the patterns that match a file of any rank's set-up."""
-        self.record.setup_end_ns, self.record.lookups = time.time_ns(), {}
+        self.record.setup_end_ns, self.record.lookups = self._get_setup_end_time(), {}
         for pattern in self._patterns:
             matches = self._list_matches(pattern)
-            if all(_get_change_time(path) < self._start_ns for path in matches.values()):
+            if not any(map(self._is_generated, matches.values())):
                 self.record.lookups[pattern] = set(matches)
 
     def _compare_lookups(self, original: InputRecord, written_paths: Container[bytes]) -> None:
@@ -218,6 +229,8 @@ class InputFiles:
 
     def _mark_opened(self, path: bytes, thread_id: int) -> None:
         self._opened_paths.add(path)
+        if path not in self._change_times:
+            self._change_times[path] = _get_change_time(path)
         self._reader_ids.add(thread_id)
 
     def _select_open_files(self, paths: set[bytes]) -> set[bytes]:
