@@ -3,7 +3,9 @@ import time
 import pytest
 
 from tideover.errors import CorruptDataError, StoreError
+from tideover.node.logs.lines import LineFilter
 from tideover.node.logs.log_formatter import LogFormatter
+from tideover.node.supervisor_messages import LinesPrinted
 from tideover.store import rank_logs
 from tideover.store.location import open_store
 from tideover.store.rank_logs import ErrorText, Marker, OutputLines, RankLogReader, RankLogWriter
@@ -40,6 +42,32 @@ def test_batches_are_merged_by_time_and_repeats_are_dropped(log_store):
     assert read_lines(log_store, [1]) == [*errors, marker]
     assert read_lines(log_store, (), 3.5) == ["[rank 0] a", "[rank 0] b"]
     assert read_lines(log_store, shows_repeats=True).count("[rank 0] a") == 2
+
+
+@pytest.mark.parametrize("clock_offset", [-5000, -700.5, 0])
+def test_each_line_is_shown_once_whatever_the_clock_of_a_replacement(log_store, clock_offset):
+    def create_records(steps, offset):
+        return [OutputLines(9000 + step + offset, 0, step, 0, [b"%d" % step]) for step in steps]
+
+    write_batch(log_store, *create_records(range(5000), 0))
+    write_batch(log_store, *create_records(range(4000, 9000), clock_offset))
+    assert sorted(read_lines(log_store)) == sorted(f"[rank 0] {step}" for step in range(9000))
+
+
+def test_lines_of_one_step_are_shown_once_if_the_clock_steps_back(log_store):
+    write_batch(log_store, OutputLines(5, 0, 7, 0, [b"a"]))
+    write_batch(log_store, OutputLines(1, 0, 7, 1, [b"b"]))
+    write_batch(log_store, OutputLines(6, 0, 7, 0, [b"a", b"b", b"c"]))
+    assert read_lines(log_store) == ["[rank 0] b", "[rank 0] a", "[rank 0] c"]
+
+
+def test_live_filter_drops_repeats_after_its_database_was_full(monkeypatch):
+    monkeypatch.setattr("tideover.node.logs.lines.MAX_DATABASE_BYTES", 16 << 10)
+    line_filter = LineFilter()
+    messages = [LinesPrinted(0, step, 0, [b"a"]) for step in range(10_000)]
+    assert all(map(line_filter.filter, messages))
+    assert not any(map(line_filter.filter, messages))
+    assert line_filter.filter(LinesPrinted(0, 9999, 0, [b"a", b"b"])) == [b"b"]
 
 
 def test_follower_yields_each_record_once(log_store):

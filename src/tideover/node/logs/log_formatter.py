@@ -12,7 +12,7 @@ class LogFormatter:
     """Without `shows_repeats`, a line of standard output appears once, as under `tideover run`."""
 
     def __init__(self, *, shows_repeats: bool) -> None:
-        self._filter = None if shows_repeats else LineFilter()
+        self._filter = None if shows_repeats else LineFilter(is_live=False)
         self._partial_lines: dict[int, bytes] = {}
 
     def format_record(self, record: LogRecord) -> bytes:
