@@ -98,3 +98,38 @@ def test_what_cannot_be_protected_is_refused(job):
     for name, expected in EXPECTED_ERRORS.items():
         assert expected in errors[name]
     assert not list(job.directory.glob("outside*"))
+
+
+ASSET_PROGRAM = """
+import os, pathlib, tideover
+from veros.tools import get_assets
+
+job = tideover.init()
+forcing = pathlib.Path(get_assets("basin", "assets.json")["forcing"]).read_text()
+job.run(lambda state, step: None, {}, 2)
+assert os.path.isdir("gate"), "the gate is closed"
+"""
+
+
+def test_an_edited_asset_stops_the_resume(job):
+    home = job.directory / "home"
+    asset = home / ".veros" / "assets" / "basin" / "forcing.txt"
+    asset.parent.mkdir(parents=True)
+    asset.write_text("1.0")
+    job.environment["HOME"] = str(home)
+    (job.directory / "assets.json").write_text('{"forcing": {"url": "file:///forcing.txt"}}')
+    (job.directory / "model.py").write_text(ASSET_PROGRAM)
+    arguments = ["--nodes", 1, "--ranks-per-node", 2, "--spares", 0, "model.py"]
+    job.start(*arguments)
+    assert job.launcher.wait() == 1
+    assert "the gate is closed" in job.launcher.stderr
+
+    (job.directory / "gate").mkdir()
+    asset.write_text("2.0")
+    job.start(*arguments)
+    assert job.launcher.wait() == 1
+    assert "forcing.txt" in job.launcher.stderr
+
+    asset.write_text("1.0")
+    job.start(*arguments)
+    assert job.launcher.wait() == 0, job.launcher.stderr

@@ -27,7 +27,10 @@ class FileScope:
 
     def __init__(self, arguments: Sequence[str], excluded_directories: Iterable[Path]) -> None:
         self.working_prefix = os.path.join(os.getcwdb(), b"")
-        names = [".", *(argument.rpartition("=")[2] for argument in arguments)]
+        # Veros downloads its forcing files to a hidden directory, also before `run_setup`.
+        assets = os.environ.get("VEROS_ASSET_DIR") or str(Path.home() / ".veros" / "assets")
+        self._asset_prefixes = _list_prefixes([assets])
+        names = [".", assets, *(argument.rpartition("=")[2] for argument in arguments)]
         self._temporary_prefixes = _list_prefixes([tempfile.gettempdir()])
         self._root_prefixes = tuple(set(_list_prefixes(names)) - {b"/", *self._temporary_prefixes})
         installations = {sys.prefix, sys.base_prefix}
@@ -64,7 +67,8 @@ class FileScope:
         """Return whether `path` is the user's."""
         directory, _, name = path.rpartition(b"/")
         is_setting = directory == self._home and name.startswith(b".")
-        if self.is_excluded(path) or directory == b"/dev" or is_setting:
+        is_asset_lock = name.endswith(b".lock") and path.startswith(self._asset_prefixes)
+        if self.is_excluded(path) or directory == b"/dev" or is_setting or is_asset_lock:
             return False
         root_length = 0
         if (prefix := path + b"/").startswith(self._root_prefixes):
