@@ -13,7 +13,7 @@ reason why no runtime can have one.
 | `random.Random()`, `os.urandom` and `secrets.randbits` in set-up | Seed every caller from the job: `tempfile` and `uuid4` would then give a replacement the original's names. Record the bytes in the bootstrap log: does not cover a resume. | Only calls from the program's own modules are seeded. `secrets.token_*` is not. |
 | An array from set-up that enters the state in a later step, as the third of three rotating levels does | Refuse it: rejects a constant that a step puts into the state. | It is labelled by its variable, so a restore writes into it. That would have made a swap that starts after step 0 alias two arrays in a replacement, so such a swap is now an error. |
 | Files that a thread pool writes after their step. A takeover lost them. | Refuse threads: rejects a common way to overlap output. | A checkpoint waits for the writers. Without a thread or a child, that is one `waitid` call. |
-| Rank 0 merges `glob("part_*.npy")`, and finds only its own file | Judge by the pattern alone: `snap_0.npy` may name a step or a rank. | At their exit the ranks exchange their patterns, and each tries them on its own files. |
+| Rank 0 merges `glob("part_*.npy")`, and finds only its own file | Judge by the pattern alone: `snap_0.npy` may name a step or a rank. Exchange the patterns in a reduction at exit: waits for a rank that has called `os._exit`. | After the ranks exit, the agents exchange the patterns through the store, and each tries them on its ranks' files. |
 | `systemd-tmpfiles` ages old output files out of `/tmp`, and the next checkpoint records the deletion | Touch the files: changes their signatures. | The agent holds a `flock` on its work directory. |
 | Communication from a second thread | A check in every call costs every program. | The endpoint gets its checks when the program starts its first thread. |
 

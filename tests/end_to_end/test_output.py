@@ -64,13 +64,14 @@ print(job.output_directory.parents[1], flush=True)
 while not os.path.exists("gate"):
     time.sleep(0.02)
 if job.comm.rank == 0:
-    print(len(list(job.output_directory.glob("part_*"))))
+    print(len(list(job.output_directory.glob("part_*"))), flush=True)
+    os._exit(0)
 """
 
 
 def test_work_directory_is_locked_and_a_merge_that_misses_files_fails(job):
     (job.directory / "model.py").write_text(MERGING_PROGRAM)
-    gated.start_gated(job, 1, 2, "--spares", 0, "model.py")
+    gated.start_gated(job, 2, 1, "--spares", 0, "model.py")
     lines = wait_until(lambda: job.launcher.stdout.split("\n")[:-1], "the work directory")
     descriptor = os.open(lines[0], os.O_RDONLY)
     with pytest.raises(BlockingIOError):  # As systemd-tmpfiles tests it.
@@ -80,3 +81,41 @@ def test_work_directory_is_locked_and_a_merge_that_misses_files_fails(job):
 
     assert job.launcher.wait() == 1
     assert "searched job.output_directory for 'part_*' and did not find" in job.launcher.stderr
+
+
+CRASHING_PROGRAM = """
+import os, signal, sys, time, tideover
+from mpi4py import MPI
+job = tideover.init()
+rank = job.comm.rank
+
+def advance(state, step):
+    print(f"rank {rank} step {step} ...", end="", flush=True)
+    if (rank, step) == (1, 3) and not os.path.isdir("crashed"):
+        os.mkdir("crashed")
+        os.kill(os.getpid(), signal.SIGKILL)
+    job.comm.barrier()
+    print(" done")
+
+job.run(advance, {}, 5)
+print(f"rank {rank} exits", end="", flush=True)
+if rank == 1:
+    os._exit(0)
+if rank == 2:
+    MPI.Finalize()
+    os.execv("/bin/true", ["true"])
+if rank == 3:
+    sys.exit(0)
+time.sleep(0.5)
+"""
+
+
+def test_line_that_a_crash_interrupts_is_whole_and_ranks_may_exit_in_any_way(job):
+    (job.directory / "model.py").write_text(CRASHING_PROGRAM)
+    job.start("--nodes", 2, "--ranks-per-node", 2, "--spares", 0, "model.py")
+
+    assert job.launcher.wait() == 0, job.launcher.stderr
+    endings = ["exits", *(f"step {step} ... done" for step in range(5))]
+    expected_lines = {f"rank {rank} {ending}" for rank in range(4) for ending in endings}
+    assert sorted(job.launcher.stdout.splitlines()) == sorted(expected_lines)
+    assert "rank 1 step 3 ...\n" in job.launcher.stderr

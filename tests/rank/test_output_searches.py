@@ -1,10 +1,12 @@
 import glob
 import os
+import re
 
 import pytest
 
-from tests.comm.harness import RankError, run_ranks
-from tideover.rank.output_searches import OutputSearches
+from tests.comm.harness import run_ranks
+from tideover.node.ranks.search_check import find_missed_file
+from tideover.rank.output_searches import report_searches
 
 
 def run_search(tmp_path, search, searching_ranks):
@@ -14,14 +16,19 @@ def run_search(tmp_path, search, searching_ranks):
         (directory / f"part_{comm.rank}.npy").touch()
         if comm.rank == 0:
             (directory / "snapshot_0.nc").touch()
-        searches = OutputSearches(host.endpoint, directory)
+        reports = []
+        report_searches(host.endpoint, directory, reports.append)
         list(directory.glob("part_?.npy"))  # Set-up may search for anything.
         host.endpoint.begin_step(0)
         found = list(search(directory, comm.rank)) if comm.rank in searching_ranks else []
-        searches.check_searches(is_fatal=True)
-        return len(found)
+        return len(found), [report.pattern for report in reports]
 
-    return run_ranks(run, 2, 2)
+    results, searches = run_ranks(run, 2, 2), {}
+    for rank, (_, patterns) in enumerate(results):
+        for pattern in patterns:
+            searches.setdefault(pattern, set()).add(rank)
+    error = find_missed_file(searches, {rank: tmp_path / str(rank) for rank in range(2)})
+    return [count for count, _ in results], error
 
 
 @pytest.mark.parametrize(
@@ -35,8 +42,8 @@ def run_search(tmp_path, search, searching_ranks):
     ],
 )
 def test_search_that_misses_the_file_of_another_rank_is_an_error(tmp_path, search, searching_ranks):
-    with pytest.raises(RankError, match=r"rank \d searched .* did not find 'part_\d.npy'"):
-        run_search(tmp_path, search, searching_ranks)
+    _, error = run_search(tmp_path, search, searching_ranks)
+    assert re.match(r"rank \d searched .* did not find 'part_\d.npy'", error)
 
 
 @pytest.mark.parametrize(
@@ -48,4 +55,4 @@ def test_search_that_misses_the_file_of_another_rank_is_an_error(tmp_path, searc
     ],
 )
 def test_search_for_own_files_is_accepted(tmp_path, search, searching_ranks, expected_counts):
-    assert run_search(tmp_path, search, searching_ranks) == expected_counts
+    assert run_search(tmp_path, search, searching_ranks) == (expected_counts, None)

@@ -37,7 +37,7 @@ CALL_NAMES = (
     *("reduce", "Allreduce", "allreduce", "Reduce_scatter", "Scan", "scan", "Exscan", "exscan"),
     *("Gather", "Gatherv", "gather", "Scatter", "Scatterv", "scatter", "Allgather", "Allgatherv"),
     *("allgather", "Alltoall", "Alltoallv", "alltoall", "Split", "Dup", "Create_cart"),
-    *("Alltoallw", "Create", "Create_group", "Sub", "Ssend", "Cancel", "job.run", "exit"),
+    *("Alltoallw", "Create", "Create_group", "Sub", "Ssend", "Cancel", "job.run"),
 )
 CALL_CODES = {name: code for code, name in enumerate(CALL_NAMES, 1)}
 FIRST_COLLECTIVE_CODE = CALL_CODES["Barrier"]

@@ -264,6 +264,12 @@ class Blocked(ChannelMessage, frozen=True):
     description: str | None
 
 
+class OutputSearched(ChannelMessage, frozen=True):
+    """The program has searched for the glob `pattern`, relative to its output directory."""
+
+    pattern: bytes
+
+
 class Failed(ChannelMessage, frozen=True):
     """The rank exits."""
 
@@ -306,6 +312,7 @@ FromRank = (
     | ConnectionRequest
     | LinkLost
     | Blocked
+    | OutputSearched
     | Failed
     | Fence
     | ModelFailed

@@ -94,7 +94,10 @@ class LineFollower:
         self._line_count = 0
 
     def read_lines(self, *, is_last: bool = False) -> Iterator[tuple[int, int, list[bytes]]]:
-        """Yield the new whole lines as (step, index of the first in its step, lines)."""
+        """Yield the new whole lines as (step, index of the first in its step, lines).
+
+        `is_last` also ends the unfinished line, so pass it only if no repeat can complete that.
+        """
         step = self._get_step()
         size = os.fstat(self.descriptor).st_size
         if size == self._offset and not is_last:
@@ -118,6 +121,13 @@ class LineFollower:
             yield from self._split(step, rest)
         if is_last and self._partial_line:
             yield from self._split(step, b"\n")
+
+    def take_partial_line(self) -> bytes:
+        """Return and discard the text after the last line that `read_lines` has yielded."""
+        size = os.fstat(self.descriptor).st_size
+        text = self._partial_line + os.pread(self.descriptor, size - self._offset, self._offset)
+        self._offset, self._partial_line = size, b""
+        return text
 
     def close(self) -> None:
         """Free the file."""

@@ -74,7 +74,7 @@ class ForkServer:
         handle_end: Callable[[], None],
         print_error_text: Callable[[ErrorTextPrinted], None],
     ) -> None:
-        self._print_error_text = print_error_text
+        self.print_error_text = print_error_text
         decoder = msgspec.msgpack.Decoder(_Exited)
         self._channel = AsyncChannel(connection, decoder, self._handle_exit, handle_end)
         self._process_ids = itertools.count()
@@ -88,7 +88,7 @@ class ForkServer:
     ) -> int:
         """Start a rank. `handle_exit` gets its exit code, or its signal's number negated."""
         process_id, rank = next(self._process_ids), specification.rank
-        pipe = ErrorPipe(lambda text: self._print_error_text(ErrorTextPrinted(rank, text)))
+        pipe = ErrorPipe(lambda text: self.print_error_text(ErrorTextPrinted(rank, text)))
 
         def finish(exit_code: int) -> None:
             pipe.read_available()

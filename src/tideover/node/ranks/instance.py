@@ -20,9 +20,10 @@ from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.mpi_world import MpiWorld
 from tideover.node.ranks.rank_links import RankLinks
 from tideover.node.ranks.rank_process import RankProcess, describe_exit
+from tideover.node.ranks.search_check import SearchCheck
 from tideover.node.ranks.shadows import Shadows
 from tideover.node.ranks.waves import Waves
-from tideover.node.supervisor_messages import LinesPrinted
+from tideover.node.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.node.tasks import gather_all, run_in_thread
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection
@@ -61,6 +62,7 @@ class Instance:
         self.setup_seconds = 0.0
         self._context = context
         self._print_lines = print_lines
+        self._print_error_text = fork_server.print_error_text
         self._launch_id = start.launch_id
         self._is_replay = start.generation is None
         self._started_at = time.monotonic()
@@ -75,6 +77,8 @@ class Instance:
         self._setup_results: dict[int, messages.SetupComplete] = {}
         self._load_results: dict[int, messages.Loaded | messages.LoadRefused] = {}
         self._end_steps: dict[int, int] = {}
+        self._finished_ranks: set[int] = set()
+        self._searches = SearchCheck(context, self.group)
         self._pinned: Bundle | None = None
         self._log_descriptors: list[int] = []
         self._words, words_descriptor = create_shared_words(context.settings.parameters.group_size)
@@ -169,7 +173,7 @@ class Instance:
     def flush_lines(self) -> None:
         """Pass on what the ranks have printed."""
         for rank in self.ranks:
-            is_last = rank.has_exited and not self._is_stopped
+            is_last = rank.rank in self._finished_ranks
             for step, first_index, lines in rank.lines.read_lines(is_last=is_last):
                 if not self._is_muted:
                     self._print_lines(LinesPrinted(rank.rank, step, first_index, lines))
@@ -341,7 +345,10 @@ class Instance:
                 self._end_steps[rank.index] = message.step
                 if len(self._end_steps) == len(self.ranks):
                     self._submit(events.EndReached(self.instance_id, message.step))
+            case messages.OutputSearched():
+                self._searches.add_search(rank.rank, message.pattern)
             case messages.Failed():
+                self._report_partial_line(rank)
                 self._fail(Failure(message.kind, message.message))
 
     def _handle_exit(self, rank: RankProcess, exit_code: int) -> None:
@@ -350,13 +357,26 @@ class Instance:
             self._clean_up()
         elif exit_code or not self._is_returning:
             message = f"rank {rank.rank} {describe_exit(exit_code)} in step {rank.words[STEP]}"
+            self._report_partial_line(rank)
             self._fail(Failure("crash" if exit_code < 0 else "error", message))
-        elif all(other.has_exited for other in self.ranks):
-            self.flush_lines()
-            self._submit(events.InstanceExited(self.instance_id))
+        else:
+            self._finished_ranks.add(rank.rank)
+            if len(self._finished_ranks) == len(self.ranks):
+                self.flush_lines()
+                self._context.tasks.start(self._report_exit())
+
+    async def _report_exit(self) -> None:
+        await self._searches.store_searches()
+        self._submit(events.InstanceExited(self.instance_id))
+
+    def _report_partial_line(self, rank: RankProcess) -> None:
+        """On standard output, a failed rank's fragment would displace the line of the repeat."""
+        self.flush_lines()
+        if (text := rank.lines.take_partial_line()) and not self._is_muted:
+            self._print_error_text(ErrorTextPrinted(rank.rank, text + b"\n"))
 
     def _fail(self, failure: Failure) -> None:
-        if not self._has_failed:
+        if not (self._has_failed or self._is_stopped):
             self._has_failed = True
             self.flush_lines()
             if failure.kind == "mismatch":
@@ -432,6 +452,11 @@ class Instance:
     async def _capture_output(self, request: instructions.Capture) -> None:
         """Capture the output directories of the exited ranks, as pieces without state."""
         context = self._context
+        directories = {rank.rank: rank.output_directory for rank in self.ranks}
+        if error := await self._searches.describe_missed_file(directories):
+            self._fail(Failure("divergence", error))
+        if error or self._is_stopped:
+            return
 
         def open_directory(rank: RankProcess) -> OutputDirectory:
             directory = OutputDirectory(rank.output_directory)
