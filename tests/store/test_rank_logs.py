@@ -78,6 +78,18 @@ def test_follower_yields_each_record_once(log_store):
     assert not list(reader.read_new_records())
 
 
+@pytest.mark.parametrize("clock_offset", [-1500, 86400])
+def test_follower_reads_a_writer_whose_clock_is_off(log_store, monkeypatch, clock_offset):
+    reader, now = RankLogReader(log_store, "id"), time.time()
+    assert not list(reader.read_new_records())
+    for seconds, is_last in ((31, False), (33, True)):
+        monkeypatch.setattr(time, "time", lambda: now + clock_offset)
+        write_batch(log_store, record := Marker(time.time(), str(seconds)))
+        monkeypatch.setattr(time, "time", lambda seconds=seconds: now + seconds)
+        assert list(reader.read_new_records(is_last=is_last)) == [record]
+        assert not list(reader.read_new_records())
+
+
 def test_write_that_failed_but_took_effect_is_read_once(log_store, monkeypatch):
     put, writer = log_store.put, RankLogWriter(log_store, "id")
 

@@ -76,7 +76,7 @@ def _follow(client: "JobClient", reader: "RankLogReader") -> Iterator["LogRecord
     while True:
         try:
             is_last = time.monotonic() >= end_time
-            yield from reader.read_new_records()
+            yield from reader.read_new_records(is_last=is_last)
             if is_last:
                 return
             if client.read_tail().outcome is not None:

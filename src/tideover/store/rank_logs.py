@@ -21,7 +21,10 @@ from tideover.errors import CorruptDataError
 from tideover.store.base import Store
 
 MAX_BUFFERED_BYTES = 64 << 20
-MAX_CLOCK_SKEW_SECONDS = 60.0
+# A follower allows for the first skew in each listing, and for the second in a periodic wide one.
+USUAL_CLOCK_SKEW_SECONDS = 60.0
+MAX_CLOCK_SKEW_SECONDS = 1800.0
+WIDE_LISTING_PERIOD_SECONDS = 30.0
 READER_THREAD_COUNT = 16
 _RECORD_OVERHEAD_BYTES = 32
 _BATCH_NAME = re.compile(r"[0-9]+-(?:all|([0-9]+)_([0-9]+))-[0-9a-f]+")
@@ -131,15 +134,21 @@ class RankLogReader:
         self._ranks = frozenset(ranks)
         self._start_time = start_time
         self._listed_at: float | None = None
+        self._widely_listed_at = 0.0
         self._read_names: set[str] = set()
         self._heap: list[tuple[float, int, LogRecord]] = []
         self._serials = itertools.count()
 
-    def read_new_records(self) -> Iterator[LogRecord]:
-        """Yield the records that earlier calls have not. It can be called again after an error."""
+    def read_new_records(self, *, is_last: bool = False) -> Iterator[LogRecord]:
+        """Yield the records that earlier calls have not. It can be called again after an error.
+
+        Without `is_last`, those of a writer whose clock is far off may be left to a later call.
+        """
         now = time.time()
-        keys = {key.rpartition("/")[2]: key for key in self._list_keys(now)}
-        self._read_names.intersection_update(keys)
+        is_wide = is_last or now - self._widely_listed_at >= WIDE_LISTING_PERIOD_SECONDS
+        keys = {key.rpartition("/")[2]: key for key in self._list_keys(now, is_wide=is_wide)}
+        if is_wide:
+            self._read_names.intersection_update(keys)
         names = sorted(filter(self._is_selected_batch, keys.keys() - self._read_names))
         with ThreadPoolExecutor(READER_THREAD_COUNT) as executor:
             for start in range(0, len(names), 2 * READER_THREAD_COUNT):
@@ -151,17 +160,20 @@ class RankLogReader:
                     self._read_names.add(name)
         yield from self._pop_records(math.inf)
         self._listed_at = now
+        if is_wide:
+            self._widely_listed_at = now
 
-    def _list_keys(self, now: float) -> list[str]:
+    def _list_keys(self, now: float, *, is_wide: bool) -> list[str]:
         if self._listed_at is None and not self._start_time:
             return self._store.list_keys(self._prefix)
-        if self._listed_at is None:
-            first_minute = _get_minute(self._start_time)
+        if self._listed_at is None or is_wide:
+            earliest_time = max(self._start_time, self._widely_listed_at - MAX_CLOCK_SKEW_SECONDS)
+            first_minute = _get_minute(earliest_time)
             minutes = _list_minutes(self._store, self._prefix)
             minutes = [minute for minute in minutes if minute >= first_minute]
         else:
-            first_minute = _get_minute(self._listed_at - MAX_CLOCK_SKEW_SECONDS)
-            minutes = list(range(first_minute, _get_minute(now + MAX_CLOCK_SKEW_SECONDS) + 1))
+            first_minute = _get_minute(self._listed_at - USUAL_CLOCK_SKEW_SECONDS)
+            minutes = list(range(first_minute, _get_minute(now + USUAL_CLOCK_SKEW_SECONDS) + 1))
         return [key for item in minutes for key in self._store.list_keys(f"{self._prefix}/{item}")]
 
     def _is_selected_batch(self, name: str) -> bool:
