@@ -26,6 +26,8 @@ import netCDF4
 import numpy as np
 
 STEP_COUNT = 260
+# The first run of a job is stopped when rank 0 prints this step.
+STOP_STEP = 180
 FORCING_FILE_COUNT = 4
 
 

@@ -31,7 +31,6 @@ from benchmarks.promise_audit.recording import COMMAND, DUMMY_TOKEN
 from tideover.rank.compiled.environment import LOOPBACK_VARIABLES
 
 TIMEOUT_SECONDS = 300
-STOP_STEP = 180
 TRACE = {
     "events": [
         {"time_s": 1, "kind": "reclaim", "selector": "rank_zero"},
@@ -101,6 +100,7 @@ class PatternJob:
     def __init__(self, directory: Path, pattern: str, mode: str) -> None:
         self._directory = directory
         self._mode = mode
+        self.lines: set[bytes] = set()
         self._program = [pattern_program.__file__, pattern, mode]
         self._data_directory = directory / "data"
         self._data_directory.mkdir(parents=True)
@@ -108,19 +108,21 @@ class PatternJob:
             write_input(self._data_directory / name, 1)
         shutil.copytree(self._data_directory, directory / "originals")
 
-    def run_reference(self) -> dict[str, bytes]:
+    def run_reference(self) -> tuple[dict[str, bytes], set[bytes]]:
+        """Return the files and the printed lines of a run under `mpiexec`."""
         directory = self._directory / "reference"
         directory.mkdir()
         data_directory = shutil.copytree(self._data_directory, self._directory / "reference_data")
         command = [str(Path(sys.executable).with_name("mpiexec")), "-n", "2", sys.executable]
-        subprocess.run(
+        result = subprocess.run(
             [*command, *self._program, str(data_directory)],
             cwd=directory,
             env=ENVIRONMENT | LOOPBACK_VARIABLES | {"AUDIT_STEP_SECONDS": "0"},
             capture_output=True,
             check=True,
         )
-        return read_output(directory / ("output" if self._mode == "python" else ""))
+        files = read_output(directory / ("output" if self._mode == "python" else ""))
+        return files, set(result.stdout.splitlines(keepends=True))
 
     def run_job(self, *options: str, is_first: bool = False) -> int:
         """Return the exit code. The first run has the faults, and is stopped at `STOP_STEP`."""
@@ -141,7 +143,8 @@ class PatternJob:
             ) as launcher,
         ):
             for line in launcher.stdout or ():
-                if is_first and line == b"step %d\n" % STOP_STEP:
+                self.lines.add(line)
+                if is_first and line == b"step %d\n" % file_patterns.STOP_STEP:
                     launcher.send_signal(signal.SIGINT)
         return launcher.returncode
 
@@ -192,10 +195,12 @@ def audit_pattern(root: Path, mode: str, pattern: str, variant: str) -> bool:
     """Print one job's outcome, and return whether it passed."""
     directory = root / f"{pattern}-{variant}"
     job = PatternJob(directory, pattern, mode)
-    expected_files = job.run_reference()
+    expected_files, expected_lines = job.run_reference()
     try:
         has_passed = read_output(job.run_variant(pattern, variant) / "output") == expected_files
         outcome = "equal files" if has_passed else "WRONG RESULT with exit code 0"
+        if has_passed and (wrong_lines := job.lines ^ expected_lines):
+            has_passed, outcome = False, f"missing or unexpected lines: {sorted(wrong_lines)[:3]}"
     except ExitCodeError as error:
         has_passed = pattern.startswith("keep_state") and error.args[0] == 1
         outcome = "refused" if has_passed else f"exit code and standard error: {error}"

@@ -1,6 +1,7 @@
 """Patterns with threads, child processes, communicators and variables, and ones that fail."""
 
 import atexit
+import contextlib
 import functools
 import multiprocessing
 import os
@@ -15,7 +16,13 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from typing import Any
 
-from benchmarks.promise_audit.file_patterns import Context, StepFunction, register_pattern, square
+from benchmarks.promise_audit.file_patterns import (
+    STOP_STEP,
+    Context,
+    StepFunction,
+    register_pattern,
+    square,
+)
 
 FAILING_STEP = 150
 
@@ -160,6 +167,22 @@ def name_state_in_scratch_variable(context: Context) -> StepFunction:
         return solver.current[0]
 
     return update_level
+
+
+@register_pattern
+def crash_within_line(context: Context) -> StepFunction:
+    """Rank 0's lines span its steps, and it is killed once in the middle of one."""
+    marker_path = context.data_directory / "crashed"
+
+    def print_progress(step: int) -> None:
+        if context.comm.rank == 0 and step != STOP_STEP:
+            print("working on", end=" ", flush=True)
+            if step == FAILING_STEP and os.getenv("AUDIT_IS_FIRST_RUN"):
+                with contextlib.suppress(FileExistsError):
+                    os.mkdir(marker_path)
+                    os.kill(os.getpid(), signal.SIGKILL)
+
+    return print_progress
 
 
 def register_failure(function: Callable[[Context], object]) -> object:
