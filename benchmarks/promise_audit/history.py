@@ -77,8 +77,12 @@ def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Itera
     """Each commit's bundles were on two nodes, or in the store, when its append started."""
     start_times = get_event_times(events, "append_started")
     last_times = {event["node_id"]: event["time"] for event in events}
-    bundle_events = defaultdict(list)
+    exited_ids = {event["node_id"] for event in events if event["event"] == "node_exited"}
+    bundle_events, uploader_ids = defaultdict(list), defaultdict(set)
     for event in events:
+        # A node that dies, or cannot write its last events, may have finished its upload.
+        if event["event"] == "upload_started" and event["node_id"] not in exited_ids:
+            uploader_ids[event["checkpoint_id"], event["group"]].add(event["node_id"])
         if event["event"].startswith("bundle_") or event["event"] == "captured":
             bundle_events[event["checkpoint_id"], event["group"]].append(event)
     verified_count = unverified_count = 0
@@ -104,7 +108,11 @@ def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Itera
             if is_stored or (commit["level"] == "memory" and len(holders) >= 2):
                 verified_count += 1
             elif append_time is None or any(
-                last_times.get(node_id, 0) < append_time + 1 for node_id in commit["holders"][group]
+                last_times.get(node_id, 0) < append_time + 1
+                for node_id in (
+                    *commit["holders"][group],
+                    *uploader_ids[commit["checkpoint_id"], group],
+                )
             ):
                 unverified_count += 1
             else:
