@@ -56,6 +56,7 @@ DIAGNOSES = {
     "fail_with_hang": "step-timeout",
     "fail_with_deadlock": "deadlock",
     "fail_with_unreceived_message": "tag=77",
+    "fail_with_sleeping_thread": "sleeper",
     "fail_with_second_thread": "thread",
 }
 # These also continue in a new job with --restart-from, and with another layout.
@@ -99,7 +100,7 @@ class PatternJob:
 
     def __init__(self, directory: Path, pattern: str, mode: str) -> None:
         self._directory = directory
-        self._mode = mode
+        self._pattern, self._mode = pattern, mode
         self.lines: set[bytes] = set()
         self._program = [pattern_program.__file__, pattern, mode]
         self._data_directory = directory / "data"
@@ -144,7 +145,11 @@ class PatternJob:
         ):
             for line in launcher.stdout or ():
                 self.lines.add(line)
-                if is_first and line == b"step %d\n" % file_patterns.STOP_STEP:
+                if (
+                    is_first
+                    and not self._pattern.startswith("fail_")
+                    and line == b"step %d\n" % file_patterns.STOP_STEP
+                ):
                     launcher.send_signal(signal.SIGINT)
         return launcher.returncode
 
@@ -173,7 +178,8 @@ class PatternJob:
         job_directory = self._directory / "tideover-store" / "audit"
         options = []
         if variant == "failing":
-            self.require_exit_code(self.run_job("--step-timeout=8s", is_first=True), 1)
+            timeout = "8s" if pattern in ("fail_with_hang", "fail_with_deadlock") else "10m"
+            self.require_exit_code(self.run_job(f"--step-timeout={timeout}", is_first=True), 1)
             newest_commit = read_log(job_directory)[-1]["commits"][0]
             if DIAGNOSES[pattern] not in self.read_errors() or newest_commit["level"] != "store":
                 raise ExitCodeError(1, f"{newest_commit['level']}: {self.read_errors()[-600:]}")

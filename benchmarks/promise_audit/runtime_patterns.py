@@ -66,9 +66,10 @@ def keep_idle_threads(context: Context) -> StepFunction:
 
     def monitor() -> None:
         while threading.main_thread().is_alive():
-            time.sleep(0.5)
+            threading.Event().wait(0.5)
 
     threading.Thread(target=work, daemon=True).start()
+    threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
     threading.Thread(target=monitor).start()
 
     def run_task(step: int) -> int:
@@ -222,6 +223,12 @@ def fail_with_deadlock(context: Context) -> None:
 @register_failure
 def fail_with_unreceived_message(context: Context) -> None:
     context.comm.send(None, 0, tag=77)
+
+
+@register_failure
+def fail_with_sleeping_thread(_: Context) -> None:
+    """A thread without daemon=True may still write output, so no checkpoint can be taken."""
+    threading.Thread(target=time.sleep, args=[1000], name="sleeper").start()
 
 
 @register_failure
