@@ -283,6 +283,37 @@ def look_for_control_files(context: Context) -> StepFunction:
 
 
 @register_pattern
+def prune_own_output(context: Context) -> StepFunction:
+    """Each rank finds its own files with a pattern, and in a listing."""
+    directory, suffix = context.output_directory, f".rank{context.comm.rank}"
+
+    def prune_files(step: int) -> object:
+        if step % 20:
+            return None
+        (directory / f"{step:04}{suffix}").write_text(str(step))
+        for path in sorted(directory.glob(f"*{suffix}"))[:-3]:
+            path.unlink()
+        return sorted(name for name in os.listdir(directory) if name.endswith(suffix))
+
+    return prune_files
+
+
+@register_pattern
+def merge_output_of_other_ranks(context: Context) -> StepFunction:
+    """Breaks the contract: a rank sees only its own files."""
+    directory, comm = context.output_directory, context.comm
+
+    def merge_parts(step: int) -> object:
+        if step == 30:
+            (directory / f"part_{comm.rank}").write_text(str(comm.rank))
+        if (step, comm.rank) == (40, 0):
+            return [path.read_text() for path in sorted(directory.glob("part_*"))]
+        return None
+
+    return merge_parts
+
+
+@register_pattern
 def keep_state_in_scratch_file(context: Context) -> StepFunction:
     """Breaks the contract: the file carries a value from step to step."""
     path = context.data_directory / f"counter_{context.comm.rank}.txt"

@@ -49,6 +49,11 @@ EDITED_INPUTS = {
     "import_in_step": "physics.py",
     "query_database_in_thread": "stations.db",
 }
+INCORRECT_PATTERNS = [
+    "keep_state_in_scratch_file",
+    "keep_state_in_temporary_file",
+    "merge_output_of_other_ranks",
+]
 # A part of each failure's diagnosis.
 DIAGNOSES = {
     "fail_with_exception": "ZeroDivisionError",
@@ -208,7 +213,7 @@ def audit_pattern(root: Path, mode: str, pattern: str, variant: str) -> bool:
         if has_passed and (wrong_lines := job.lines ^ expected_lines):
             has_passed, outcome = False, f"missing or unexpected lines: {sorted(wrong_lines)[:3]}"
     except ExitCodeError as error:
-        has_passed = pattern.startswith("keep_state") and error.args[0] == 1
+        has_passed = pattern in INCORRECT_PATTERNS and error.args[0] == 1
         outcome = "refused" if has_passed else f"exit code and standard error: {error}"
     print(f"{'passed' if has_passed else 'VIOLATION'}: {directory.name}: {outcome}", flush=True)
     if has_passed:
