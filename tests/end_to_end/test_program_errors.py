@@ -32,6 +32,10 @@ FAULTY_STEPS = {
         ["rank 1 failed in step 4", "Traceback", 'model.py", line', "ZeroDivisionError"],
     ),
     "exit": ("if (step, rank) == (4, 1): sys.exit(3)", ["rank 1", "step 4", "sys.exit(3)"]),
+    "directory that a resume finds": (
+        "os.mkdir('.')",
+        ["FileExistsError", "step 0 run again in every spare", "tempfile"],
+    ),
     "unsupported value": (
         "state['seen'] = [{1}]",
         ["after step 0", "state['seen'][0]", "builtins.set"],
@@ -265,6 +269,24 @@ def test_parameter_file_edited_while_it_runs_is_never_mixed_in(job):
     gated.start_gated(job, 2, 1, "--spares", 0, *arguments)
     job.finish()
     assert job.launcher.stdout.split() == [str(2 * gated.read_step_count(job))] * 2
+
+
+def test_merge_that_missed_a_file_is_an_error_after_its_node_is_lost(job):
+    source = """
+    from gate import run_until_gate
+    def advance(state, step):
+        if step == 1:
+            (job.output_directory / f"part_{rank}").touch()
+        if (step, rank) == (2, 0):
+            state["total"] = len(list(job.output_directory.glob("part_*")))
+    run_until_gate(job, advance, state)
+    """
+    gated.start_gated(job, 2, 1, *gated.FREQUENT_CHECKPOINTS, write_program(job, source))
+    node = gated.find_node(gated.wait_for_progress(job), 0)
+    gated.kill(node)
+    gated.wait_for_progress(job, node)
+    gated.open_gate(job)
+    assert_failure(job, ["rank 0 searched job.output_directory for 'part_*'"])
 
 
 def test_state_that_does_not_fit_is_refused_with_the_numbers(job):

@@ -6,7 +6,7 @@ import pytest
 
 from tests.comm.harness import run_ranks
 from tideover.node.ranks.search_check import find_missed_file
-from tideover.rank.output_searches import report_searches
+from tideover.rank.output_searches import OutputSearches
 
 
 def run_search(tmp_path, search, searching_ranks):
@@ -17,7 +17,7 @@ def run_search(tmp_path, search, searching_ranks):
         if comm.rank == 0:
             (directory / "snapshot_0.nc").touch()
         reports = []
-        report_searches(host.endpoint, directory, reports.append)
+        OutputSearches(host.endpoint, directory, reports.append)
         list(directory.glob("part_?.npy"))  # Set-up may search for anything.
         host.endpoint.begin_step(0)
         found = list(search(directory, comm.rank)) if comm.rank in searching_ranks else []

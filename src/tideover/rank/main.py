@@ -21,7 +21,6 @@ from tideover.rank.files.watch import FileWatch
 from tideover.rank.global_generators import seed_default_generators
 from tideover.rank.job import set_current_job
 from tideover.rank.messages import RankSpecification
-from tideover.rank.output_searches import report_searches
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import SharedWords
 from tideover.rank.standard_output import StepMarker
@@ -59,7 +58,6 @@ def run_rank(
     main_module = sys.modules["__main__"] = types.ModuleType("__main__")
     vars(main_module)["__builtins__"] = builtins
     atexit.register(_release_globals, main_module)
-    report_searches(link.endpoint, output.path, link.send)
     try:
         job.start_setup(log_descriptor)
         files.lookups.start()

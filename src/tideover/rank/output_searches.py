@@ -16,26 +16,36 @@ _LISTING_EVENTS = ("os.listdir", "os.walk")
 _EVENTS = frozenset(("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob", *_LISTING_EVENTS))
 
 
-def report_searches(
-    endpoint: Endpoint, directory: Path, send: Callable[[OutputSearched], None]
-) -> None:
-    """Send each new pattern below `directory` at once, since the program may call `os._exit`.
+class OutputSearches:
+    """Sends each new pattern below `directory` at once, since the program may call `os._exit`.
 
     Set-up is exempt: it only looks for the files of an earlier run.
+
+    Attributes:
+        patterns: Pieces carry them, since a replacement does not repeat the steps that searched.
     """
-    pid = os.getpid()
-    patterns: set[bytes] = set()
 
-    def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in _EVENTS or endpoint.matcher.step == SETUP_STEP or os.getpid() != pid:
+    def __init__(
+        self, endpoint: Endpoint, directory: Path, send: Callable[[OutputSearched], None]
+    ) -> None:
+        self.patterns: list[bytes] = []
+        self._endpoint, self._directory, self._send = endpoint, directory, send
+        self._pid = os.getpid()
+        if endpoint.size > 1:
+            sys.addaudithook(self._handle_event)
+
+    def add_pattern(self, pattern: bytes) -> None:
+        """Record and report `pattern`, unless it is known."""
+        if pattern not in self.patterns and len(self.patterns) < MAX_PATTERN_COUNT:
+            self.patterns.append(pattern)
+            self._send(OutputSearched(pattern))
+
+    def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in _EVENTS or self._endpoint.matcher.step == SETUP_STEP:
             return
-        pattern = _extract_pattern(directory, event, arguments)
-        if pattern and pattern not in patterns and len(patterns) < MAX_PATTERN_COUNT:
-            patterns.add(pattern)
-            send(OutputSearched(pattern))
-
-    if endpoint.size > 1:
-        sys.addaudithook(handle_event)
+        pattern = _extract_pattern(self._directory, event, arguments)
+        if pattern and os.getpid() == self._pid:
+            self.add_pattern(pattern)
 
 
 def _extract_pattern(directory: Path, event: str, arguments: tuple[Any, ...]) -> bytes | None:

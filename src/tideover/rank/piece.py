@@ -38,7 +38,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
 
     `communicators` lists the communicators that exist at `step`; see `comm.creations`. `signatures`
     describes the state's objects after step 0; see `state.changes`. `files` is a
-    `files.record.FileRecord`.
+    `files.record.FileRecord`. `searches` has the patterns of `output_searches`.
     """
 
     label: PieceLabel
@@ -51,6 +51,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     communicators: bytes = b""
     signatures: bytes = b""
     files: bytes = b""
+    searches: tuple[bytes, ...] = ()
 
 
 class Section(Protocol):
@@ -79,6 +80,7 @@ class PieceWriter:
         communicators: bytes = b"",
         signatures: bytes = b"",
         files: bytes = b"",
+        searches: tuple[bytes, ...] = (),
     ) -> None:
         state_bytes = state.byte_count if state else 0
         header = PieceHeader(
@@ -92,6 +94,7 @@ class PieceWriter:
             communicators,
             signatures,
             files,
+            searches,
         )
         self._trailer = encode_trailer(header)
         self._output, self._state = output, state

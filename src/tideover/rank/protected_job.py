@@ -83,6 +83,11 @@ class ProtectedJob(Job):
         else:
             location = f"after step {step - 1}" if step > 0 else "in set-up"
         message = f"rank {self._specification.rank} failed {location}: {describe_failure(error)}"
+        if isinstance(error, FileExistsError) and step < 1:
+            message += (
+                "\nSet-up and step 0 run again in every spare, replacement and resume, with the "
+                "same random numbers. Pass exist_ok=True, or name the path with tempfile"
+            )
         if isinstance(error, DivergenceError):
             advice = "If the difference is harmless, resume with --ignore-divergence"
             self._link.send(messages.Failed("divergence", f"{error}. {advice}"))

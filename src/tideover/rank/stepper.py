@@ -22,6 +22,7 @@ from tideover.rank.global_generators import (
 from tideover.rank.initial_digest import combine_initial_digests
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
+from tideover.rank.output_searches import OutputSearches
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import LOG_BYTES, STEP, record_step_time
 from tideover.rank.standard_output import StepMarker
@@ -69,6 +70,7 @@ class Stepper:
         self._first_step: FirstStep | None = None
         self._divergence: DivergenceError | None = None
         self._signatures = b""
+        self._searches = OutputSearches(link.endpoint, output.path, link.send)
 
     def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
         """End set-up."""
@@ -151,6 +153,7 @@ class Stepper:
             self._endpoint.creations.save(self.specification.job_id, self.specification.launch_id),
             self._signatures,
             self.files.save(),
+            tuple(self._searches.patterns),
         )
 
     def open_piece(self, request: messages.LoadRequest, buffer: memoryview) -> PieceReader:
@@ -174,6 +177,8 @@ class Stepper:
             restore_state(self._state, piece.state, self._origins)
         creations.finish_restore(self.specification.launch_id, piece.header.step)
         restore_global_generators(piece.header.global_generators)
+        for pattern in piece.header.searches:
+            self._searches.add_pattern(pattern)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
 

@@ -115,7 +115,8 @@ class CheckpointImport:
         )
         # The new program's step 0 and inputs may differ from the source's, and are not compared.
         label = PieceLabel(self._job.job_id, self._checkpoint_id, rank)
-        trailer = encode_trailer(replace(piece.header, label=label, first_step=None, files=b""))
+        header = replace(piece.header, label=label, first_step=None, files=b"", searches=())
+        trailer = encode_trailer(header)
         size = piece.trailer_offset + len(trailer)
         data = buffer[:size]
         data[piece.trailer_offset :] = trailer
