@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 COMMAND = [sys.executable, "-m", "tideover"]
-TIMEOUT_SECONDS = 900
+TIMEOUT_SECONDS = 420
 JOB_NAME = "audit"
 DUMMY_TOKEN = "promise-audit-dummy-token-0123456789"
 
