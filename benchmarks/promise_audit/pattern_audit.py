@@ -53,6 +53,7 @@ INCORRECT_PATTERNS = [
     "keep_state_in_scratch_file",
     "keep_state_in_temporary_file",
     "merge_output_of_other_ranks",
+    "name_directory_with_urandom",
 ]
 # A part of each failure's diagnosis.
 DIAGNOSES = {
