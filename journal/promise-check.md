@@ -374,3 +374,5 @@ of 112 faults (seed 78), 800 simulator seeds, and 20 more with 32 to 40 groups.
 | The Ctrl-C test examines the job's own use of `/dev/shm` instead of the whole directory | Stricter for open or mapped files of any name. Weaker for a file that was closed, or is created during the shutdown; no code of a Python job names a file there. |
 
 Not covered: S3, separate machines, and more than 33 real nodes.
+
+The [next audit](promise-audit.md) covers the first two, and restores the timeout of 420 s.

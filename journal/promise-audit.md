@@ -1,0 +1,168 @@
+# Audit of the promises
+
+## Problem
+
+The [earlier checks](promise-check.md) recorded only Python ranks, and only on one machine. Runs on
+[separate machines](separate-machines.md) compared the final result, but recorded nothing on the way. Since then the runtime has
+gained a file monitor and several checks of programs, each of which can also stop a correct program. This audit was written by
+a model that wrote none of the runtime. All figures are measured.
+
+## Method
+
+```sh
+python -m benchmarks.promise_audit --workload particles --seed N   # also waves_client and waves_marker; 4 minutes on 6 cores
+python -m benchmarks.promise_audit.pattern_audit --jobs 6          # also --mode client; 3 minutes
+python -m benchmarks.promise_audit.fleet --help                    # separate machines, with promise_audit.supervisor
+```
+
+Every rank reports the digest of its state before each step, and what it sent and received after it, over its own TCP
+connection. Each execution of each step, repeated or replayed, must equal that of a run without faults in another layout. On one
+machine, that run's files must also equal those of `mpiexec`. Meanwhile a client polls `status`, and calls `checkpoint`, `drain`,
+`export`, `load_checkpoint`, `clean` and `metrics` and reads `output/`, in random order.
+
+| Workload | What it does |
+|---|---|
+| `particles.py` | Particles migrate between ranks. One rank in five has about 300 times the state and 20 times the step time, and its state doubles periodically. It has an object as state, `until=`, global generators, JSON, NetCDF and binary inputs, and appended, patched, renamed, read-only and NetCDF output. Its lines span steps, and also come from C and from a child process. |
+| `waves.c` | An MPI model under `--exec`, with the client or with markers and a hook. One rank in five has 100 times the state. It has a namelist, a binary input, an open log and rotated output. |
+| `file_patterns.py`, `runtime_patterns.py` | Small programs on two ranks. Each goes through a notice, a loss, a stop and a resume, and must give the files and lines of `mpiexec`. Variants edit an input before the resume, fail in a step, or continue with `--restart-from`. |
+
+| Faults | Content |
+|---|---|
+| Isolated, on one machine | Notices to the largest node, to a pair and to all nodes; a drain of the coordinator; `stop`; Ctrl-C; the loss of a rank, an agent, the largest node and a pair; a pause; the loss of all nodes with a flipped bit in the newest store checkpoint |
+| Chains, on one machine | A trace of 21 events in which most faults hit the recovery from the previous one |
+| Separate machines | Notices, also to all nodes and during a store outage; power loss of a node, of the store, and of both with all nodes; two-way, one-way and partial partitions; pauses; a destroyed node; `stop`; a link with 100 ms, 30 Mbit/s and 2% loss; a slow and a full store disk; clocks that differ by up to 14 minutes and are stepped in both directions |
+
+The separate machines were ten 2-core virtual machines for the agents, one for the stores and one for the recorder. Four jobs of
+seven nodes ran on them at once: `particles` on the file server with `--takeover live`, `particles` on MinIO with `--replicas 3
+--cache-memory 60MB`, the client on MinIO, and markers on the file server.
+
+## Results
+
+All runs are on commit `d20a790`, once each. A row for one machine is two jobs, with isolated faults and with a trace, on 5 shared cores.
+
+| Run | Seed | Step reports | Committed bundles: verified, not | Longest stall on a notice or drain | Violations |
+|---|---|---|---|---|---|
+| `particles` | 205 | 40,989 | 2,252; 4 | 0.5 s | 0 |
+| `particles --takeover live` | 201 | 41,119 | 1,948; 0 | 0.4 s | 0 |
+| `particles --replicas 3 --cache-memory 60MB` | 202 | 41,519 | 1,996; 4 | 0.3 s | 0 |
+| `waves_client` | 203 | 40,597 | 2,296; 8 | 1.6 s | 0 |
+| `waves_marker` | 204 | 41,977 | 1,344; 0 | 1.6 s | 0 |
+| `mpi_workload`, 33 nodes, on 10 cores | 74 | 62,833 | 13,101; 0 | 0.9 s | 0 |
+| Separate machines: `particles`, file server | 211 | 72,422 | 1,727; 2 | 0.6 s | 0 |
+| Separate machines: `particles`, MinIO | 212 | 36,346 | 1,855; 0 | 0.6 s | 0 |
+| Separate machines: `waves_client`, MinIO | 213 | 69,776 | 2,117; 18 | 3.8 s | 0 |
+| Separate machines: `waves_marker`, file server | 214 | 35,168 | 1,702; 13 | 2.6 s | 0 |
+| Patterns as Python jobs: 56 | | | | | Cases 4 and 6 |
+| Patterns under `--exec`: 46 | | | | | Case 7 |
+
+On separate machines the four jobs had 108 takeovers, 37 rollbacks, 46 terms, 3 revocations, no relaunch and 521 answered calls.
+
+Commit `572e9d3` fixes case 4. On it only the 56 Python patterns were repeated, and all passed, with case 6 now counted as a refusal.
+
+The seventh check had raised the audit's timeout from 420 to 900 s, and cut the 33-node run from 450 to 260 steps. With the original
+values (`--workload mpi_workload --seed 74 --nodes 33 --ranks-per-node 1 --steps 450 --failure-timeout 8s`) it passed in 212 s, so the timeout is 420 s
+again. That check had four overloaded cores, and this one had ten.
+
+## Promises
+
+"Held" means that no run above contradicted it. A source without a directory is a page of `docs/`.
+
+| Promise | Source | Evidence | Verdict |
+|---|---|---|---|
+| P1: saved means two nodes or the store, and one record | Design, `guarantees.md` | The holders' events at each append; every committed step in `status` and `metrics` is in the log; one node's loss loses none | Held |
+| P2: a restart uses the newest commit and mixes nothing | The same | The step and state digest of every restart; the log has no gap and no falling ballot | Held |
+| P3: bit-identical state and files | The same | Every report and file against the reference, and its files against `mpiexec` | Held |
+| P4: one notice loses at most `--max-loss` | The same | No repeated step, and the stalls above, against 30 s | Held |
+| P5: survivors keep running | The same | The ranks' connections before and after each isolated fault; no relaunch of a running Python job in a trace | Held |
+| P6: no node is special, and the same command resumes | The same | Exit code 0 after the loss of coordinators, of all nodes, and of all nodes with the store | Held |
+| Many notices at once, or one without a replacement, repeat no step | `guarantees.md` | Notices to a pair and to all nodes | Held on one machine. Elsewhere they overlapped other faults. |
+| A lost or corrupt piece revokes its commit, and the next is used | `guarantees.md` | The loss of a pair; a flipped bit | Held |
+| A silent or cut-off node is replaced, and a deposed coordinator changes nothing | Design, `guarantees.md` | Pauses and partitions, with P1 to P3 | Held. Which side leads was not checked. |
+| With a slow, absent or full store the job computes on, takeovers go on, and the error is shown | The same | The results; the messages of an earlier run, with a live takeover while the disk was full | Held |
+| What the store confirms is durable | `store.md` | Two power losses of the file server; no restart below a reported store step | Held for the file server |
+| Safety depends on no clock | Design | Skewed and stepped clocks | Violated (cases 1 and 3), fixed |
+| An exception, a deadlock, a repeated crash or hang, an unreceived message or a second thread stops the job with a diagnosis, with its newest commit in the store | `guarantees.md`, `communication.md` | Seven failing patterns, each resumed to the right result | Held. See case 8 for `--exec`. |
+| A reduction follows one pairwise tree; MPICH's does not depend on the layout | `communication.md`, `compiled.md` | Sums recomputed from the operands; equal bits in other layouts | Held |
+| MPI objects and cached communicators survive | `communication.md` | `mpi_workload`; three kinds of cache | Held |
+| A restore keeps types, order, layout, aliasing and generators | Interface, `state.md` | The digest covers all but aliasing, which shows in later steps | Held |
+| A shadow replays only ended steps that wrote no file, on another node | `architecture.md` | 268 replayed steps | Held |
+| Output rolls back and moves; `output/` has whole files of commits, and at the end exactly the ranks' files | `output.md` | Samples during the faults; the final files | Held |
+| Checkpoints wait for background writers | `output.md`, `compiled.md` | An executor and a child process that outlast their step | Held |
+| A search that misses another rank's file stops the job | `output.md` | A merge on rank 0 | Violated (case 4), fixed |
+| Each line is printed whole and once | Interface, `output.md` | Counted per launcher; as a set for agents | Violated (case 2), fixed |
+| `logs` shows each line once | `operations.md` | Against the reference and `--repeats` | Violated (case 1), fixed. See case 9. |
+| An edited, added or removed input stops the job until that is undone; files outside carry no state | `files.md` | Nine edits and two incorrect programs, in both modes. Removal was not tried. | Held |
+| Caches, temporary files, outside logs and equal copies of inputs work | `files.md` | 33 correct patterns in both modes; each machine's own copy of the inputs | Violated (cases 3 and 5), fixed |
+| `checkpoint` holds all earlier work; `drain`, `stop` and Ctrl-C repeat no step | `operations.md` | The reports around each call | Held |
+| `export` and `load_checkpoint` give one committed step's state | `operations.md` | Every rank's digest against the reference | Held |
+| `clean` keeps a running job and the output; counters never fall; `report` and `check` run | `operations.md` | Calls during and after each job | Held |
+| `--restart-from` equals an uninterrupted run | `operations.md` | Three patterns, continued in another layout | Held |
+| A node or resume with another program, layout or thread count is refused; a command needs the token | `guarantees.md`, `reference.md` | One try each against a running job; a resume with another `--nodes` | Held |
+| Exit codes: 0 only for a finished job, 1, 75 and 130 | Interface, `cluster.md` | Every launcher and agent | Held. Codes 2 and 3 were not provoked. |
+| The client and the markers lose no work on a notice | `compiled.md` | Both `waves` workloads | Held |
+| `verify`, `plan`, `--fresh`, run ids, notice sources, provisioning, preflight and memory checks, `--cpu-level`, `job.discard`, the refusals of unsupported state, calls and files, Veros, the stored format | Their pages | The test suite and the earlier checks cover them | Not checked: not part of these workloads |
+| The figures for speed and scale | `README.md`, `performance.md` | | Not checked: they have their own benchmarks |
+
+## Violations
+
+The random faults found no wrong state or output file. Cases 1 to 6 were found on earlier commits of the same day.
+
+| | Case | Effect | Cause | Now |
+|---|---|---|---|---|
+| 1 | A rank moves to a node whose clock is behind | `logs` omitted 3,388 of 21,448 stored lines | Lines are ordered by their writers' clocks, and the filter took any step 256 below its newest for printed. | Fixed in `fd63e1a` |
+| 2 | A rank crashes in the middle of a line | The fragment was printed, and the whole line never | The fragment took the line's index. | Fixed in `cf72171` |
+| 3 | An input's change time is ahead of its node's clock | Both Python jobs on separate machines failed at their start, with no fault: "a spare's set-up overwrote" the input | The file monitor compared change times with the clock. | Fixed in `534df1f` |
+| 4 | A step searches the output directory for other ranks' files, and its rank then moves or is resumed | A partial merge with exit code 0. Without faults the job stopped. | Only the last process's searches were stored. | Fixed in `572e9d3` |
+| 5 | A step writes a cache file once, and later steps read it | The job stopped, although the program is correct | Any file from a step counted as state. | Fixed in `83fd629` |
+| 6 | Set-up names a directory with `os.urandom` | `FileExistsError` at a resume. It worked before set-up's `os.urandom` was seeded. | Every process of a rank draws the same name. | Kept and documented; the audit now accepts the error |
+| 7 | Case 4's merge under `--exec` | Other files than under `mpiexec`, with exit code 0 | There is no check. `compiled.md` only says that a rank sees no other rank's files. | **Open.** `pattern_audit --mode client` exits with 1. |
+| 8 | A model under `--exec` fails at every checkpoint | Nine rollbacks to step 0 in 300 s, with no stop. Seen on `6a9ab9b`. | The limit of three counts failures without a further step, and the checkpoint's step varies. | **Open** |
+| 9 | A node loses power, or leaves while the store is down or full | 37 to 154 lines per job on separate machines are missing from `logs`. The agents printed them all. | Presumably the node's last batch was never written. `operations.md` states that only for a sudden loss. | **Open** |
+
+A thread without `daemon=True` that sleeps in a loop also stops the job, after 30 s and with its name. That is the documented rule, so
+the audit expects it. A thread that waits for an event passes.
+
+## Fault tests that changed since `239a782`
+
+| Change | Verdict |
+|---|---|
+| The harness runs `tideover check` in its own process | As strict: the same command and exit code, and it now requires a verdict. |
+| The suite presets the ranks' variables | As strict for faults. Only two test files still run the commands without them; a new test checks the variables and their effect. |
+| The demo runs once, from the wheel | As strict: all of the old assertions remain. The installation from Git no longer runs the demo, but must have every committed file. |
+| The loss before the first periodic checkpoint uses `--takeover copy` | The race was the test's, and the assertions are unchanged. It no longer covers a loss during the default rehearsal. |
+| The compiled squeeze reads P5 from its own run of `check` | As strict |
+| An edited program must fail with its message | Stricter |
+| The resume with a clock value now broadcasts it | A harder case, but the resume with a local value is no longer run. |
+| The unit test of an edit to a linked input is gone, with its check | An end-to-end test edits a linked input before a resume. None under `--exec` edits one while the model runs. |
+
+## The audit can fail
+
+| Defect put into a copy of an earlier commit of the same day | Reported as |
+|---|---|
+| A commit on one copy | P1: a bundle was on one node |
+| A rollback to the store's checkpoint instead of the newest | P1: one node's loss lost a committed step; P2: a restart below an unrevoked commit |
+| A restore omits the global generators | P3: reports differ |
+| A restore does not truncate output files (`--exec`) | P3: files differ; `output/` held a file of no committed step |
+| An agent exits on its notice | P4: a notice caused a rollback |
+| A relaunch in place of a takeover | P5: all ranks were relaunched |
+| No filter of repeated lines | Repeats in standard output and in `logs` |
+
+## Errors of the audit itself
+
+| False report | Cause | Change |
+|---|---|---|
+| A shadow ran ahead of its primary | A paused rank ended its step after the job had rolled back without it. | Such a step is left out. |
+| `checkpoint` returned too old a step | A process id was reused within a minute. | A process is identified by its connection. |
+| A shadow ran 5 to 8 ms ahead, on separate machines | The clocks are corrected from one-way samples. | There the comparison has the history check's tolerance of 50 ms, a third of a step. On one machine it has none. |
+| A notice replaced a surviving node's ranks | That node had a notice too. | Nodes that leave meanwhile are no survivors. |
+| A store commit without an upload | The uploader left while the store was slow, and its last events were never written. | The bundle counts as unverified. |
+
+## What the audit cannot see
+
+- The evidence for two copies (P1) is the agents' own event log. The audit sees only the consequence itself: the loss of one node
+  loses no committed step. A destroyed node's last events are missing, so a few bundles stay unverified.
+- Outside the isolated faults, a revocation is not checked for being necessary, and a notice not for being lossless.
+- A rank's state is at most 25 MB, and a job has at most 33 nodes. P4 is checked at `--max-loss 30s` with notices of 20 s.
+- Amazon S3, NFS, Lustre, mixed CPU types, Fortran, `--shared-directory`, zero-copy capture, Veros, notice sources and provisioning
+  are not part of these workloads. MinIO's data was not on the disk that loses unsynced writes; the file server's was.
+- It tests as a user does. Forged or malformed messages are not tried.
