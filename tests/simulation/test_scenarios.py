@@ -4,6 +4,7 @@ A race depends on timing, so each scenario runs with several seeds. `node-0` to 
 ranks at first, and `node-3` is the spare.
 """
 
+import itertools
 import pickle
 
 import pytest
@@ -338,3 +339,30 @@ def test_own_record_counts_as_durable_only_after_its_append_has_returned():
         returned.clear()
         run_scenario(Scenario(seed=seed, store_latency_seconds=0.6), observe)
     assert early_survey_count
+
+
+@pytest.mark.parametrize(
+    ("checkpoint_seconds", "expected_state"), [(1000, "failed"), (2, "finished")]
+)
+def test_crashes_at_varying_steps_stop_the_job_only_without_commits(
+    checkpoint_seconds, expected_state
+):
+    # Each attempt passes the step at which the one before failed.
+    crash_times = itertools.accumulate(range(4, 28, 4))
+    worlds = run_seeds(
+        *(Fault(time, "rank_crash") for time in crash_times),
+        step_count=250,
+        spare_count=0,
+        settings={
+            "checkpoint_interval_seconds": checkpoint_seconds,
+            "store_interval_seconds": 1000,
+            "max_loss_seconds": 2000,
+        },
+        seed_count=2,
+    )
+    for world in worlds:
+        outcome = next(record.outcome for record in world.store.records if record.outcome)
+        assert outcome.state == expected_state
+        assert ("6 attempts with no new checkpoint" in outcome.message) == (
+            expected_state == "failed"
+        )

@@ -12,6 +12,8 @@ from tideover.protocol.messages import LinkFailure, Progress
 from tideover.protocol.records import Outcome
 
 MAX_ATTEMPTS = 3
+# A program that fails whenever it saves passes the step of its last failure, but commits nothing.
+MAX_ATTEMPTS_WITHOUT_COMMIT = 6
 # Set-up and the code after job.run may take this many step timeouts.
 OUTSIDE_STEP_TIMEOUTS = 6
 # A link's failures count together if they are at most this many failure timeouts apart.
@@ -36,6 +38,7 @@ class Watchdog:
         self._takeovers = takeovers
         self._attempt_count = 0
         self._failed_step = 0
+        self._failure_counts: Counter[int] = Counter()  # By the committed step at the time.
         self._busy_since: dict[tuple[str, str, int], float] = {}
         self._stall: tuple[object, float] | None = None
         self._broken_links: dict[LinkFailure, float] = {}
@@ -197,7 +200,10 @@ class Watchdog:
         )
 
     def _retry(self, message: str, lost_groups: tuple[int, ...]) -> None:
-        """Roll back, unless the job has failed too often without passing the failing step."""
+        """Roll back, unless the job has failed too often at one step or since one commit."""
+        commit = self._context.log.tail.newest_commit
+        committed_step = commit.step if commit else 0
+        self._failure_counts[committed_step] += 1
         previous_step = self._failed_step if self._attempt_count else 0
         self._failed_step = max(self._map.get_job_step(), previous_step)
         self._attempt_count += 1
@@ -205,6 +211,9 @@ class Watchdog:
             self._context.end_job(
                 Outcome("failed", f"giving up after {MAX_ATTEMPTS} attempts: {message}")
             )
+        elif (count := self._failure_counts[committed_step]) >= MAX_ATTEMPTS_WITHOUT_COMMIT:
+            reason = f"giving up after {count} attempts with no new checkpoint: {message}"
+            self._context.end_job(Outcome("failed", reason))
         else:
             self._context.report_problem(message)
             self._recovery.start(message, lost_groups)
