@@ -36,6 +36,9 @@ class Context(NamedTuple):
     data_directory: Path
     output_directory: Path
     state: dict[str, Any]
+    # Under --exec: calls within each checkpoint, and the steps that offer no checkpoint.
+    save_hooks: list[Callable[[], None]]
+    skipped_steps: set[int]
 
 
 StepFunction = Callable[[int], object]

@@ -28,6 +28,7 @@ from benchmarks.promise_audit import file_patterns, pattern_program
 from benchmarks.promise_audit.checks import read_output
 from benchmarks.promise_audit.history import read_log
 from benchmarks.promise_audit.recording import COMMAND, DUMMY_TOKEN
+from benchmarks.promise_audit.runtime_patterns import CRASH_DIRECTORY_NAME
 from tideover.rank.compiled.environment import LOOPBACK_VARIABLES
 
 TIMEOUT_SECONDS = 300
@@ -65,6 +66,9 @@ DIAGNOSES = {
     "fail_with_sleeping_thread": "sleeper",
     "fail_with_second_thread": "thread",
 }
+# Under --exec. They run without `TRACE`, since a new coordinator counts the crashes from zero.
+CHECKPOINT_FAILURES = ["fail_in_every_checkpoint", "fail_in_later_checkpoints"]
+MAX_CRASH_COUNT = 6
 # These also continue in a new job with --restart-from, and with another layout.
 EXTENDED_PATTERNS = ["read_forcing_in_steps", "rotate_output", "cache_communicators"]
 ENVIRONMENT = os.environ | {
@@ -136,7 +140,9 @@ class PatternJob:
         (self._directory / "trace.json").write_text(json.dumps(TRACE))
         command = ["timeout", "--foreground", "--signal=KILL", str(TIMEOUT_SECONDS), *COMMAND]
         command += ["run", "--job=audit", "--checkpoint-interval=1s", *options]
-        command += ["--faults=trace.json"] if is_first else []
+        command += (
+            ["--faults=trace.json"] if is_first and self._pattern not in CHECKPOINT_FAILURES else []
+        )
         command += ["--exec", sys.executable] if self._mode == "client" else []
         variables = {"AUDIT_STEP_SECONDS": "0.035", "AUDIT_IS_FIRST_RUN": "1" if is_first else ""}
         with (
@@ -189,6 +195,12 @@ class PatternJob:
             newest_commit = read_log(job_directory)[-1]["commits"][0]
             if DIAGNOSES[pattern] not in self.read_errors() or newest_commit["level"] != "store":
                 raise ExitCodeError(1, f"{newest_commit['level']}: {self.read_errors()[-600:]}")
+        elif variant == "crashing":
+            exit_code = self.run_job(is_first=True)
+            crash_count = len(os.listdir(self._data_directory / CRASH_DIRECTORY_NAME))
+            message = self.read_errors()[-600:]
+            if exit_code != 1 or crash_count > MAX_CRASH_COUNT or "giving up" not in message:
+                raise ExitCodeError(exit_code, f"{crash_count} crashes: {message}")
         else:
             self.stop_job()
         if variant == "edited":
@@ -231,11 +243,13 @@ def main() -> bool:
     root = Path(tempfile.mkdtemp(prefix=f"pattern-audit-{arguments.mode}-"))
     print(f"The records are in {root}", flush=True)
     variants = {
-        "plain": [name for name in pattern_program.PATTERNS if name not in DIAGNOSES],
+        "plain": [name for name in pattern_program.PATTERNS if not name.startswith("fail_")],
         "edited": list(EDITED_INPUTS),
     }
     if arguments.mode == "python":
         variants |= {"failing": list(DIAGNOSES), "extended": EXTENDED_PATTERNS}
+    else:
+        variants["crashing"] = CHECKPOINT_FAILURES
     # The NetCDF library is not thread-safe, so the jobs are audited in processes.
     with ProcessPoolExecutor(arguments.jobs) as executor:
         futures = [

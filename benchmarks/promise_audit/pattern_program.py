@@ -31,7 +31,7 @@ def main() -> None:
     name, mode, data_directory = sys.argv[1:]
     state: dict[str, Any] = {"digest": 0, "step": 0}
     output_directory = tideover.init().output_directory if mode == "python" else Path()
-    context = Context(MPI.COMM_WORLD, Path(data_directory), output_directory, state)
+    context = Context(MPI.COMM_WORLD, Path(data_directory), output_directory, state, [], set())
     run_step = functools.partial(advance, context, PATTERNS[name](context))
     if mode == "python":
         tideover.init().run(lambda _, step: run_step(step), state, STEP_COUNT)
@@ -41,8 +41,12 @@ def main() -> None:
         while state["step"] < STEP_COUNT:
             run_step(state["step"])
             state["step"] += 1
+            if state["step"] in context.skipped_steps:
+                continue
             if directory := client.begin_checkpoint(state["step"], state["step"] == STEP_COUNT):
                 Path(directory, "state").write_text(json.dumps(state))
+                for hook in context.save_hooks:
+                    hook()
                 client.end_checkpoint()
     (output_directory / f"digest_{context.comm.rank}.txt").write_text(str(state["digest"]))
 

@@ -17,6 +17,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from benchmarks.promise_audit.file_patterns import (
+    STEP_COUNT,
     STOP_STEP,
     Context,
     StepFunction,
@@ -25,6 +26,7 @@ from benchmarks.promise_audit.file_patterns import (
 )
 
 FAILING_STEP = 150
+CRASH_DIRECTORY_NAME = "crashes"
 
 
 @register_pattern
@@ -185,6 +187,37 @@ def crash_within_line(context: Context) -> StepFunction:
                     os.kill(os.getpid(), signal.SIGKILL)
 
     return print_progress
+
+
+def crash_in_checkpoints(context: Context, first_step: int) -> StepFunction:
+    """In the job's first run, rank 1 crashes in every checkpoint from `first_step` on.
+
+    Each launch offers its next checkpoint later, so it passes the step of the last crash.
+    """
+    if not os.getenv("AUDIT_IS_FIRST_RUN"):
+        return lambda _: None
+    directory = context.data_directory / CRASH_DIRECTORY_NAME
+    directory.mkdir(exist_ok=True)
+    crash_count = len(os.listdir(directory))
+
+    def crash() -> None:
+        if context.comm.rank == 1 and context.state["step"] >= first_step:
+            (directory / str(crash_count)).mkdir()
+            os.kill(os.getpid(), signal.SIGSEGV)
+
+    context.save_hooks.append(crash)
+    context.skipped_steps.update(range(first_step, min(first_step + 20 * crash_count, STEP_COUNT)))
+    return lambda _: None
+
+
+@register_pattern
+def fail_in_every_checkpoint(context: Context) -> StepFunction:
+    return crash_in_checkpoints(context, 0)
+
+
+@register_pattern
+def fail_in_later_checkpoints(context: Context) -> StepFunction:
+    return crash_in_checkpoints(context, 100)
 
 
 def register_failure(function: Callable[[Context], object]) -> object:
