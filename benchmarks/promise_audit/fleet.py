@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.promise_audit import checks
+from benchmarks.promise_audit import checks, missing_lines
 from benchmarks.promise_audit.cases import WORKLOADS, create_case, load_case
 from benchmarks.promise_audit.operations import Operator
 from benchmarks.promise_audit.recording import Item, Recording
@@ -109,13 +109,16 @@ class FleetRecording(Recording):
         for item in (*self.records, *self.messages):
             item["time"] = self.correct_time(item["host"], item["time"])
         self.faults += self._list_notices()
-        lines = [json.dumps(item) + "\n" for item in self.messages if item["kind"] != "stdout"]
+        lines = [json.dumps(item) + "\n" for item in self.messages]
         (self.directory / "messages.jsonl").write_text("".join(lines))
         store = open_store(self.store_location, self.job_name, self.environment["TIDEOVER_TOKEN"])
         for prefix in ("log", "events", "output"):
             for key in store.list_keys(prefix):
                 (self.job_directory / key).parent.mkdir(parents=True, exist_ok=True)
                 (self.job_directory / key).write_bytes(store.get(key) or b"")
+
+    def check_missing_lines(self, lines: set[str], notes: list[str]) -> Iterator[str]:
+        return missing_lines.check_missing_lines(self.messages, lines, notes)
 
     def read_streams(self) -> list[list[str]]:
         """Agents repeat the lines of recomputed steps, so only the set of lines is compared."""
@@ -128,11 +131,17 @@ def record_job(arguments: argparse.Namespace) -> bool:
     host, _, port = arguments.listen.rpartition(":")
     directory = arguments.directory
     recording = FleetRecording(directory / "job", arguments.store, arguments.job, (host, int(port)))
+    probe_job_name = arguments.job + missing_lines.PROBE_JOB_SUFFIX
+    probe_store = open_store(
+        arguments.store, probe_job_name, recording.environment["TIDEOVER_TOKEN"], create=True
+    )
     with ThreadPoolExecutor() as executor:
+        probes = executor.submit(missing_lines.write_probes, probe_store, recording.is_finished)
         operator = executor.submit(Operator(recording, case).run)
         future = executor.submit(record_reference, directory / "reference", case, rank_count)
         recording.finish()
     operator.result()
+    probes.result()
     if (reference := future.result()).exit_code != 0:
         return print_result("reference", ["the uninterrupted run failed"], [])
     violations, notes = audit_job(recording, reference, case, rank_count, recording.correct_time)

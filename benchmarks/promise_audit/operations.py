@@ -172,16 +172,17 @@ def check_finished_job(
     recording: Recording, reference: Recording, notes: list[str]
 ) -> Iterator[str]:
     """`logs` has each line once, and `report` and `clean` work. The latter keeps the output."""
-    lines, missing_count = read_logs(recording), 0
+    lines = read_logs(recording)
+    missing_lines: set[str] = set()
     stored_lines = read_logs(recording, "--repeats")
     for rank, expected_lines in read_logs(reference).items():
         if extra_lines := Counter(lines[rank]) - Counter(expected_lines):
             yield f"logs: rank {rank} has repeated or unexpected lines: {list(extra_lines)[:2]}"
         if hidden_lines := set(stored_lines[rank]) - set(lines[rank]):
             yield f"logs: {len(hidden_lines)} lines of rank {rank} appear only with --repeats"
-        missing_count += len(set(expected_lines) - set(stored_lines[rank]))
-    # A writer that is killed may lose the lines that it has not yet written.
-    notes.append(f"{missing_count} lines missing from the logs")
+        missing_lines |= set(expected_lines) - set(stored_lines[rank])
+    notes.append(f"{len(missing_lines)} lines missing from the logs")
+    yield from recording.check_missing_lines(missing_lines, notes)
     token = recording.environment["TIDEOVER_TOKEN"]
     store = open_store(recording.store_location, recording.job_name, token)
     for arguments in (["report", f"--output={recording.directory / 'report.html'}"], ["clean"]):

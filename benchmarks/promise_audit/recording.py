@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -106,6 +106,10 @@ class Recording(ABC):
     @abstractmethod
     def read_streams(self) -> list[list[str]]:
         """Return the lines of standard output, in lists that must each be free of repeats."""
+
+    def check_missing_lines(self, lines: set[str], notes: list[str]) -> Iterator[str]:
+        """Yield a violation for those of `lines`, which `logs` lacks, that no fault explains."""
+        yield from (f"logs: {line!r} is missing" for line in sorted(lines))
 
     def add_record(self, record: Item) -> None:
         self.records.append(record)

@@ -1,7 +1,7 @@
 """Run one machine's agent until the job has finished, and report to `promise_audit.fleet`.
 
 python -m benchmarks.promise_audit.supervisor --case DIRECTORY --recorder HOST:PORT --name NAME
-    [OPTIONS OF TIDEOVER AGENT]...
+    --store LOCATION --job NAME [OPTIONS OF TIDEOVER AGENT]...
 
 SIGTERM is a notice that no other fault overlaps, and SIGUSR1 one whose cost is not checked. The
 agent is killed at the deadline, and a new one starts a few seconds after any exit.
@@ -9,6 +9,7 @@ agent is killed at the deadline, and a new one starts a few seconds after any ex
 
 import argparse
 import json
+import os
 import secrets
 import signal
 import socket
@@ -19,7 +20,9 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from benchmarks.promise_audit.cases import load_case
-from benchmarks.promise_audit.recording import COMMAND, create_environment
+from benchmarks.promise_audit.missing_lines import PROBE_JOB_SUFFIX, read_probes
+from benchmarks.promise_audit.recording import COMMAND, DUMMY_TOKEN, create_environment
+from tideover.store.location import open_store
 
 CLOCK_PERIOD_SECONDS = 0.5
 RESTART_DELAY_SECONDS = 5
@@ -31,6 +34,7 @@ class Supervisor:
     def __init__(self, arguments: argparse.Namespace, agent_options: list[str]) -> None:
         self._arguments = arguments
         self._command = [*COMMAND, "agent", *agent_options, f"--node-id={arguments.name}"]
+        self._command += [f"--store={arguments.store}", f"--job={arguments.job}"]
         self._command += [f"--notice={arguments.notice_seconds}s"]
         self._command += load_case(arguments.case).get_arguments()
         host, _, port = arguments.recorder.rpartition(":")
@@ -49,6 +53,11 @@ class Supervisor:
         while True:
             self.send_record("clock", monotonic_time=time.monotonic())
             time.sleep(CLOCK_PERIOD_SECONDS)
+
+    def send_probes(self) -> None:
+        token = os.getenv("TIDEOVER_TOKEN", DUMMY_TOKEN)
+        store = open_store(self._arguments.store, self._arguments.job + PROBE_JOB_SUFFIX, token)
+        read_probes(store, lambda: self.send_record("probe"))
 
     def forward_lines(self, kind: str, lines: Iterable[str]) -> None:
         for line in lines:
@@ -92,7 +101,8 @@ class Supervisor:
     def run(self) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGUSR1):
             signal.signal(signal_number, lambda number, _: self._notice_signals.append(number))
-        threading.Thread(target=self.send_clock_samples, daemon=True).start()
+        for target in (self.send_clock_samples, self.send_probes):
+            threading.Thread(target=target, daemon=True).start()
         while self.run_agent() != 0:
             time.sleep(RESTART_DELAY_SECONDS)
 
@@ -100,7 +110,8 @@ class Supervisor:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--case", type=Path, required=True)
-    parser.add_argument("--recorder", required=True)
+    for name in ("--recorder", "--store", "--job"):
+        parser.add_argument(name, required=True)
     parser.add_argument("--name", required=True, help="this machine's name in the reports")
     parser.add_argument("--step-seconds", type=float, default=0.1)
     parser.add_argument("--notice-seconds", type=float, default=20)
