@@ -316,6 +316,31 @@ def merge_output_of_other_ranks(context: Context) -> StepFunction:
     return merge_parts
 
 
+def concatenate_in_shell(context: Context, pattern: str, ranks: list[int]) -> StepFunction:
+    """Every rank writes a file. Later, each of `ranks` reads the files that match `pattern`."""
+    directory, rank = context.output_directory, context.comm.rank
+
+    def concatenate_parts(step: int) -> object:
+        if step == 30:
+            (directory / f"part_{rank}_{step}").write_text(str(rank))
+        if step == 40 and rank in ranks:
+            return subprocess.check_output(f"cat {pattern}", shell=True, cwd=directory)
+        return None
+
+    return concatenate_parts
+
+
+@register_pattern
+def merge_output_in_shell(context: Context) -> StepFunction:
+    """Breaks the contract: a rank sees only its own files."""
+    return concatenate_in_shell(context, "part_*", [0])
+
+
+@register_pattern
+def merge_own_output_in_shell(context: Context) -> StepFunction:
+    return concatenate_in_shell(context, f"part_{context.comm.rank}_*", [0, 1])
+
+
 @register_pattern
 def keep_state_in_scratch_file(context: Context) -> StepFunction:
     """Breaks the contract: the file carries a value from step to step."""

@@ -53,6 +53,7 @@ EDITED_INPUTS = {
 INCORRECT_PATTERNS = [
     "keep_state_in_scratch_file",
     "keep_state_in_temporary_file",
+    "merge_output_in_shell",
     "merge_output_of_other_ranks",
     "name_directory_with_urandom",
 ]
