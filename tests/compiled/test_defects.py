@@ -2,6 +2,7 @@
 
 import os
 import queue
+import re
 import sys
 from unittest.mock import Mock
 
@@ -52,6 +53,25 @@ def test_wrapper_that_deletes_earlier_output_is_refused(job):
 
     assert launcher.wait() == 1
     assert "the restart deleted the output file 'record." in launcher.stderr
+
+
+@pytest.mark.parametrize(
+    "defects",
+    [("merge_glob", "crash"), ("merge_shell", "marker"), ("merge_shell", "crash")],
+    ids="-".join,
+)
+def test_merge_that_misses_the_files_of_another_rank_is_refused(job, defects):
+    launcher = start_model(job, *defects)
+
+    assert launcher.wait() == 1
+    assert re.search(r"rank 0 searched .* did not find '(\./)?record.\d.1'", launcher.stderr)
+
+
+def test_searches_for_own_files_are_accepted(job):
+    start_model(job, "own_searches", "crash", prologue='[ "$PMI_RANK" = 0 ] && ls > /dev/null')
+
+    job.finish()
+    assert read_files(job.output_path)["summary.1"] == b"complete"
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ def test_exit_is_reported_once_so_that_it_cannot_starve_the_agent(tmp_path):
         specification = Mock(rank=0, rank_count=1, group_size=1)
         link = Mock(selector=selector, world_id="world")
         model = ClientModel(
-            Launch(specification, link, ["true"], tmp_path, dict(os.environ), Mock()), None
+            Launch(specification, link, ["true"], tmp_path, dict(os.environ), Mock()), None, Mock()
         )
         while not model.has_ended:
             selector.select()[0][0].data()

@@ -8,16 +8,21 @@ import os
 import signal
 import sys
 from pathlib import Path
+from typing import Any
 
 from tideover.output.background_writers import wait_for_background_writers
 from tideover.output.open_files import OpenFileTracker
+from tideover.output.search_patterns import SEARCH_EVENTS, extract_pattern
 
 DESCRIPTOR_VARIABLE = "TIDEOVER_CLIENT_DESCRIPTOR"
 MAX_MESSAGE_BYTES = 4096
+SEARCH_PREFIX = b"search "
 
 
 def get_restart_directory() -> Path | None:
     """Return the directory with this rank's restart files, or None to start as usual."""
+    if DESCRIPTOR_VARIABLE in os.environ:
+        _report_searches(int(os.environ[DESCRIPTOR_VARIABLE]))
     return _call_driver("restart")
 
 
@@ -49,6 +54,23 @@ def _call_driver(request: str) -> Path | None:
     if not (reply := os.read(descriptor, MAX_MESSAGE_BYTES)):
         raise ConnectionError("tideover: the connection to the rank's driver is closed")
     return Path(os.fsdecode(reply)) if reply.startswith(b"/") else None
+
+
+def _report_searches(descriptor: int) -> None:
+    """Send the pattern of each later search. It has no reply, so any thread may search."""
+    pid = os.getpid()
+
+    def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in SEARCH_EVENTS or os.getpid() != pid:
+            return
+        # An import lists the working directory if that is in sys.path.
+        caller = sys._getframe().f_back
+        if caller and "importlib" in caller.f_code.co_filename:
+            return
+        if pattern := extract_pattern(event, arguments):
+            os.write(descriptor, (SEARCH_PREFIX + os.fsencode(pattern))[:MAX_MESSAGE_BYTES])
+
+    sys.addaudithook(handle_event)
 
 
 def _allow_termination() -> None:

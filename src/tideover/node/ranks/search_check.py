@@ -15,9 +15,11 @@ import msgspec
 
 from tideover.node.context import NodeContext
 from tideover.node.tasks import run_in_thread
+from tideover.output.search_patterns import INFERRED_PREFIX
 from tideover.rank.output_searches import MAX_PATTERN_COUNT
 
 READER_THREAD_COUNT = 16
+_PYTHON_DIRECTORY_NAME = "job.output_directory"
 
 # The ranks that used each pattern, which is relative to the output directory.
 Searches = dict[bytes, set[int]]
@@ -48,8 +50,10 @@ class SearchCheck:
         """Call when all instances have exited. `directories` has each own rank's directory."""
         if not self._context.settings.is_divergence_fatal:
             return None
+        is_compiled = self._context.settings.program.model is not None
+        directory_name = "its working directory" if is_compiled else _PYTHON_DIRECTORY_NAME
         searches = await self._context.call_store(self._read_searches)
-        return await run_in_thread(find_missed_file, searches, directories)
+        return await run_in_thread(find_missed_file, searches, directories, directory_name)
 
     def _read_searches(self) -> Searches:
         store = self._context.store
@@ -61,11 +65,16 @@ class SearchCheck:
         return searches
 
 
-def find_missed_file(searches: Searches, directories: Mapping[int, Path]) -> str | None:
+def find_missed_file(
+    searches: Searches,
+    directories: Mapping[int, Path],
+    directory_name: str = _PYTHON_DIRECTORY_NAME,
+) -> str | None:
     """Return an error message if a rank's search matches a file in another rank's directory."""
     for encoded_pattern, ranks in itertools.islice(searches.items(), MAX_PATTERN_COUNT):
         pattern = os.fsdecode(encoded_pattern)
-        if len(ranks) > 1 and os.path.basename(pattern) == "*":
+        is_listing = os.path.basename(pattern) == "*" or pattern.startswith(INFERRED_PREFIX)
+        if len(ranks) > 1 and is_listing:
             continue  # Ranks that all list a directory select their own files from it.
         for rank, directory in directories.items():
             if (searcher := min(ranks - {rank}, default=None)) is None:
@@ -73,7 +82,7 @@ def find_missed_file(searches: Searches, directories: Mapping[int, Path]) -> str
             for name in glob.iglob(pattern, root_dir=directory, recursive=True):
                 if (directory / name).is_file():
                     return (
-                        f"rank {searcher} searched job.output_directory for {pattern!r} and did "
+                        f"rank {searcher} searched {directory_name} for {pattern!r} and did "
                         f"not find {name!r} of rank {rank}, since a rank sees only its own files. "
                         "Gather the data with messages, merge the files after the job, or put the "
                         "rank into the pattern. If that is harmless, resume with "

@@ -5,14 +5,17 @@
 | `step N IS_LAST` | The directory in which to write, or `-` |
 | `end` | An open file to flush, or `-` |
 | `flushed`, or `end` if the client has no stream for that file | The next open file, or `-` |
+| `search PATTERN`, from the Python client | None |
 """
 
+import contextlib
 import os
 import selectors
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
-from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES
+from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES, SEARCH_PREFIX
 from tideover.errors import ProgramError
 from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
 from tideover.rank.compiled.stdio_buffers import find_unflushed_file
@@ -21,10 +24,13 @@ from tideover.rank.compiled.stdio_buffers import find_unflushed_file
 class ClientModel(ModelProcess):
     """`restart_directory` is None if the model starts from the beginning."""
 
-    def __init__(self, launch: Launch, restart_directory: Path | None) -> None:
+    def __init__(
+        self, launch: Launch, restart_directory: Path | None, handle_search: Callable[[Path], None]
+    ) -> None:
         super().__init__(launch)
         link = launch.link
         self._restart_directory = restart_directory
+        self._handle_search = handle_search
         self._has_asked_for_restart = self._is_writing = False
         self._write_request: bytes | None = None
         self._flushed_paths: set[Path] = set()
@@ -60,6 +66,18 @@ class ClientModel(ModelProcess):
         self.boundary = None
         self._reply(None)
 
+    def wait_for_boundary(self) -> Boundary | None:
+        if (boundary := super().wait_for_boundary()) is None:
+            with contextlib.suppress(BlockingIOError):  # The exit can overtake the last searches.
+                while packet := self._connection.recv(MAX_MESSAGE_BYTES, socket.MSG_DONTWAIT):
+                    self._accept_search(packet)
+        return boundary
+
+    def _accept_search(self, packet: bytes) -> bool:
+        if is_search := packet.startswith(SEARCH_PREFIX):
+            self._handle_search(Path(os.fsdecode(packet.removeprefix(SEARCH_PREFIX))))
+        return is_search
+
     def _reply_and_wait(self, path: Path) -> bytes:
         self._write_request = None
         self._reply(path)
@@ -69,7 +87,9 @@ class ClientModel(ModelProcess):
         return self._write_request
 
     def _read_request(self) -> None:
-        match self._connection.recv(MAX_MESSAGE_BYTES).split():
+        if self._accept_search(packet := self._connection.recv(MAX_MESSAGE_BYTES)):
+            return
+        match packet.split():
             case [b"step", step, is_last] if self.boundary is None:
                 if not self._has_asked_for_restart:
                     raise ProgramError(

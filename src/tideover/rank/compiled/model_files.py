@@ -102,13 +102,14 @@ class ModelFiles:
         self.record_history(model, step)
 
     def create_sections(
-        self, step: int, *, is_beginning: bool, is_final: bool
+        self, step: int, *, is_beginning: bool, is_final: bool, startup_searches: tuple[bytes, ...]
     ) -> tuple[OutputSnapshot, RestartSection]:
         """Return the output section and the state section of a piece."""
         root = self.restart_directory
         run_files, output = self.run_directory.snapshot(step, is_beginning)
         files = (*describe_files("restart", root, list_tree(root)), *run_files)
-        index = RestartIndex(is_beginning, is_final, files, tuple(self._history.tails.values()))
+        tails = tuple(self._history.tails.values())
+        index = RestartIndex(is_beginning, is_final, files, tails, startup_searches)
         return output, RestartSection(index, self._get_roots())
 
     def restore_output(self, piece: PieceReader) -> None:

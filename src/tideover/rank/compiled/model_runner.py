@@ -11,6 +11,7 @@ from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.marker_model import MarkerModel
 from tideover.rank.compiled.model_files import ModelFiles
 from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
+from tideover.rank.compiled.model_searches import ModelSearches
 from tideover.rank.compiled.run_directory import report_read
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.start_hints import StartHints
@@ -63,10 +64,15 @@ class ModelRunner:
         # Started first: under the watch, its system calls would fail once the node is killed.
         self._removal_guard = RemovalGuard()
         self._watch = watch
+        has_other_directories = specification.rank_count > 1 and not settings.shared_directory
+        self._searches = ModelSearches(
+            link, watch, self._files.run_directory, is_enabled=has_other_directories
+        )
         watch.start(
             b"",
             may_filter=specification.is_divergence_fatal,
             run_directories=self._files.list_directories(),
+            tracks_listings=has_other_directories,
         )
         watch.end_step(0)  # A model has no set-up that a second process repeats beside it.
 
@@ -87,6 +93,7 @@ class ModelRunner:
         self._check_step(boundary, is_first)
         if is_first:
             self._watch.end_launch()
+            self._searches.end_startup()
             self._hints.reach_first_boundary()
             self._files.check_restart(model)
         if self._settings.restart_marker:
@@ -123,6 +130,7 @@ class ModelRunner:
         self._watch.raise_violation()
         if is_launched:
             self._files.check_restart(None)
+        self._searches.report_pending(self.step, includes_startup=is_launched)
         self._files.finish(self.step)
 
     def write_restart(self) -> None:
@@ -134,8 +142,12 @@ class ModelRunner:
         """Describe the files and the unfinished line."""
         specification = self._specification
         output, state = self._files.create_sections(
-            self.step, is_beginning=self.is_beginning, is_final=self.is_final
+            self.step,
+            is_beginning=self.is_beginning,
+            is_final=self.is_final,
+            startup_searches=self._searches.startup_patterns,
         )
+        self._searches.report_pending(self.step)
         return PieceWriter(
             PieceLabel(specification.job_id, checkpoint_id, specification.rank),
             self.step,
@@ -143,6 +155,7 @@ class ModelRunner:
             state,
             self._marker.partial_line,
             files=self._watch.save(),
+            searches=tuple(self._searches.patterns),
         )
 
     def discard(self) -> None:
@@ -163,6 +176,10 @@ class ModelRunner:
         self._words[STEP] = self.step = piece.header.step
         self._watch.restore(piece.header.files, self.step + 1)
         self._marker.restore_partial_line(piece.header.partial_line)
+        self._searches.discard_pending()
+        self._searches.startup_patterns = index.startup_searches
+        for pattern in piece.header.searches:
+            self._searches.add_pattern(pattern)
 
     def describe_error(self, text: str) -> str:
         """Prefix `text` with the rank and its step."""
@@ -242,6 +259,7 @@ class ModelRunner:
         step = None if self.is_beginning else self.step
         report_read(self._command[0])
         directory = self._files.run_directory.prepare_launch(step, self._environment)
+        self._searches.discard_pending()
         self._watch.begin_launch()
         launch = Launch(
             self._specification,
@@ -258,7 +276,9 @@ class ModelRunner:
             self._model = MarkerModel(launch, self._settings)
         else:
             self._model = ClientModel(
-                launch, None if step is None else self._files.restart_directory
+                launch,
+                None if step is None else self._files.restart_directory,
+                self._searches.add_client_pattern,
             )
         if self._model.wait_for_mpi_init():
             self._files.record_deletions()

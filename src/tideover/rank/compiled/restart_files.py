@@ -37,12 +37,16 @@ class RestartFile(msgspec.Struct, frozen=True, array_like=True):
 
 
 class RestartIndex(msgspec.Struct, frozen=True):
-    """`is_beginning`: the model starts without restart files. `is_final`: no step follows."""
+    """`is_beginning`: the model starts without restart files. `is_final`: no step follows.
+
+    `startup_searches` is `ModelSearches.startup_patterns`.
+    """
 
     is_beginning: bool
     is_final: bool
     files: tuple[RestartFile, ...] = ()
     tails: tuple[FileTail, ...] = ()
+    startup_searches: tuple[bytes, ...] = ()
 
 
 def describe_files(

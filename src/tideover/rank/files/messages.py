@@ -18,6 +18,7 @@ class Register(msgspec.Struct, frozen=True):
         address: Of any string in the rank, to test whether the monitor may read its memory.
         run_directories: Those of a compiled model; see `FileScope.exclude`.
         original_record: A `FileRecord` from the bootstrap log, if the rank replays one.
+        listed_directory: The directory for a `ListingTracker`, if the rank needs one.
     """
 
     rank: int
@@ -28,17 +29,20 @@ class Register(msgspec.Struct, frozen=True):
     run_directories: list[bytes]
     original_record: bytes
     is_strict: bool
+    listed_directory: bytes | None = None
 
 
 class Command(msgspec.Struct, frozen=True):
-    """Calls the `FileLedger` method `name`, except for the first two.
+    """Calls the `FileLedger` method `name`, except for the first three.
 
     "listen" has the filter's listener as a descriptor, and "get_violation" only asks for a reply.
+    "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`.
     """
 
     name: Literal[
         "listen",
         "get_violation",
+        "take_searches",
         "observe",
         "end_step",
         "check_open_files",

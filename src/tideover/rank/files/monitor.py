@@ -26,6 +26,7 @@ from tideover.rank.files import messages
 from tideover.rank.files.fingerprints import Fingerprints
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.ledger import FileLedger
+from tideover.rank.files.listings import ListingTracker
 from tideover.rank.files.record import FileRecord
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import (
@@ -123,6 +124,8 @@ class _Session:
             WrittenFiles(scope, self._original.writes if self._original else None),
             is_strict=registration.is_strict,
         )
+        directory = registration.listed_directory
+        self._listings = ListingTracker(directory) if directory else None
         self._error: ProgramError | None = None
         self.listener = -1
         self._descriptor_count = 1
@@ -142,13 +145,19 @@ class _Session:
             self._tasks.put(None)
 
     def submit_request(self, request: FileRequest) -> None:
-        if self._ledger.can_skip(request):
+        if self._listings:
+            self._listings.observe(request, self._words[messages.STEP])
+        if request.flags & os.O_DIRECTORY or self._ledger.can_skip(request):
             answer_request(self.listener, request, is_allowed=True)
         else:
             self._tasks.put(partial(self._answer_request, request, self._words[messages.STEP]))
 
     def submit_command(self, command: messages.Command) -> None:
-        self._tasks.put(partial(self._answer_command, command))
+        if command.name == "take_searches" and self._listings:  # Only this thread uses the tracker.
+            patterns = msgspec.msgpack.encode(self._listings.take_patterns())
+            self._tasks.put(partial(self._send, messages.Reply(record=patterns)))
+        else:
+            self._tasks.put(partial(self._answer_command, command))
 
     def _run_tasks(self) -> None:
         for task in iter(self._tasks.get, None):

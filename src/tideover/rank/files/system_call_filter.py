@@ -100,7 +100,7 @@ class FileRequest(NamedTuple):
     request_id: int = 0
 
 
-def install_filter(*, includes_reads: bool) -> int:
+def install_filter(*, includes_reads: bool, includes_listings: bool = False) -> int:
     """Filter this thread and its future threads and children. Return the listener's descriptor.
 
     Raises:
@@ -110,7 +110,7 @@ def install_filter(*, includes_reads: bool) -> int:
     version = list(map(int, re.findall(r"\d+", release)[:2]))
     if _MACHINE not in _ARCHITECTURES or version < _MIN_KERNEL_VERSION:
         raise OSError(errno.ENOSYS, f"this is Linux {release} on {_MACHINE}")
-    instructions = _compile_filter(includes_reads)
+    instructions = _compile_filter(includes_reads, includes_listings)
     code = ctypes.create_string_buffer(b"".join(_INSTRUCTION.pack(*i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
@@ -181,8 +181,11 @@ def _read_path(
     return os.path.join(os.readlink(b"/proc/%d/%s" % (thread_id, link)), path)
 
 
-def _compile_filter(includes_reads: bool) -> list[tuple[int, int, int, int]]:
+def _compile_filter(
+    includes_reads: bool, includes_listings: bool
+) -> list[tuple[int, int, int, int]]:
     allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
+    exempt_flags = os.O_PATH if includes_listings else os.O_DIRECTORY | os.O_PATH
     instructions = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
         (_JUMP_IF_EQUAL, 1, 0, _ARCHITECTURES[_MACHINE][1]),
@@ -196,7 +199,7 @@ def _compile_filter(includes_reads: bool) -> list[tuple[int, int, int, int]]:
         if call.flags_index is not None:
             branch = [(_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * call.flags_index)]
             if includes_reads:
-                branch += [(_JUMP_IF_ANY_BIT, 0, 1, os.O_DIRECTORY | os.O_PATH), allow, notify]
+                branch += [(_JUMP_IF_ANY_BIT, 0, 1, exempt_flags), allow, notify]
             else:
                 branch += [(_JUMP_IF_ANY_BIT, 0, 1, WRITE_FLAGS), notify, allow]
             if includes_reads and call.paths[0][1] is not None:

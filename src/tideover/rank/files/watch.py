@@ -45,7 +45,12 @@ class FileWatch:
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
     def start(
-        self, original_record: bytes, *, may_filter: bool, run_directories: Sequence[str] = ()
+        self,
+        original_record: bytes,
+        *,
+        may_filter: bool,
+        run_directories: Sequence[str] = (),
+        tracks_listings: bool = False,
     ) -> None:
         """Call before the program starts a thread.
 
@@ -53,6 +58,7 @@ class FileWatch:
             original_record: What `finish_setup` returned in the original, if this is a replay.
             may_filter: False if this process has a seccomp listener, since it can have only one.
             run_directories: Where a compiled model works. Only links out of them are observed.
+            tracks_listings: Whether `take_searches` is used.
         """
         specification = self._specification
         self._channel, monitor_end = create_socket_pair()
@@ -71,6 +77,7 @@ class FileWatch:
             run_directories=list(map(os.fsencode, run_directories)),
             original_record=original_record,
             is_strict=specification.is_divergence_fatal,
+            listed_directory=os.fsencode(directories[0]) if tracks_listings else None,
         )
         with self._registry, monitor_end:
             send_message(self._registry, registration, [monitor_end.fileno(), descriptor])
@@ -78,7 +85,7 @@ class FileWatch:
         obstacle = receive_message(self._channel, _decoder)[0].error
         if may_filter and obstacle is None:
             try:
-                listener = install_filter(includes_reads=True)
+                listener = install_filter(includes_reads=True, includes_listings=tracks_listings)
             except OSError as error:
                 obstacle = f"seccomp's user notification is not available: {error.strerror}"
             else:
@@ -129,6 +136,10 @@ class FileWatch:
     def end_launch(self) -> None:
         """Call at its first boundary, to check for inputs that have appeared or been removed."""
         self._call(Command("end_launch"))
+
+    def take_searches(self) -> list[bytes]:
+        """Return the patterns that the monitor has inferred from listings since the last call."""
+        return msgspec.msgpack.decode(self._call(Command("take_searches")), type=list[bytes])
 
     def save(self) -> bytes:
         """Check the inputs that steps have used since the last call. Return a piece's record."""

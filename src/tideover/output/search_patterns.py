@@ -1,0 +1,32 @@
+"""Describes a search of a directory as a glob pattern."""
+
+import glob
+import os
+import re
+from pathlib import Path
+from typing import Any
+
+_LISTING_EVENTS = ("os.listdir", "os.walk")
+SEARCH_EVENTS = frozenset(
+    ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob", *_LISTING_EVENTS)
+)
+# Starts each result of `infer_pattern`, and no normalised pattern.
+INFERRED_PREFIX = "./"
+
+
+def extract_pattern(event: str, arguments: tuple[Any, ...]) -> Path | None:
+    """Return the absolute pattern of an audit event in `SEARCH_EVENTS`, if it has one."""
+    if event == "glob.glob/2":
+        parts = [arguments[2] or "", arguments[0]]
+    elif event in _LISTING_EVENTS:
+        parts = [arguments[0] or "", "**/*" if event == "os.walk" else "*"]
+    else:
+        parts = [arguments[0], "**" if event.endswith("rglob") else "", arguments[1]]
+    if not all(isinstance(part, (str, bytes, os.PathLike)) for part in parts):
+        return None
+    return Path(os.path.abspath(os.path.join(*map(os.fsdecode, parts))))
+
+
+def infer_pattern(relative_path: str) -> str:
+    """Return a pattern for the paths that differ from `relative_path` only in their numbers."""
+    return INFERRED_PREFIX + re.sub("[0-9]+", "[0-9]*", glob.escape(relative_path))

@@ -1,0 +1,68 @@
+"""Reports a model's searches of its working directory to the agent's `SearchCheck`."""
+
+import glob
+import os
+from pathlib import Path
+
+from tideover.output.search_patterns import INFERRED_PREFIX, infer_pattern
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.run_directory import RunDirectory
+from tideover.rank.files.watch import FileWatch
+from tideover.rank.output_searches import MAX_PATTERN_COUNT, ReportedSearches
+
+
+class ModelSearches(ReportedSearches):
+    """Has the Python client's exact patterns, and those that the file monitor infers.
+
+    Without `is_enabled`, it reports none.
+
+    Attributes:
+        startup_patterns: Those that launches used before their first boundary. A launch at the
+            final step has no boundary, so only they tell its start-up from its exit.
+    """
+
+    def __init__(
+        self, link: DriverLink, watch: FileWatch, run_directory: RunDirectory, *, is_enabled: bool
+    ) -> None:
+        super().__init__(link.send)
+        self._link, self._watch, self._run_directory = link, watch, run_directory
+        self._is_enabled = is_enabled
+        self.startup_patterns: tuple[bytes, ...] = ()
+        self._client_patterns: set[Path] = set()
+
+    def add_client_pattern(self, pattern: Path) -> None:
+        """Keep the absolute `pattern` as a pending search."""
+        directory = self._link.output.path
+        for root in (directory, directory.resolve()) if self._is_enabled else ():
+            if root in pattern.parents:
+                self._client_patterns.add(pattern.relative_to(root))
+
+    def discard_pending(self) -> None:
+        """Exempt the searches of a hook, or of a process whose steps are rolled back."""
+        self._take_pending()
+
+    def end_startup(self) -> None:
+        """Exempt the pending searches, which only look for the files of an earlier run."""
+        patterns = dict.fromkeys([*self.startup_patterns, *self._take_pending()])
+        self.startup_patterns = tuple(patterns)[:MAX_PATTERN_COUNT]
+
+    def report_pending(self, step: int, *, includes_startup: bool = False) -> None:
+        """Report the new searches, except those for the rank's restart files of any step."""
+        skipped_patterns = {*self.patterns, *(self.startup_patterns if includes_startup else ())}
+        patterns = [item for item in self._take_pending() if item not in skipped_patterns]
+        if not patterns:
+            return
+        restart_patterns = set(map(infer_pattern, self._run_directory.list_restart_paths(step)))
+        for pattern in map(os.fsdecode, patterns):
+            matches = {pattern}
+            if not pattern.startswith(INFERRED_PREFIX):
+                paths = glob.iglob(pattern, root_dir=self._link.output.path, recursive=True)
+                matches = set(map(infer_pattern, paths))
+            if not (matches and matches <= restart_patterns):
+                self.add_pattern(os.fsencode(pattern))
+
+    def _take_pending(self) -> list[bytes]:
+        if not self._is_enabled:
+            return []
+        patterns, self._client_patterns = self._client_patterns, set()
+        return sorted(map(bytes, patterns)) + self._watch.take_searches()
