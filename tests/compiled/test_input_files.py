@@ -4,13 +4,24 @@ import copy
 import os
 import re
 import signal
+from pathlib import Path
 
 from tests.compiled import builds
 from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
 from tests.end_to_end import gated_jobs as gated
+from tideover.rank.compiled.run_directory import MAX_SMALL_INPUT_BYTES
 from tideover.rank.files.fingerprints import Fingerprints
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.scope import FileScope
+
+# Mode bits do not restrict root, whose inputs would therefore be copied and never linked.
+ACCESS_PATCH = """
+import os
+check_access = os.access
+os.access = lambda path, mode, **options: check_access(path, mode, **options) and (
+    mode != os.W_OK or bool(os.stat(path).st_mode & 0o222)
+)
+"""
 
 
 def test_edits_during_the_job_and_before_a_resume_are_refused(job):
@@ -50,6 +61,31 @@ def test_edits_during_the_job_and_before_a_resume_are_refused(job):
     optional_path.touch()
     assert_refused(job.start(*arguments), "optional", "has appeared")
     optional_path.unlink()
+
+    gated.open_gate(job)
+    job.start(*arguments)
+    job.finish()
+    assert_reference_result(job, model, 1, 1000)
+
+
+def test_edit_of_a_linked_input_while_the_model_runs_is_refused(job):
+    model, path = builds.C_MODEL, job.directory / "bathymetry"
+    (patch_directory := job.directory / "site-packages").mkdir()
+    (patch_directory / "sitecustomize.py").write_text(ACCESS_PATCH)
+    job.environment["PYTHONPATH"] = str(patch_directory)
+    path.write_bytes(bytes(MAX_SMALL_INPUT_BYTES + 1))
+    arguments = ["--nodes", 1, "--spares", 0, *prepare_job(job), "--input", path.name]
+    arguments += [*model.build(job.directory, has_client=True), 1000]
+
+    with open(path, "r+b", buffering=0) as file:
+        path.chmod(0o444)
+        launcher = job.start(*arguments)
+        job.wait_for_status(lambda status: status.committed_step > 2)
+        assert Path(f"/proc/{read_steps(job, 0)[-1][0]}/cwd/{path.name}").is_symlink()
+        os.pwrite(file.fileno(), b"\1", 0)
+        assert launcher.wait() == 1
+        assert re.search("'bathymetry', which .* reads, has changed", launcher.stderr)
+        os.pwrite(file.fileno(), b"\0", 0)
 
     gated.open_gate(job)
     job.start(*arguments)

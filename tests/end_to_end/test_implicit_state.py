@@ -85,7 +85,8 @@ def test_replacement_does_not_overwrite_a_scratch_file_with_a_random_name(job):
 
 
 @pytest.mark.parametrize(
-    ("fault", "source"), [("reclaim", "clock"), ("kill", "clock"), ("resume", "broadcast")]
+    ("fault", "source"),
+    [("reclaim", "clock"), ("kill", "clock"), ("resume", "clock"), ("resume", "broadcast")],
 )
 def test_clock_value_outside_the_state_stops_the_job(job, fault, source):
     options = ["--takeover", "copy", *gated.FREQUENT_CHECKPOINTS, UNSEEDED_MODEL, source]

@@ -54,6 +54,22 @@ def test_loss_before_the_first_periodic_checkpoint(job):
     assert summary["recomputed_step_count"] >= status.step - status.committed_step - 1
 
 
+def test_loss_before_the_first_periodic_checkpoint_with_the_default_takeover(job):
+    """The rollback is to the first commit, or to the rehearsal's if that precedes the loss."""
+    gated.start_gated(job, 2, 1, "--checkpoint-interval", "9m", *gated.GATED_STENCIL)
+    status = job.wait_for_status(lambda status: status.step > 20 and status.committed_step)
+    lost = gated.find_node(status, 1)
+
+    gated.kill(lost)
+    gated.wait_for_progress(job, lost, is_committed=False)
+    gated.open_gate(job)
+
+    summary = job.finish()
+    gated.assert_stencil_result(job, 2)
+    assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
+    assert job.read_events(history.RecoveryFinished)[-1].step >= status.committed_step
+
+
 def test_many_losses_in_a_row(job):
     gated.start_gated(job, 3, 1, *gated.FREQUENT_CHECKPOINTS, *gated.GATED_STENCIL)
     status = gated.wait_for_progress(job)
