@@ -9,11 +9,36 @@ from unittest.mock import Mock
 import pytest
 
 from tests.compiled import builds
+from tests.end_to_end.gated_jobs import FREQUENT_CHECKPOINTS
 from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files
 from tideover.rank.compiled import start_hints
 from tideover.rank.compiled.settings import ModelSettings
 
 MARKER = ["--restart-marker", "step ([0-9]+)", "--final-step", 3]
+# It crashes once the file CONTROL_DIRECTORY/crash exists, and ends two steps after its restart.
+LATE_MERGE_MODEL = """
+import itertools, os, time
+from pathlib import Path
+from mpi4py import MPI
+from tideover import client
+
+rank, directory = MPI.COMM_WORLD.rank, client.get_restart_directory()
+start_step = int(Path(directory, "step").read_text()) if directory else 0
+Path(f"part_{rank}").touch()
+for step in itertools.count(start_step + 1):
+    time.sleep(0.01)
+    MPI.COMM_WORLD.barrier()
+    if not start_step and Path(os.environ["CONTROL_DIRECTORY"], "crash").exists():
+        os._exit(1)
+    if start_step and (step, rank) == (start_step + 1, 0):
+        os.system("cat part_* > merged")
+    is_last = start_step and step == start_step + 2
+    if directory := client.begin_checkpoint(step, is_last):
+        Path(directory, "step").write_text(str(step))
+        client.end_checkpoint()
+    if is_last:
+        break
+"""
 
 
 def start_model(job, *defects, prologue=""):
@@ -65,6 +90,20 @@ def test_merge_that_misses_the_files_of_another_rank_is_refused(job, defects):
 
     assert launcher.wait() == 1
     assert re.search(r"rank 0 searched .* did not find '(\./)?record.\d.1'", launcher.stderr)
+
+
+def test_merge_in_the_first_step_after_a_restart_is_refused(job):
+    job.environment["CONTROL_DIRECTORY"] = str(job.directory)
+    launcher = job.start(
+        *("--nodes", 1, "--ranks-per-node", 2, "--spares", 0, *FREQUENT_CHECKPOINTS),
+        *("--exec", sys.executable, "-c", LATE_MERGE_MODEL),
+    )
+    job.wait_for_status(lambda status: status.committed_step > 1)
+
+    (job.directory / "crash").touch()
+
+    assert launcher.wait() == 1
+    assert "did not find './part_1' of rank 1" in launcher.stderr
 
 
 def test_searches_for_own_files_are_accepted(job):

@@ -93,7 +93,10 @@ class ModelRunner:
         self._check_step(boundary, is_first)
         if is_first:
             self._watch.end_launch()
-            self._searches.end_startup()
+            if self.is_beginning:
+                self._searches.end_startup()
+            else:
+                self._searches.report_pending(step, boundary.step, includes_startup=True)
             self._hints.reach_first_boundary()
             self._files.check_restart(model)
         if self._settings.restart_marker:

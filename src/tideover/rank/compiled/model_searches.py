@@ -17,8 +17,8 @@ class ModelSearches(ReportedSearches):
     Without `is_enabled`, it reports none.
 
     Attributes:
-        startup_patterns: Those that launches used before their first boundary. A launch at the
-            final step has no boundary, so only they tell its start-up from its exit.
+        startup_patterns: Those that the job used before its first boundary. No boundary
+            separates a restart's start-up from its first step or its exit, so only these do.
     """
 
     def __init__(
@@ -43,22 +43,31 @@ class ModelSearches(ReportedSearches):
 
     def end_startup(self) -> None:
         """Exempt the pending searches, which only look for the files of an earlier run."""
-        patterns = dict.fromkeys([*self.startup_patterns, *self._take_pending()])
-        self.startup_patterns = tuple(patterns)[:MAX_PATTERN_COUNT]
+        self.startup_patterns = tuple(self._take_pending()[:MAX_PATTERN_COUNT])
 
-    def report_pending(self, step: int, *, includes_startup: bool = False) -> None:
-        """Report the new searches, except those for the rank's restart files of any step."""
+    def report_pending(self, *steps: int, includes_startup: bool = False) -> None:
+        """Report the new searches, except those for the rank's restart files of any step.
+
+        Args:
+            steps: The restart files of one of them exist.
+            includes_startup: Also exempts a search that finds other files beside restart files.
+        """
         skipped_patterns = {*self.patterns, *(self.startup_patterns if includes_startup else ())}
         patterns = [item for item in self._take_pending() if item not in skipped_patterns]
         if not patterns:
             return
-        restart_patterns = set(map(infer_pattern, self._run_directory.list_restart_paths(step)))
+        restart_patterns = {
+            infer_pattern(path)
+            for step in steps
+            for path in self._run_directory.list_restart_paths(step)
+        }
         for pattern in map(os.fsdecode, patterns):
             matches = {pattern}
             if not pattern.startswith(INFERRED_PREFIX):
                 paths = glob.iglob(pattern, root_dir=self._link.output.path, recursive=True)
                 matches = set(map(infer_pattern, paths))
-            if not (matches and matches <= restart_patterns):
+            finds_restart_file = not matches.isdisjoint(restart_patterns)
+            if not (finds_restart_file and (includes_startup or matches <= restart_patterns)):
                 self.add_pattern(os.fsencode(pattern))
 
     def _take_pending(self) -> list[bytes]:
