@@ -134,16 +134,27 @@ def cache_setup_result(context: Context) -> StepFunction:
     return lambda step: int(weights[step])
 
 
-@register_pattern
-def cache_step_result(context: Context) -> StepFunction:
+def cache_tables(context: Context, steps_per_table: int) -> StepFunction:
     def get_table(step: int) -> object:
-        path = context.data_directory / f"table_{step // 40}_{context.comm.rank}.pickle"
+        index = step // steps_per_table
+        path = context.data_directory / f"table_{index}_{context.comm.rank}.pickle"
         if not path.exists():
-            path.with_suffix(f".{os.getpid()}").write_bytes(pickle.dumps(step // 40))
+            path.with_suffix(f".{os.getpid()}").write_bytes(pickle.dumps(index))
             path.with_suffix(f".{os.getpid()}").rename(path)
         return pickle.loads(path.read_bytes())
 
     return get_table
+
+
+@register_pattern
+def cache_step_result(context: Context) -> StepFunction:
+    return cache_tables(context, 40)
+
+
+@register_pattern
+def cache_result_of_each_step(context: Context) -> StepFunction:
+    """The first step after a rollback reads a file that its earlier execution wrote."""
+    return cache_tables(context, 1)
 
 
 @register_pattern
