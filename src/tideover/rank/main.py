@@ -63,6 +63,7 @@ def run_rank(
         files.lookups.start()
         _run_program(main_module, target, is_module, arguments)
         files.raise_violation()
+        stepper.collect_child_searches()
         if not job.has_returned:
             raise ProgramError(
                 "the program ended without calling job.run. Every rank must pass the body of its "

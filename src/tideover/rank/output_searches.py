@@ -13,6 +13,7 @@ from tideover.rank.messages import OutputSearched
 
 # Bounds the searches that the agents repeat.
 MAX_PATTERN_COUNT = 16
+_SPAWN_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"))
 
 
 class ReportedSearches:
@@ -45,10 +46,18 @@ class OutputSearches(ReportedSearches):
         super().__init__(send)
         self._endpoint, self._directory = endpoint, directory
         self._pid = os.getpid()
+        self._has_spawned = False
         if endpoint.size > 1:
             sys.addaudithook(self._handle_event)
 
+    def add_child_searches(self, take_searches: Callable[[], list[bytes]]) -> None:
+        """Add the patterns that the file monitor inferred. Only a child has any."""
+        for pattern in take_searches() if self._has_spawned else ():
+            if self._endpoint.matcher.step != SETUP_STEP:
+                self.add_pattern(pattern)
+
     def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        self._has_spawned |= event in _SPAWN_EVENTS
         if event not in SEARCH_EVENTS or self._endpoint.matcher.step == SETUP_STEP:
             return
         pattern = extract_pattern(event, arguments)

@@ -62,7 +62,9 @@ class ProtectedJob(Job):
         link = self._link
         self._bootstrap_log = BootstrapLog(self._specification, log_descriptor, link.endpoint)
         self._stepper.files.start(
-            self._bootstrap_log.original_files, may_filter=self._may_filter_system_calls
+            self._bootstrap_log.original_files,
+            may_filter=self._may_filter_system_calls,
+            tracks_listings=True,
         )
         if self._specification.replay_bytes is None:
             link.wait_until(lambda: link.is_attached)

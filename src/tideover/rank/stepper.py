@@ -76,6 +76,7 @@ class Stepper:
         """End set-up."""
         self._advance, self._state = advance, state
         self.files.check_open_files()
+        self.collect_child_searches()
         record_origins(state, self._origins)
         # A state beyond the memory is about to be refused, which must not wait for its digest.
         is_hashed = self.encode_state().byte_count < psutil.virtual_memory().total
@@ -83,6 +84,10 @@ class Stepper:
         digest = combine_initial_digests(self._endpoint, own_state)
         self._initial_digest = digest if is_hashed else None
         self._end_step()
+
+    def collect_child_searches(self) -> None:
+        """Report the searches of the output directory that child processes have made."""
+        self._searches.add_child_searches(self.files.take_searches)
 
     def release_program(self) -> None:
         """Drop the state, whose objects may own files that are flushed when they are collected."""
@@ -142,6 +147,7 @@ class Stepper:
         reject_output_path(encoded_state.header, self.specification.job_id, "the state")
         wait_for_background_writers(self.output.path)
         self.output.check_open_files()
+        self.collect_child_searches()
         return PieceWriter(
             self._get_label(checkpoint_id),
             self.step,

@@ -13,7 +13,7 @@ from tideover.node.context import NodeContext
 from tideover.node.ranks.fences import FenceResult
 from tideover.node.ranks.rank_process import RankProcess
 from tideover.protocol import events, history
-from tideover.protocol.coordinator.watchdog import MAX_ATTEMPTS
+from tideover.protocol.coordinator.watchdog import MAX_ATTEMPTS, MAX_ATTEMPTS_WITHOUT_COMMIT
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import Failure, LinkFailure, Plan, Route
 from tideover.rank import messages
@@ -40,6 +40,8 @@ class MpiWorld:
         self._entered: dict[str, list[dict[str, str]]] = {}
         self._failed_world_id: str | None = None
         self._failed_step = self._failure_count = 0
+        self._position: str | None = None  # The checkpoint that the world started from.
+        self._commit_failure_count = 0
 
     @property
     def has_ended(self) -> bool:
@@ -50,6 +52,10 @@ class MpiWorld:
         """Tell the held ranks their world, before they go on."""
         if plan.routes != self._routes:
             self._failure_count = 0  # The node that is gone may have caused those failures.
+            self._commit_failure_count = 0
+        elif plan.header.position != self._position:  # Only the last failure followed that commit.
+            self._commit_failure_count = min(self._commit_failure_count, 1)
+        self._position = plan.header.position
         self._generation, self._routes = plan.header.generation, plan.routes
         instance_ids = [route and route.instance_id for route in plan.routes]
         description = msgspec.msgpack.encode([self._context.job_id, self._generation, instance_ids])
@@ -115,14 +121,22 @@ class MpiWorld:
             if failure.step > self._failed_step or not self._failure_count:
                 self._failed_step, self._failure_count = failure.step, 0
             self._failed_world_id, self._failure_count = world_id, self._failure_count + 1
-            if self._failure_count >= MAX_ATTEMPTS:
-                message = f"giving up after {MAX_ATTEMPTS} attempts: {failure.message}"
+            self._commit_failure_count += 1
+            if attempts := self._describe_exhausted_attempts():
+                message = f"giving up after {attempts}: {failure.message}"
                 self._context.submit(
                     events.InstanceFailed(self._instance_id, Failure("error", message))
                 )
                 return
             self._context.record(history.Problem(message=failure.message))
         self._report_link_failure(route)
+
+    def _describe_exhausted_attempts(self) -> str | None:
+        if self._failure_count >= MAX_ATTEMPTS:
+            return f"{MAX_ATTEMPTS} attempts"
+        if self._commit_failure_count >= MAX_ATTEMPTS_WITHOUT_COMMIT:
+            return f"{MAX_ATTEMPTS_WITHOUT_COMMIT} attempts with no new checkpoint"
+        return None
 
     def _report_link_failure(self, route: Route) -> None:
         failure = LinkFailure(route.node_id, self._generation, route.instance_id, self._instance_id)
