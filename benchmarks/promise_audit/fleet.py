@@ -4,9 +4,9 @@ python -m benchmarks.promise_audit.fleet prepare CASE_DIRECTORY --workload NAME 
 python -m benchmarks.promise_audit.fleet record CASE_DIRECTORY --directory DIRECTORY
     --listen HOST:PORT --store LOCATION --job NAME --rank-count N
 
-Copy the case to every machine. Start `record` on one that no fault hits, and then
-`promise_audit.supervisor` on the others. A machine's clock may be stepped, but not to a time that
-it has shown before.
+Copy the case to every machine. Once the store answers, start `record` on one that no fault hits,
+and then `promise_audit.supervisor` on the others. A machine's clock may be stepped, but not to a
+time that it has shown before.
 """
 
 import argparse

@@ -192,7 +192,8 @@ def crash_within_line(context: Context) -> StepFunction:
 def crash_in_checkpoints(context: Context, first_step: int) -> StepFunction:
     """In the job's first run, rank 1 crashes in every checkpoint from `first_step` on.
 
-    Each launch offers its next checkpoint later, so it passes the step of the last crash.
+    Each further launch offers its first checkpoint later, so it passes the step of the last crash
+    and commits nothing.
     """
     if not os.getenv("AUDIT_IS_FIRST_RUN"):
         return lambda _: None
@@ -206,7 +207,8 @@ def crash_in_checkpoints(context: Context, first_step: int) -> StepFunction:
             os.kill(os.getpid(), signal.SIGSEGV)
 
     context.save_hooks.append(crash)
-    context.skipped_steps.update(range(first_step, min(first_step + 20 * crash_count, STEP_COUNT)))
+    if crash_count:
+        context.skipped_steps.update(range(min(first_step + 20 * crash_count, STEP_COUNT)))
     return lambda _: None
 
 
