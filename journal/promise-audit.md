@@ -36,7 +36,47 @@ The separate machines were ten 2-core virtual machines for the agents, one for t
 seven nodes ran on them at once: `particles` on the file server with `--takeover live`, `particles` on MinIO with `--replicas 3
 --cache-memory 60MB`, the client on MinIO, and markers on the file server.
 
-## Results
+## Results on the final commit
+
+All runs are on commit `e65f9bd`, once each and with new seeds. A row for one machine is two jobs, with isolated faults and with a
+trace, on a 6-core virtual machine of its own. No run had a wrong state or output file. Cases 11 and 12 are documented limits, which the audit still
+reports. Cases 13 to 15 are open.
+
+| Run | Seed | Step reports | Committed bundles: verified, not | Longest stall on a notice or drain | Violations |
+|---|---|---|---|---|---|
+| `particles` | 405 | 41,896 | 1,604; 4 | 0.6 s | 0 |
+| `particles --takeover live` | 401 | 42,247 | 1,483; 9 | 0.2 s | 0 |
+| `particles --replicas 3 --cache-memory 60MB` | 402 | 41,167 | 1,492; 4 | 0.4 s | 0 |
+| `waves_client` | 403 | 41,184 | 1,816; 4 | 0.9 s | 0 |
+| `waves_marker` | 404 | 42,846 | 1,308; 4 | 1.1 s | 0 |
+| `mpi_workload`, 33 nodes, on 8 cores | 406 | 62,284 | 14,553; 33 | 0.3 s | Case 12 |
+| Separate machines: `particles`, file server | 411 | 71,480 | 1,714; 8 | 0.6 s | 0 |
+| Separate machines: `particles`, MinIO | 412 | 35,957 | 1,840; 0 | 0.6 s | Cases 14 and 15 |
+| Separate machines: `waves_client`, MinIO | 413 | 69,549 | 2,096; 11 | 1.4 s | 0 |
+| Separate machines: `waves_marker`, file server | 414 | 35,449 | 1,785; 7 | 0.8 s | 0 |
+| Patterns as Python jobs: 59 | | | | | 0 |
+| Patterns under `--exec`: 51 | | | | | Case 11, and one [error of the audit](#errors-of-the-audit-itself) |
+
+On separate machines the four jobs had 132 takeovers, 33 rollbacks, 54 terms and 3 revocations. A first attempt was abandoned halfway
+and not evaluated: two of its four recorders had started before the file server, and exited.
+
+The same audit ran before on `891d59b`, with the seeds 301 to 306 and 311 to 314 and 482,515 step reports. It showed cases 8 and 10 to 13, and no
+other violation. Case 10 was its only wrong result.
+
+### Lines missing from the logs
+
+The recorder writes a new value to the store every second, and every machine reports the values that it reads. For each line that
+`logs` lacks, every agent that printed it must meet all of these conditions. On one machine no line may be missing, and none was.
+
+- No later line that only this agent printed is stored.
+- At most four new values reached its machine between the line and the agent's end.
+- It was lost with its machine, or its machine read no new value for over 3 s in that period.
+
+On `891d59b` 248 lines were missing, from seven agents. All had a notice: five left while the store had no power, and two while its disk
+and their link were slow. No line was missing because of a worker's power loss or destruction. On `e65f9bd` 360 lines were missing, from
+eight agents, four for each of the two causes.
+
+## Results of the first round
 
 All runs are on commit `d20a790`, once each. A row for one machine is two jobs, with isolated faults and with a trace, on 5 shared cores.
 
@@ -69,11 +109,11 @@ again. That check had four overloaded cores, and this one had ten.
 
 | Promise | Source | Evidence | Verdict |
 |---|---|---|---|
-| P1: saved means two nodes or the store, and one record | Design, `guarantees.md` | The holders' events at each append; every committed step in `status` and `metrics` is in the log; one node's loss loses none | Held |
+| P1: saved means two nodes or the store, and one record | Design, `guarantees.md` | The holders' events at each append; every committed step in `status` and `metrics` is in the log; one node's loss loses none | Held, but one upload is not verified (case 15) |
 | P2: a restart uses the newest commit and mixes nothing | The same | The step and state digest of every restart; the log has no gap and no falling ballot | Held |
 | P3: bit-identical state and files | The same | Every report and file against the reference, and its files against `mpiexec` | Held |
 | P4: one notice loses at most `--max-loss` | The same | No repeated step, and the stalls above, against 30 s | Held |
-| P5: survivors keep running | The same | The ranks' connections before and after each isolated fault; no relaunch of a running Python job in a trace | Held |
+| P5: survivors keep running | The same | The ranks' connections before and after each isolated fault; no relaunch of a running Python job in a trace | Held, with the documented exception of case 12 |
 | P6: no node is special, and the same command resumes | The same | Exit code 0 after the loss of coordinators, of all nodes, and of all nodes with the store | Held |
 | Many notices at once, or one without a replacement, repeat no step | `guarantees.md` | Notices to a pair and to all nodes | Held on one machine. Elsewhere they overlapped other faults. |
 | A lost or corrupt piece revokes its commit, and the next is used | `guarantees.md` | The loss of a pair; a flipped bit | Held |
@@ -81,24 +121,25 @@ again. That check had four overloaded cores, and this one had ten.
 | With a slow, absent or full store the job computes on, takeovers go on, and the error is shown | The same | The results; the messages of an earlier run, with a live takeover while the disk was full | Held |
 | What the store confirms is durable | `store.md` | Two power losses of the file server; no restart below a reported store step | Held for the file server |
 | Safety depends on no clock | Design | Skewed and stepped clocks | Violated (cases 1 and 3), fixed |
-| An exception, a deadlock, a repeated crash or hang, an unreceived message or a second thread stops the job with a diagnosis, with its newest commit in the store | `guarantees.md`, `communication.md` | Seven failing patterns, each resumed to the right result | Held. See case 8 for `--exec`. |
+| An exception, a deadlock, a repeated crash or hang, an unreceived message or a second thread stops the job with a diagnosis, with its newest commit in the store | `guarantees.md`, `communication.md` | Seven failing patterns, each resumed to the right result | Held for Python jobs. Violated under `--exec` (case 8), fixed. |
 | A reduction follows one pairwise tree; MPICH's does not depend on the layout | `communication.md`, `compiled.md` | Sums recomputed from the operands; equal bits in other layouts | Held |
 | MPI objects and cached communicators survive | `communication.md` | `mpi_workload`; three kinds of cache | Held |
 | A restore keeps types, order, layout, aliasing and generators | Interface, `state.md` | The digest covers all but aliasing, which shows in later steps | Held |
 | A shadow replays only ended steps that wrote no file, on another node | `architecture.md` | 268 replayed steps | Held |
 | Output rolls back and moves; `output/` has whole files of commits, and at the end exactly the ranks' files | `output.md` | Samples during the faults; the final files | Held |
 | Checkpoints wait for background writers | `output.md`, `compiled.md` | An executor and a child process that outlast their step | Held |
-| A search that misses another rank's file stops the job | `output.md` | A merge on rank 0 | Violated (case 4), fixed |
+| A search that misses another rank's file stops the job | `output.md` | A merge on rank 0, in Python and by a shell, in both modes | Violated (cases 4, 7 and 10), fixed |
 | Each line is printed whole and once | Interface, `output.md` | Counted per launcher; as a set for agents | Violated (case 2), fixed |
-| `logs` shows each line once | `operations.md` | Against the reference and `--repeats` | Violated (case 1), fixed. See case 9. |
+| `logs` shows each line once | `operations.md` | Against the reference and `--repeats` | Violated (case 1), fixed. Case 9 is a documented loss. |
 | An edited, added or removed input stops the job until that is undone; files outside carry no state | `files.md` | Nine edits and two incorrect programs, in both modes. Removal was not tried. | Held |
-| Caches, temporary files, outside logs and equal copies of inputs work | `files.md` | 33 correct patterns in both modes; each machine's own copy of the inputs | Violated (cases 3 and 5), fixed |
+| Caches, temporary files, outside logs and equal copies of inputs work | `files.md` | 35 correct patterns in both modes; each machine's own copy of the inputs | Violated (cases 3 and 5), fixed. Case 11 is a documented refusal. |
 | `checkpoint` holds all earlier work; `drain`, `stop` and Ctrl-C repeat no step | `operations.md` | The reports around each call | Held |
+| `drain` returns when the node's agent has exited | `operations.md`, its help | The status after each call | **Violated (case 13), open** |
 | `export` and `load_checkpoint` give one committed step's state | `operations.md` | Every rank's digest against the reference | Held |
 | `clean` keeps a running job and the output; counters never fall; `report` and `check` run | `operations.md` | Calls during and after each job | Held |
 | `--restart-from` equals an uninterrupted run | `operations.md` | Three patterns, continued in another layout | Held |
 | A node or resume with another program, layout or thread count is refused; a command needs the token | `guarantees.md`, `reference.md` | One try each against a running job; a resume with another `--nodes` | Held |
-| Exit codes: 0 only for a finished job, 1, 75 and 130 | Interface, `cluster.md` | Every launcher and agent | Held. Codes 2 and 3 were not provoked. |
+| Exit codes: 0 only for a finished job, 1, 75 and 130 | Interface, `cluster.md` | Every launcher and agent | Held, except in case 14. Codes 2 and 3 were not provoked. |
 | The client and the markers lose no work on a notice | `compiled.md` | Both `waves` workloads | Held |
 | `verify`, `plan`, `--fresh`, run ids, notice sources, provisioning, preflight and memory checks, `--cpu-level`, `job.discard`, the refusals of unsupported state, calls and files, Veros, the stored format | Their pages | The test suite and the earlier checks cover them | Not checked: not part of these workloads |
 | The figures for speed and scale | `README.md`, `performance.md` | | Not checked: they have their own benchmarks |
@@ -115,9 +156,15 @@ The random faults found no wrong state or output file. Cases 1 to 6 were found o
 | 4 | A step searches the output directory for other ranks' files, and its rank then moves or is resumed | A partial merge with exit code 0. Without faults the job stopped. | Only the last process's searches were stored. | Fixed in `572e9d3` |
 | 5 | A step writes a cache file once, and later steps read it | The job stopped, although the program is correct | Any file from a step counted as state. | Fixed in `83fd629` |
 | 6 | Set-up names a directory with `os.urandom` | `FileExistsError` at a resume. It worked before set-up's `os.urandom` was seeded. | Every process of a rank draws the same name. | Kept and documented; the audit now accepts the error |
-| 7 | Case 4's merge under `--exec` | Other files than under `mpiexec`, with exit code 0 | There is no check. `compiled.md` only says that a rank sees no other rank's files. | **Open.** `pattern_audit --mode client` exits with 1. |
-| 8 | A model under `--exec` fails at every checkpoint | Nine rollbacks to step 0 in 300 s, with no stop. Seen on `6a9ab9b`. | The limit of three counts failures without a further step, and the checkpoint's step varies. | **Open** |
-| 9 | A node loses power, or leaves while the store is down or full | 37 to 154 lines per job on separate machines are missing from `logs`. The agents printed them all. | Presumably the node's last batch was never written. `operations.md` states that only for a sudden loss. | **Open** |
+| 7 | Case 4's merge under `--exec` | Other files than under `mpiexec`, with exit code 0 | There was no check. The first fix exempted the first step after every relaunch. | Fixed in `e7a5012` and `891d59b`. `compiled.md` lists the searches that stay unchecked. |
+| 8 | A model under `--exec` fails at every checkpoint | Nine rollbacks to step 0 in 300 s, with no stop. Seen on `6a9ab9b`. | The limit of three counts failures without a further step, and the checkpoint's step varies. The first fix, `cbc1268`, changed the coordinator's counter, but a model's failures are counted by its agent: two patterns still had 16 and 11 crashes. | Fixed in `e65f9bd`: the sixth crash stops the job, and it resumes to the right result |
+| 9 | A node loses power, or leaves while the store is down or full | Up to 154 lines per job on separate machines are missing from `logs`. The agents printed them all. | The agent's [last lines](#lines-missing-from-the-logs) were never written. | Kept, and documented in `operations.md`. The audit now reports any other missing line. |
+| 10 | Case 4's merge by a shell in a Python job | Other files than under `mpiexec`, with exit code 0 | A child process raises no audit event in the rank. | Fixed in `e65f9bd` |
+| 11 | Under `--exec`, the first step after a rollback reads a cache file that its earlier execution wrote outside the working directory | A correct program stops: the file "has appeared". Also on `d20a790`. | A launch's first step counts as set-up, and the file cannot be told from a restart file of a step that was rolled back. | Kept, and documented in `compiled.md`. Deleting only the file that the message names did not help in eight resumes: two ranks' files were named in turn. **`pattern_audit --mode client` exits with 1.** |
+| 12 | A rollback to a checkpoint before step 4, in which `mpi_workload` first fills a cache of communicators | All ranks are relaunched, with a message. The result is right. Seen with the seeds 306 and 406. | The rollback cannot remove a communicator outside the state. | An exception to P5 that `communication.md` already stated. The audit does not know it, and **exits with 1**. |
+| 13 | A node is paused for 12 s just as `drain` starts | `drain` said that the node had left. It rejoined, and took over a rank 22 s later. Seen once, on `891d59b`. | The command returns if the node is absent from the status and a call to it fails, even with a timeout. | **Open** |
+| 14 | A notice arrives about 2 s after an agent's start | The signal killed the agent, whose exit code was not 75. The job's result was right. | Presumably its handler was not yet installed. | **Open** |
+| 15 | The store loses power, and a node leaves meanwhile | Reported under P1: one bundle of a store commit has no upload event. | Presumably a truncated event log. That of the bundle's node ends 0.35 s before five other nodes started their uploads, and 0.8 s before the power loss. The checkpoint was never loaded and is deleted, so the upload is not verified. | **Open.** The check is unchanged. |
 
 A thread without `daemon=True` that sleeps in a loop also stops the job, after 30 s and with its name. That is the documented rule, so
 the audit expects it. A thread that waits for an event passes.
@@ -134,6 +181,8 @@ the audit expects it. A thread that waits for an event passes.
 | An edited program must fail with its message | Stricter |
 | The resume with a clock value now broadcasts it | A harder case, but the resume with a local value is no longer run. |
 | The unit test of an edit to a linked input is gone, with its check | An end-to-end test edits a linked input before a resume. None under `--exec` edits one while the model runs. |
+
+Commit `694c3b9` restores the three cases that these changes dropped. The audit did not review it.
 
 ## The audit can fail
 
@@ -156,6 +205,7 @@ the audit expects it. A thread that waits for an event passes.
 | A shadow ran 5 to 8 ms ahead, on separate machines | The clocks are corrected from one-way samples. | There the comparison has the history check's tolerance of 50 ms, a third of a step. On one machine it has none. |
 | A notice replaced a surviving node's ranks | That node had a notice too. | Nodes that leave meanwhile are no survivors. |
 | A store commit without an upload | The uploader left while the store was slow, and its last events were never written. | The bundle counts as unverified. |
+| Seven crashes in `fail_in_later_checkpoints` on `e65f9bd`, against a limit of six | The pattern let a relaunch commit before the failing steps, and the documented count starts again at each commit. | A relaunch offers no checkpoint before its crash, and the limit stays. The new pattern passes on `e65f9bd`, and fails with 11 crashes on `891d59b`. Only its author has checked this change. |
 
 ## What the audit cannot see
 
