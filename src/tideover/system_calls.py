@@ -1,7 +1,9 @@
 """Linux system calls that `os` lacks if Python was built against an old glibc, as conda's is."""
 
+import contextlib
 import ctypes
 import os
+from collections.abc import Iterator
 
 _MFD_CLOEXEC = 1
 _PR_SET_CHILD_SUBREAPER = 36
@@ -31,3 +33,17 @@ def _check_descriptor(result: int) -> int:
         error_number = ctypes.get_errno()
         raise OSError(error_number, os.strerror(error_number))
     return result
+
+
+@contextlib.contextmanager
+def scan_directory(path: str | os.PathLike[str]) -> Iterator[Iterator[os.DirEntry[str]]]:
+    """Like `os.scandir`, but without a wait for the file monitor, whose filter exempts `dir_fd=-1`.
+
+    An entry's `path` is only its name.
+    """
+    descriptor = os.open(os.path.abspath(path), os.O_RDONLY | os.O_DIRECTORY, dir_fd=-1)
+    try:
+        with os.scandir(descriptor) as entries:
+            yield entries
+    finally:
+        os.close(descriptor)

@@ -1,5 +1,8 @@
 from unittest.mock import Mock
 
+import pytest
+
+from tideover.errors import TideoverError
 from tideover.node.admin.operations import Operation
 from tideover.node.connections.requests import SaveRequest
 from tideover.protocol.status import JobStatus, SaveProgress
@@ -22,3 +25,20 @@ def test_checkpoint_repeats_the_highest_required_step_to_the_next_coordinator():
         SaveRequest(epoch, 160),
         SaveRequest(epoch, 160),
     ]
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_drain_of_a_silent_node_succeeds_only_if_the_node_has_the_request(is_accepted):
+    client, node = Mock(), Mock(id="node-1")
+    client.job.group_count = 0
+    client.read_tail.return_value = Mock(outcome=None, index=1)
+    client.log.read.return_value = None
+    client.query_status.side_effect = [Mock(state="running", nodes=nodes) for nodes in ([node], [])]
+    client.call_node.side_effect = [True if is_accepted else TimeoutError(), TimeoutError()]
+    operation = Operation(client, None, Mock())
+
+    if is_accepted:
+        assert operation.drain_node("node-1") == "node-1"
+    else:
+        with pytest.raises(TideoverError, match="has not received the drain"):
+            operation.drain_node("node-1")

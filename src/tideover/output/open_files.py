@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tideover.errors import ProgramError
+from tideover.system_calls import scan_directory
 
 BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 # A compressor's state is not in the file, and a flush changes the compressed bytes.
@@ -42,7 +43,9 @@ def get_descriptor(stream: Any) -> int | None:
 def list_writable_files(prefix: str) -> list[WritableFile]:
     """Return this process's writable descriptors whose path has `prefix`, which is removed."""
     files = []
-    for name in os.listdir("/proc/self/fd"):
+    with scan_directory("/proc/self/fd") as entries:
+        names = [entry.name for entry in entries]
+    for name in names:
         try:
             target = os.readlink(f"/proc/self/fd/{name}")
             if not target.startswith(prefix):
@@ -143,7 +146,7 @@ class OpenFileTracker:
         return streams
 
     def _find_writable_mapping(self) -> str | None:
-        with os.scandir(self._root) as entries:
+        with scan_directory(self._root) as entries:
             if next(entries, None) is None:
                 return None
         # The kernel escapes only the newline character in this file.

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tideover.output.manifest import Chunk, FileEntry, compute_digest
+from tideover.system_calls import scan_directory
 
 # No chunk crosses a multiple of BLOCK_SIZE.
 BLOCK_SIZE = 4 << 20
@@ -28,7 +29,7 @@ def list_tree(root: Path) -> dict[str, os.stat_result]:
     prefixes = [""]
     while prefixes:
         prefix = prefixes.pop()
-        with os.scandir(f"{root}/{prefix}") as entries:
+        with scan_directory(f"{root}/{prefix}") as entries:
             for entry in entries:
                 path = prefix + entry.name
                 tree[path] = entry.stat(follow_symlinks=False)

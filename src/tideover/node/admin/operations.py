@@ -91,7 +91,7 @@ class Operation:
 
         `node_id` may be a unique prefix. Return the full id.
         """
-        node = None
+        node, is_accepted = None, False
         tails = self._follow_log()
         while True:
             if (tail := next(tails)).outcome is not None:
@@ -115,11 +115,17 @@ class Operation:
             except OSError as error:
                 if is_absent and is_cancelled:
                     raise TideoverError(f"{node_id} has already left the job") from None
-                if is_absent:
+                if is_absent and (is_accepted or isinstance(error, ConnectionError)):
                     return node_id
+                if is_absent:
+                    raise TideoverError(
+                        f"{node_id} counts as lost and has not received the drain, so it may "
+                        "join again. Stop its agent, or drain it again when it returns"
+                    ) from None
                 if not isinstance(error, ConnectionError):  # Otherwise the agent is exiting.
                     self._show_once(f"{node_id} does not answer at {node.address}; retrying")
             else:
+                is_accepted = True
                 if is_cancelled:
                     return node_id
                 self._report_shortage(node, status)

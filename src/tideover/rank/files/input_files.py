@@ -41,6 +41,12 @@ class InputFiles:
     def __contains__(self, path: bytes) -> bool:
         return path in self.record.fingerprints
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether no input is in use or waits for its digest."""
+        is_hashed = all(item.digest for item in self.record.fingerprints.values())
+        return is_hashed and not (self._opened_paths or self._held_paths)
+
     def add(self, path: bytes, thread_id: int, *, is_setup: bool) -> None:
         """Record the current version of `path`, if it is a regular file."""
         if fingerprint := self._fingerprints.get(path):

@@ -67,6 +67,11 @@ class FileLedger:
         """Whether `end_step` must be called."""
         return bool(self._diagnoses or self._updates)
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether only a further call can change the record or the result of `check_inputs`."""
+        return self._inputs.is_idle
+
     def can_skip(self, request: FileRequest) -> bool:
         """Return whether `observe` is needless. It does no I/O, and any thread may call it."""
         for path in request.paths:

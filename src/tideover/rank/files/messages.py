@@ -6,9 +6,10 @@ import msgspec
 
 from tideover.rank.files.system_call_filter import FileRequest
 
-# The indices of two shared 64-bit words. The monitor sets the second to ask for an `end_step`.
-STEP, HAS_PENDING_CHECKS = range(2)
-SHARED_BYTES = 16
+# The indices of three shared 64-bit words. The monitor sets the second to ask for an `end_step`,
+# and the third while another `check_inputs` would check nothing and return the same record.
+STEP, HAS_PENDING_CHECKS, IS_RECORD_CURRENT = range(3)
+SHARED_BYTES = 24
 
 
 class Register(msgspec.Struct, frozen=True):

@@ -187,6 +187,8 @@ class _Session:
         if self._error is not None:
             self._send(messages.Reply(str(self._error), isinstance(self._error, DivergenceError)))
         elif command.name in ("finish_setup", "check_inputs"):
+            is_current = command.name == "check_inputs" and self._ledger.is_idle
+            self._words[messages.IS_RECORD_CURRENT] = is_current
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._ledger.record)))
         else:
             self._send(messages.Reply())
@@ -207,6 +209,7 @@ class _Session:
 
     def _apply(self, operation: Callable[[], None]) -> bool:
         """Return whether `operation` found no violation."""
+        self._words[messages.IS_RECORD_CURRENT] = False
         try:
             operation()
         except ProgramError as error:

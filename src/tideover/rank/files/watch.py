@@ -19,7 +19,7 @@ from tideover.rank.channel import create_socket_pair, receive_message, send_mess
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.lookups import LookupRecorder
-from tideover.rank.files.messages import HAS_PENDING_CHECKS, STEP, Command
+from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.messages import RankSpecification
 from tideover.system_calls import create_memory_file
@@ -41,6 +41,7 @@ class FileWatch:
         self._lock = threading.RLock()
         self.lookups = LookupRecorder()
         self._is_calling = False
+        self._record = b""
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
@@ -143,7 +144,10 @@ class FileWatch:
 
     def save(self) -> bytes:
         """Check the inputs that steps have used since the last call. Return a piece's record."""
-        return self._call(Command("check_inputs"))
+        # With all cores busy, a call to the monitor takes longer than a zero-copy capture.
+        if not self._words[IS_RECORD_CURRENT]:
+            self._record = self._call(Command("check_inputs"))
+        return self._record
 
     def restore(self, record: bytes, step: int) -> None:
         """Compare this process's inputs with a piece's `record`, and continue at `step`."""
