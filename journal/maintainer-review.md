@@ -2,6 +2,10 @@
 
 A model that wrote none of the source read it, with a duplicate detector and `vulture`.
 
+The findings in `rank`, `comm`, `node` and `output` are in `results-outside-the-contract.md` and `outside-files.md`, those in compiled
+models in `compiled-trial.md`, and those in the tests in `suite-time.md`. `node` and the state encoding were split into
+subpackages. `node/provisioning`, `node/notices`, `comm/unsupported.py` and `comm/dtlib.py` were not read.
+
 ## `protocol`, `store`, `analysis`, `cluster`, `cli` and the top-level modules
 
 ### Bugs

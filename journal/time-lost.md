@@ -28,3 +28,20 @@ Design C's 8-core figure includes an accounting artefact of -0.4 points at start
 have run on 8 cores only.
 
 The 8-core runs precede the scheduling of first copies and the pacing of uploads.
+
+## The rerun after the file monitor
+
+| Figure | Before | After | Commit |
+|---|---|---|---|
+| Scaled lab | 2.5%, 3.2%, 2.8% | 2.5%, 4.1%, 3.2% | `cbc1268` |
+| Step time over MPICH's: stencil; solver | 0.95 to 1.08; 1.09 to 1.15 | 1.07 to 1.09; 1.18 to 1.19 | `e65f9bd` |
+| `--exec`, copies added per checkpoint | 4.0 to 4.8 idle, 6.6 to 6.8 busy, 5.0 to 7.0 in `/dev/shm` | 5.1, 5.8, 8.0 | `572e9d3` |
+| `--exec`, copies from a kill to the next step | 10 to 19, once 29 | 13 to 18 | `572e9d3` |
+
+The two columns were not alternated, so they do not establish a regression. One further run on `5c29663` lost 3.4%, with only 1 of 15
+takeovers live. Three alternating short runs beside `d2f80cb` then had 10 and 8 live takeovers of 18, so that choice is marginal at a 2 s
+notice in both versions. In the comparison with `baseline`, the 4.1% contains -1.6 points of noise in the flushes.
+
+One regression was real. A zero-copy capture blocked 1.0 to 1.4 ms before the monitor, 3.6 ms with its one call per capture, and 10.9 ms once the
+filter also reported the capture's own directory listings. With all cores busy, each wait for the monitor is a scheduling delay.
+A capture now reuses the monitor's last record if no file was used since, and lists directories with an exempt call.
