@@ -162,7 +162,7 @@ The random faults found no wrong state or output file. Cases 1 to 6 were found o
 | 10 | Case 4's merge by a shell in a Python job | Other files than under `mpiexec`, with exit code 0 | A child process raises no audit event in the rank. | Fixed in `e65f9bd` |
 | 11 | Under `--exec`, the first step after a rollback reads a cache file that its earlier execution wrote outside the working directory | A correct program stops: the file "has appeared". Also on `d20a790`. | A launch's first step counts as set-up, and the file cannot be told from a restart file of a step that was rolled back. | Kept, and documented in `compiled.md`. Deleting only the file that the message names did not help in eight resumes: two ranks' files were named in turn. **`pattern_audit --mode client` exits with 1.** |
 | 12 | A rollback to a checkpoint before step 4, in which `mpi_workload` first fills a cache of communicators | All ranks are relaunched, with a message. The result is right. Seen with the seeds 306 and 406. | The rollback cannot remove a communicator outside the state. | An exception to P5 that `communication.md` already stated. The audit does not know it, and **exits with 1**. |
-| 13 | A node is paused for 12 s just as `drain` starts | `drain` said that the node had left. It rejoined, and took over a rank 22 s later. Seen once, on `891d59b`. | The command returns if the node is absent from the status and a call to it fails, even with a timeout. | **Open** |
+| 13 | A node is paused for 12 s just as `drain` starts | `drain` said that the node had left. It rejoined, and took over a rank 22 s later. Seen once, on `891d59b`. | The command returns if the node is absent from the status and a call to it fails, even with a timeout. | Now an error, unless the node has received the request. It has a unit test, but the audit was not repeated after it, nor after the change that keeps the file monitor out of a capture. |
 | 14 | A notice arrives about 2 s after an agent's start | The signal killed the agent, whose exit code was not 75. The job's result was right. | Presumably its handler was not yet installed. | **Open** |
 | 15 | The store loses power, and a node leaves meanwhile | Reported under P1: one bundle of a store commit has no upload event. | Presumably a truncated event log. That of the bundle's node ends 0.35 s before five other nodes started their uploads, and 0.8 s before the power loss. The checkpoint was never loaded and is deleted, so the upload is not verified. | **Open.** The check is unchanged. |
 
