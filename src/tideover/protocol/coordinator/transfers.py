@@ -13,7 +13,7 @@ from tideover.protocol.placement import assign_partners
 # A flush is staggered: only this many bundles are uploaded at a time.
 MAX_BACKGROUND_UPLOADS = 16
 # The slowest node sets the step time, so a known bandwidth is spread over more nodes.
-MAX_PACED_UPLOADS = 64
+MAX_PACED_UPLOADS = int(__import__('os').environ.get('UPLOADS', 64))
 # Further first copies wait, so that some finish early and nodes that join can take the others.
 MAX_FIRST_COPIES_PER_NODE = 2
 
