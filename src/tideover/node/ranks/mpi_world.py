@@ -13,7 +13,7 @@ from tideover.node.context import NodeContext
 from tideover.node.ranks.fences import FenceResult
 from tideover.node.ranks.rank_process import RankProcess
 from tideover.protocol import events, history
-from tideover.protocol.coordinator.watchdog import MAX_ATTEMPTS, MAX_ATTEMPTS_WITHOUT_COMMIT
+from tideover.protocol.coordinator.watchdog import describe_exhausted_attempts
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import Failure, LinkFailure, Plan, Route
 from tideover.rank import messages
@@ -122,21 +122,15 @@ class MpiWorld:
                 self._failed_step, self._failure_count = failure.step, 0
             self._failed_world_id, self._failure_count = world_id, self._failure_count + 1
             self._commit_failure_count += 1
-            if attempts := self._describe_exhausted_attempts():
-                message = f"giving up after {attempts}: {failure.message}"
+            reason = describe_exhausted_attempts(self._failure_count, self._commit_failure_count)
+            if reason is not None:
+                message = f"{reason}: {failure.message}"
                 self._context.submit(
                     events.InstanceFailed(self._instance_id, Failure("error", message))
                 )
                 return
             self._context.record(history.Problem(message=failure.message))
         self._report_link_failure(route)
-
-    def _describe_exhausted_attempts(self) -> str | None:
-        if self._failure_count >= MAX_ATTEMPTS:
-            return f"{MAX_ATTEMPTS} attempts"
-        if self._commit_failure_count >= MAX_ATTEMPTS_WITHOUT_COMMIT:
-            return f"{MAX_ATTEMPTS_WITHOUT_COMMIT} attempts with no new checkpoint"
-        return None
 
     def _report_link_failure(self, route: Route) -> None:
         failure = LinkFailure(route.node_id, self._generation, route.instance_id, self._instance_id)

@@ -20,6 +20,15 @@ OUTSIDE_STEP_TIMEOUTS = 6
 LINK_MEMORY_TIMEOUTS = 10
 
 
+def describe_exhausted_attempts(step_failure_count: int, commit_failure_count: int) -> str | None:
+    """Return why the job must stop, given its failures at one step and since one commit."""
+    if step_failure_count >= MAX_ATTEMPTS:
+        return f"giving up after {MAX_ATTEMPTS} attempts"
+    if commit_failure_count >= MAX_ATTEMPTS_WITHOUT_COMMIT:
+        return f"giving up after {MAX_ATTEMPTS_WITHOUT_COMMIT} attempts with no new checkpoint"
+    return None
+
+
 class Watchdog:
     """Watches the instances and the links between their nodes."""
 
@@ -207,13 +216,9 @@ class Watchdog:
         previous_step = self._failed_step if self._attempt_count else 0
         self._failed_step = max(self._map.get_job_step(), previous_step)
         self._attempt_count += 1
-        if self._attempt_count >= MAX_ATTEMPTS:
-            self._context.end_job(
-                Outcome("failed", f"giving up after {MAX_ATTEMPTS} attempts: {message}")
-            )
-        elif (count := self._failure_counts[committed_step]) >= MAX_ATTEMPTS_WITHOUT_COMMIT:
-            reason = f"giving up after {count} attempts with no new checkpoint: {message}"
-            self._context.end_job(Outcome("failed", reason))
+        commit_failure_count = self._failure_counts[committed_step]
+        if reason := describe_exhausted_attempts(self._attempt_count, commit_failure_count):
+            self._context.end_job(Outcome("failed", f"{reason}: {message}"))
         else:
             self._context.report_problem(message)
             self._recovery.start(message, lost_groups)
