@@ -1,4 +1,4 @@
-"""The `job` fixture, and settings that shorten the whole suite. See journal/suite-time.md."""
+"""The fixtures that run jobs, and settings that shorten the suite. See journal/suite-time.md."""
 
 import compileall
 import contextlib
@@ -10,6 +10,7 @@ import pytest
 
 import tideover
 from tests.end_to_end.harness import RANK_VARIABLES, JobDriver
+from tests.sandbox.harness import Sandbox
 
 
 def pytest_xdist_auto_num_workers():
@@ -44,3 +45,12 @@ def job(tmp_path):
     with contextlib.closing(JobDriver(tmp_path)) as driver:
         yield driver
     driver.print_errors()
+
+
+@pytest.fixture
+def sandbox(tmp_path_factory):
+    # The directory's name omits the test's name, which could match a pattern for an error message.
+    instance = Sandbox(tmp_path_factory.mktemp("case"))
+    yield instance
+    instance.kill_processes()
+    instance.print_logs()
