@@ -11,6 +11,7 @@ import pytest
 import tideover
 from tests.end_to_end.harness import RANK_VARIABLES, JobDriver
 from tests.sandbox.harness import Sandbox
+from tests.sandbox.loopback_s3 import S3Endpoint
 
 
 def pytest_xdist_auto_num_workers():
@@ -54,3 +55,12 @@ def sandbox(tmp_path_factory):
     yield instance
     instance.kill_processes()
     instance.print_logs()
+
+
+@pytest.fixture
+def s3(sandbox, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    endpoint = S3Endpoint(sandbox)
+    yield endpoint
+    sandbox.kill_processes()
+    endpoint.close()

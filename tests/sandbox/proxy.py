@@ -1,0 +1,61 @@
+"""A TCP proxy on loopback that delays, stalls or refuses connections."""
+
+import socket
+import threading
+import time
+from contextlib import suppress
+
+
+class TcpProxy:
+    """Forwards a loopback port to `target_port`, until `close` refuses all connections."""
+
+    def __init__(self, target_port, address=("127.0.0.1", 0)):
+        self.listener = socket.create_server(address)
+        self.port, self.target_port = self.listener.getsockname()[1], target_port
+        self.sockets, self.delay_seconds, self.max_read_bytes = [self.listener], 0.0, 1 << 16
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self):
+        with suppress(OSError):
+            while True:
+                self.connect_client(self.listener.accept()[0])
+
+    def connect_client(self, client):
+        with suppress(ConnectionError):
+            server = socket.create_connection(("127.0.0.1", self.target_port))
+            self.sockets += [client, server]
+            for pair in ((client, server), (server, client)):
+                threading.Thread(target=self.forward_bytes, args=pair, daemon=True).start()
+
+    def refuse_new_connections(self):
+        self.listener.shutdown(socket.SHUT_RDWR)
+
+    def forward_bytes(self, source, target):
+        with suppress(OSError):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 16):
+                if len(data) > self.max_read_bytes:
+                    return  # The connection stays open and moves no more bytes.
+                time.sleep(self.delay_seconds)
+                target.sendall(data)
+            target.shutdown(socket.SHUT_WR)
+
+    def close(self):
+        for item in self.sockets:
+            with suppress(OSError):
+                item.shutdown(socket.SHUT_RDWR)
+            item.close()
+
+
+def start_agent_behind_proxy(sandbox, *options):
+    """Start an agent whose incoming connections pass through the returned proxy."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    proxy = TcpProxy(port, ("127.0.0.2", port))
+    sandbox.start_agent(*options, "--listen", f"127.0.0.1:{port}", "--advertise", "127.0.0.2")
+    return proxy
+
+
+def start_agent_with_store_proxy(sandbox, proxy, *options):
+    """Start an agent that reaches the file server only through `proxy`."""
+    return sandbox.start_agent(*options, "--store", f"http://127.0.0.1:{proxy.port}")
