@@ -30,7 +30,7 @@ def install_release(commit):
             python = executable.with_name("python")
             subprocess.run([python, "-m", "compileall", "-q", directory / "src"], check=True)
             # This import compiles the engine, if the release has one.
-            subprocess.run([python, "-c", "import tideover.mpi.api"], check=True)
+            subprocess.run([python, "-c", "import tideover.rank.job"], check=True)
             executable.write_text(SCRIPT.format(python=python))
             executable.chmod(0o755)
     return executable
