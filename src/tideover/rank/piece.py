@@ -42,7 +42,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     describes the state's objects after step 0; see `state.changes`. `files` is a
     `files.record.FileRecord`. `searches` has the patterns of `output_searches`, and
     `environment` the digests of `environment_reads`. `open_inputs` is from `files.offsets`,
-    and `digest_stride` from `step_digests`.
+    `digest_stride` from `step_digests`, and `barrier_step` from `flow_control`.
     """
 
     label: PieceLabel
@@ -60,6 +60,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     open_inputs: bytes = b""
     variable_bytes: int = 0
     digest_stride: int = 1
+    barrier_step: int = 0
 
 
 class Section(Protocol):
@@ -93,6 +94,7 @@ class PieceWriter:
         open_inputs: bytes = b"",
         variables: Section | None = None,
         digest_stride: int = 1,
+        barrier_step: int = 0,
     ) -> None:
         state_bytes = state.byte_count if state else 0
         variable_bytes = variables.byte_count if variables else 0
@@ -112,6 +114,7 @@ class PieceWriter:
             open_inputs,
             variable_bytes,
             digest_stride,
+            barrier_step,
         )
         self._trailer = encode_trailer(header)
         self._sections = list(filter(None, (state, output, variables)))

@@ -19,6 +19,7 @@ from tideover.rank.failures import DivergenceError
 from tideover.rank.files.kept_files import find_local_prefix
 from tideover.rank.files.offsets.open_inputs import OpenInputs
 from tideover.rank.files.watch import FileWatch
+from tideover.rank.flow_control import FlowControl
 from tideover.rank.global_generators import (
     restore_global_generators,
     save_global_generators,
@@ -80,6 +81,7 @@ class Stepper:
         self._link = link
         self._endpoint = link.endpoint
         self._words = link.words
+        self._flow_control = FlowControl(link.endpoint)
         self._advance: Callable[[Any, int], object] = _do_nothing
         self._state: Any = None
         self._origins = StateOrigins()
@@ -186,6 +188,7 @@ class Stepper:
         self._endpoint.start_replay(LogReader(log).read_into)
         self._endpoint.begin_step(step)
         self._advance(self._state, step)
+        self._flow_control.end_step(step)
         self._endpoint.end_step()
         self._endpoint.creations.end_step(step)
         self._endpoint.stop_replay()
@@ -230,6 +233,7 @@ class Stepper:
             self._open_inputs.save(),
             variables,
             digest_stride,
+            self._flow_control.barrier_step,
         )
 
     def get_label(self, checkpoint_id: str) -> PieceLabel:
@@ -271,6 +275,7 @@ class Stepper:
             load_state()
         if self.variables is not None:
             self.variables.restore(piece.variables, load_state, is_import=is_import)
+        self._flow_control.restore(piece.header.barrier_step)
         self._open_inputs.restore(piece.header.open_inputs)
         restore_global_generators(piece.header.global_generators)
 
@@ -313,6 +318,7 @@ class Stepper:
     def _end_step(self) -> None:
         flush_c_streams()
         self.files.end_step(self.step)
+        self._flow_control.end_step(self.step)
         self._endpoint.end_step()
         self._endpoint.creations.end_step(self.step)
         self.marker.end_step(self.step)

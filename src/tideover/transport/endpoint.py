@@ -226,6 +226,7 @@ class Endpoint:
             timeout = max((time.monotonic() - start_time) / 4, _MIN_PREDICATE_INTERVAL_SECONDS)
             milliseconds = int(1000 * min(timeout, _MAX_PREDICATE_INTERVAL_SECONDS))
             bindings.sleep_engine(self.engine, milliseconds)
+            bindings.serve_events(self.engine, 0)
 
     def start_recording(self, write: Callable[[Payload], None]) -> None:
         """Pass the log to `write`, which must consume or copy its argument before it returns."""
@@ -327,10 +328,11 @@ class Endpoint:
         detach_count = self._detach_count
         self._host.report_blocked(f"{description} in {describe_step(self.step)}")
         try:
-            while not bindings.sleep_engine(self.engine, -1) and detach_count == self._detach_count:
-                pass
+            while detach_count == self._detach_count and not bindings.sleep_engine(self.engine, -1):
+                bindings.serve_events(self.engine, 0)
         finally:
             self._host.report_blocked(None)
+        bindings.serve_events(self.engine, 0)  # This can run a reduction operation of the program.
 
     def _iterate_socket_links(self) -> Iterator[Link]:
         link = self.engine.socket_links

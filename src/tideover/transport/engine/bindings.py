@@ -102,7 +102,7 @@ def check_thread(engine: Engine) -> bool:
     return is_owning_thread(engine) or _call_endpoint(engine, FOREIGN_THREAD)
 
 
-@native
+@exported
 def serve_events(engine: Engine, handle: int) -> bool:
     """`handle` is the awaited operation, if any. The call can release every operation."""
     while engine.combining:
@@ -220,11 +220,14 @@ def poll_engine(engine: Engine) -> bool:
 
 @exported
 def sleep_engine(engine: Engine, milliseconds: int) -> bool:
-    """Wait for one event of any kind, and return whether bytes moved. -1 is no timeout."""
+    """Wait for one event of any kind, and return whether bytes moved. -1 is no timeout.
+
+    The caller serves the events.
+    """
     thread_state = PyEval_SaveThread()
     has_moved = sleep_until_event(engine, milliseconds)
     PyEval_RestoreThread(thread_state)
-    return serve_events(engine, 0) and has_moved
+    return has_moved
 
 
 @exported

@@ -122,6 +122,7 @@ def start_send(
     """
     peer = get_peer(engine, destination)
     peer.sent_count += 1
+    engine.sent_bytes += HEADER_SIZE + header.size
     link = peer.send_link
     if not link:
         link = _create_socket_link(engine, peer)

@@ -19,9 +19,9 @@ from tideover.transport.engine.state import (
 
 _OPERATION_SIZE = get_size(Operation)
 _PEER_SIZE = get_size(Peer)
-# A handle is a serial number above an index in `Engine.operations`.
-_INDEX_BIT_COUNT = 24
-_SERIAL_MASK = (1 << 38) - 1
+# A handle is a serial number above an index in `Engine.operations`. 2**32 operations take 800 GB.
+_INDEX_BIT_COUNT = 32
+_SERIAL_MASK = (1 << 30) - 1
 
 
 @native

@@ -312,6 +312,7 @@ class Engine(Structure):
         poll_time: A wait polls for this long before it sleeps.
         blocked_time: A wait that moves no byte for this long is reported.
         wake_count: How often this process has written to a doorbell.
+        sent_bytes: The bytes of the messages sent since `rank.flow_control` has reset this.
     """
 
     serve_events: PyObject
@@ -351,6 +352,7 @@ class Engine(Structure):
     blocked_time: int
     policy: Inline[PollingPolicy]
     wake_count: int
+    sent_bytes: int
     error: Inline[Error]
 
 

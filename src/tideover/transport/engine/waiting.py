@@ -101,12 +101,13 @@ def record_yield(policy: PollingPolicy, start_time: int, end_time: int) -> None:
 
 @native
 def poll_links(engine: Engine, reads_all_links: bool) -> bool:
-    """Move the bytes that can move without blocking, and return whether any did."""
+    """Move the bytes that can move without blocking. Return whether any operation advanced."""
     has_moved = poll_active_peers(engine)
     if reads_all_links or engine.wildcard_receives.first:
         has_moved |= drain_rings(engine)
         if not has_moved:
             has_moved = _poll_descriptors(engine, 0)
+    has_moved |= bool(engine.ready)
     _finish_poll(engine)
     return has_moved
 
