@@ -64,6 +64,16 @@ class Invariants:
         if record.kind == "finish":
             keys = {(record.output.checkpoint_id, group) for group in self._groups}
             require(keys <= self._published, "P3: the job finishes with unpublished output")
+            stored = record.newest_store_commit
+            require(
+                self._world.parameters.skips_final_flush or (stored and stored.is_final),
+                "P3: the job finishes without its final state",
+            )
+        if previous.failure and self._world.parameters.is_fatal(previous.failure):
+            require(
+                record.outcome.state == "failed" if record.outcome else record.failure,
+                f"P3: the {record.kind} record {record.index} drops a recorded failure",
+            )
 
     def check_release(self, host, key):
         tail = self._world.store.records[-1]

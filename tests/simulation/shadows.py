@@ -8,6 +8,7 @@ from collections import deque
 
 from tests.simulation.workload import compute_next_state
 from tideover.protocol import events, history
+from tideover.protocol.messages import DigestMismatch
 
 MAX_WAVE_COUNT = 2
 MIN_REPLAYED_STEPS = 2
@@ -136,7 +137,10 @@ class Shadow:
             instance.position, self._is_synchronized = checkpoint_id, True
             self._submit("ready", checkpoint_id, instance.step)
         else:
-            instance.diverged_id = checkpoint_id
+            if self._world.parameters.is_divergence_fatal:
+                instance.diverged_id = checkpoint_id
+                mismatch = DigestMismatch(instance.id, checkpoint_id, "injected divergence")
+                self.host.deliver(events.DigestDiffered(mismatch))
             self._submit("diverged")
             self.cancel()
 

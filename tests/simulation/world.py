@@ -103,6 +103,10 @@ class World(Scheduler):
             if self.list_awaited_hosts() or self._booting_count:
                 return
             self._start_index = tail.index
+            if tail.failure:  # The user accepts the divergence.
+                self.parameters = msgspec.structs.replace(
+                    self.parameters, is_divergence_fatal=False
+                )
         usable_count = sum(not host.is_warned for host in live_hosts) + self._booting_count
         for _ in range(self.scenario.group_count + self.scenario.spare_count - usable_count):
             self._booting_count += 1

@@ -8,6 +8,7 @@ from tideover.protocol.identifiers import NO_BALLOT, Ballot
 from tideover.protocol.instance import InstanceState
 from tideover.protocol.instructions import Output
 from tideover.protocol.messages import (
+    DigestMismatch,
     Directive,
     LinkFailure,
     Measurements,
@@ -17,6 +18,7 @@ from tideover.protocol.messages import (
     Report,
 )
 from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import JobFailure
 from tideover.protocol.store_probe import StoreProbe
 
 
@@ -43,7 +45,8 @@ class AgentState:
         self._sample = events.Sampled((), Measurements())
         self._notice_seconds: float | None = None
         self._is_stop_requested = self._is_draining = False
-        self._error: str | None = None
+        self._error: JobFailure | None = None
+        self._digest_mismatch: DigestMismatch | None = None
         self._interrupted_step = 0
         self._contingency_id: str | None = None
         self._stopped_run_index: int | None = None
@@ -55,6 +58,9 @@ class AgentState:
                 instance = self._instances[event.instance_id]
                 instance.handle(event)
                 self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
+                self._track_divergence(event, instance)
+            case events.DigestDiffered():
+                self._digest_mismatch = self._digest_mismatch or event.mismatch
             case events.BundleEvent():
                 failure = self.cache.handle(event, now)
                 # A spare that has lost the coordinator is probably the one that is cut off.
@@ -77,7 +83,7 @@ class AgentState:
                 self._is_draining = not event.is_cancelled
                 self._output.append(history.DrainChanged(is_draining=self._is_draining))
             case events.ErrorRaised():
-                self._error = self._error or event.message
+                self._error = self._error or JobFailure(event.message)
 
     def apply(self, plan: Plan | None, directive: Directive, ballot: Ballot, now: float) -> None:
         """Accept a directive, with the plan that preceded it if there is a new one."""
@@ -139,6 +145,8 @@ class AgentState:
             interrupted_step=self._interrupted_step,
             stopped_run_index=self._stopped_run_index,
             quarantined_ids=self.directive.quarantined_ids,
+            failure=self.directive.failure,
+            digest_mismatch=self._digest_mismatch,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:
@@ -146,6 +154,16 @@ class AgentState:
         seconds_to_deadline = None if self.deadline is None else self.deadline - now
         sample, uploading = self._sample, tuple(sorted(self.cache.uploading))
         return Report(state, sample.progress, sample.measurements, seconds_to_deadline, uploading)
+
+    def _track_divergence(self, event: events.InstanceEvent, instance: InstanceState) -> None:
+        """A divergence must reach a coordinator even if its instance is removed first."""
+        mismatch = self._digest_mismatch
+        if mismatch and mismatch.instance_id != event.instance_id:
+            mismatch = None
+        if isinstance(event, events.InstanceFailed) and event.failure.kind == "divergence":
+            self._error = self._error or JobFailure(event.failure.message, mismatch is not None)
+        elif mismatch and instance.report.position == mismatch.checkpoint_id:
+            self._digest_mismatch = None  # The load has compared the states, and they are equal.
 
     def _is_in_contingency(self) -> bool:
         contingency = self.directive.contingency

@@ -8,6 +8,7 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import (
     CaptureSummary,
     ControlMessage,
+    DigestMismatch,
     Failure,
     LinkFailure,
     Measurements,
@@ -75,6 +76,12 @@ class ErrorRaised(Event, frozen=True):
     """Background work failed in a way that no retry can fix."""
 
     message: str
+
+
+class DigestDiffered(Event, frozen=True):
+    """A shadow has diverged, and that is fatal."""
+
+    mismatch: DigestMismatch
 
 
 class Sampled(Event, frozen=True):

@@ -154,6 +154,7 @@ class InstanceEnded(InstanceEntry, frozen=True):
     """`reason` is "exited" (every rank with 0), "removed" (by order) or a failure's message."""
 
     reason: str
+    is_divergence: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_failure(self) -> bool:

@@ -12,6 +12,7 @@ routed instance; it gets the position of a hold only when the plan routes to it 
 
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tideover.protocol import events, history, instructions
@@ -106,7 +107,11 @@ class InstanceState:
             case events.InstanceFailed() if phase != "failed":
                 self._release_incomplete_bundles()
                 self._update(phase="failed", failure=event.failure)
-                self._record(history.InstanceEnded, reason=event.failure.message)
+                self._record(
+                    history.InstanceEnded,
+                    reason=event.failure.message,
+                    is_divergence=event.failure.kind == "divergence" or UNSET,
+                )
 
     def stop(self) -> None:
         """Kill the ranks."""

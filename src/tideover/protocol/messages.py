@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 
 from tideover.protocol.identifiers import NO_EPOCH, Ballot, BundleKey, Epoch
-from tideover.protocol.records import Leader, Outcome, Record
+from tideover.protocol.records import JobFailure, Leader, Outcome, Record
 
 InstancePhase = Literal[
     "pending", "starting", "held", "loading", "running", "finishing", "exited", "failed"
@@ -160,6 +160,7 @@ class Directive(Message, frozen=True):
             finds no later record need not read it, and its size grows with the node count.
         quarantined_ids: The evicted nodes that may still be alive.
         background_work: What may slow the job's steps. Only the node of group 0 is told.
+        failure: The current `Record.run_index` and its decided failure.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -182,6 +183,7 @@ class Directive(Message, frozen=True):
     quarantined_ids: tuple[str, ...] = ()
     contingency: Contingency | None = None
     background_work: BackgroundWork | None = None
+    failure: tuple[int, JobFailure] | None = None
 
 
 class CaptureSummary(Value, frozen=True):
@@ -203,6 +205,17 @@ class Failure(Value, frozen=True):
     """
 
     kind: Literal["error", "crash", "mismatch", "divergence"]
+    message: str
+
+
+class DigestMismatch(Value, frozen=True):
+    """A shadow's digest differed from its primary's at the hold `checkpoint_id`.
+
+    The standby then loads the hold's bundle, which names the key. `message` is for when it cannot.
+    """
+
+    instance_id: str
+    checkpoint_id: str
     message: str
 
 
@@ -304,6 +317,8 @@ class NodeState(Value, frozen=True):
         stopped_run_index: The last one that a directive had. Every node repeats it likewise. It
             names the run, so that a node that was paused meanwhile does not stop the next one.
         quarantined_ids: Those of the last directive, for the next coordinator.
+        failure: That of the last directive, likewise, since the store may be unreachable.
+        digest_mismatch: One that no load has explained yet. It outlives its instance.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -315,12 +330,14 @@ class NodeState(Value, frozen=True):
     unusable_ids: tuple[str, ...] = ()
     notice_seconds: float | None = None
     is_stop_requested: bool = False
-    error: str | None = None
+    error: JobFailure | None = None
     is_store_unreachable: bool = False
     is_draining: bool = False
     interrupted_step: int = 0
     stopped_run_index: int | None = None
     quarantined_ids: tuple[str, ...] = ()
+    failure: tuple[int, JobFailure] | None = None
+    digest_mismatch: DigestMismatch | None = None
 
 
 class Report(Message, frozen=True):

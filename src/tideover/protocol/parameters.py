@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from tideover.protocol.records import KeepPolicy
+from tideover.protocol.records import JobFailure, KeepPolicy
 
 TakeoverMethod = Literal["auto", "live", "copy"]
 
@@ -32,6 +32,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     keep_count: int | None = None
     keep_interval_seconds: float = 0.0
     skips_final_flush: bool = False
+    is_divergence_fatal: bool = True
     time_scale: float = 1.0
 
     @property
@@ -71,3 +72,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     def reconnection_seconds(self) -> float:
         """The time in which a live agent finds a coordinator that has started or woken."""
         return 2 * self.heartbeat_seconds
+
+    def is_fatal(self, failure: JobFailure) -> bool:
+        """Return whether `failure` ends a run that has these parameters."""
+        return self.is_divergence_fatal or not failure.is_permanent

@@ -18,7 +18,7 @@ STORE_COMMIT_COUNT = 2
 
 Level = Literal["memory", "store"]
 RecordKind = Literal[
-    "job", "leader", "commit", "revoke", "output", "stop_request", "stop", "finish"
+    "job", "leader", "commit", "revoke", "output", "stop_request", "failure", "stop", "finish"
 ]
 
 
@@ -94,6 +94,18 @@ class Outcome(msgspec.Struct, frozen=True):
     message: str = ""
 
 
+class JobFailure(msgspec.Struct, frozen=True):
+    """Why the job must fail.
+
+    Attributes:
+        is_permanent: The checkpoints are known to be incomplete, so every resume fails too, unless
+            it has --ignore-divergence.
+    """
+
+    message: str
+    is_permanent: bool = False
+
+
 class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One slot of the log.
 
@@ -112,6 +124,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         run_index: How often the job was resumed after an outcome.
         identity: Replaces that of record 0, if the program was corrected before it saved a step.
         stop_request_index: The record of a request to stop that has no outcome yet.
+        failure: A decided failure that has no outcome yet, or a permanent one.
     """
 
     index: int
@@ -131,6 +144,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     run_index: int = 0
     identity: dict[str, str] | None = None
     stop_request_index: int | None = None
+    failure: JobFailure | None = None
 
     @property
     def ballot(self) -> Ballot:
@@ -200,14 +214,21 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         """Return the next record, which tells every later coordinator of this run to stop it."""
         return replace(self._create_next("stop_request"), stop_request_index=self.index + 1)
 
+    def with_failure(self, failure: JobFailure) -> "Record":
+        """Return the next record, which tells every later coordinator to fail the job."""
+        return replace(self._create_next("failure"), failure=failure)
+
     def with_outcome(self, outcome: Outcome) -> "Record":
         """Return the next record, which tells every node to exit."""
         kind: RecordKind = "finish" if outcome.state == "finished" else "stop"
-        return replace(self._create_next(kind), outcome=outcome, stop_request_index=None)
+        failure = self.failure if self.failure and self.failure.is_permanent else None
+        return replace(
+            self._create_next(kind), outcome=outcome, stop_request_index=None, failure=failure
+        )
 
     def with_identity(self, identity: dict[str, str]) -> "Record":
         """Return the next record, which keeps this one's outcome and names another program."""
-        return replace(self._create_next("stop"), identity=identity)
+        return replace(self._create_next("stop"), identity=identity, failure=None)
 
     def _select_earlier(self, retired: list[Commit], keep: KeepPolicy) -> tuple[EarlierCommit, ...]:
         earlier, seconds = self.earlier, self.observed_seconds

@@ -248,6 +248,7 @@ class ShadowStopped(ChannelMessage, frozen=True):
     wave_id: str
     cause: Literal["ended", "diverged", "failed"]
     reason: str
+    checkpoint_id: str = ""  # The hold at which it diverged.
 
 
 class Ended(ChannelMessage, frozen=True):

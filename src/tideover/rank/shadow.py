@@ -64,7 +64,8 @@ class Shadow:
                         link.send(messages.ShadowSynchronized(wave_id, cut_id, stepper.step))
                     elif kind == FrameKind.DIGEST:
                         self._diverged_id = cut_id
-                        link.send(messages.ShadowStopped(wave_id, "diverged", "its state differs"))
+                        reason = self._describe_divergence("state")
+                        link.send(messages.ShadowStopped(wave_id, "diverged", reason, cut_id))
                         return False
                     else:
                         link.send(messages.ShadowStopped(wave_id, "ended", str(payload, "utf-8")))
@@ -88,12 +89,18 @@ class Shadow:
         encoded_state.write_to(own_state)
         if path := find_difference(piece.state, own_state):
             raise DivergenceError(
-                f"rank {piece.header.label.rank} computed a different {path} when another node "
-                f"repeated steps {self._first_step} to {piece.header.step - 1} from the same state "
-                "and messages. Either something that changes between steps is not in the state, "
-                "or the step is not deterministic (uninitialised memory, a timer, unseeded random "
-                "numbers). The original rank's state is saved"
+                f"{self._describe_divergence(path)}. The original rank's state is saved"
             )
+
+    def _describe_divergence(self, path: str) -> str:
+        stepper = self._stepper
+        return (
+            f"rank {stepper.specification.rank} computed a different {path} when another node "
+            f"repeated steps {self._first_step} to {stepper.step - 1} from the same state "
+            "and messages. Either something that changes between steps is not in the state, "
+            "or the step is not deterministic (uninitialised memory, a timer, unseeded random "
+            "numbers)"
+        )
 
     def _replay_step(self, log: memoryview) -> None:
         endpoint = self._link.endpoint

@@ -11,6 +11,7 @@ from tideover.protocol.history import (
     InstanceEnded,
     InstanceStarted,
     Loaded,
+    OutputCompleted,
     OutputPublished,
     Resumed,
     SetupFinished,
@@ -76,6 +77,8 @@ def check_results(evidence: Evidence, findings: GroupFindings) -> Verdict:
     is_finished = evidence.records[-1].kind == "finish"
     if is_finished:
         _check_finish(evidence, findings.published_groups, verdict)
+        _check_final_state(evidence, verdict)
+    _check_failures(evidence, verdict)
     verdict.examined = (
         f"{len(commits)} cuts, the copies of {counts['bundles']} bundles, {counts['publications']} "
         f"publications{' and the finish' if is_finished else ''}; "
@@ -250,14 +253,44 @@ def _check_live_switches(evidence: GroupEvidence, verdict: Verdict) -> None:
             )
 
 
+def _check_failures(evidence: Evidence, verdict: Verdict) -> None:
+    """A run in which a failure was decided, or ranks diverged, must end as failed."""
+    for previous, record in itertools.pairwise(evidence.records):
+        if previous.failure and record.outcome and record.outcome.state != "failed":
+            verdict.violations.append(
+                f"the job {record.outcome.state} despite the failure in record {previous.index}: "
+                f"{previous.failure.message}"
+            )
+    tail = evidence.records[-1]
+    if tail.kind != "finish":
+        return
+    failure_times = [
+        evidence.durable_times[record.index] + evidence.tolerance
+        for record in evidence.records
+        if record.failure or (record.outcome and record.outcome.state == "failed")
+    ]
+    for entry in evidence.select(InstanceEnded):
+        if entry.is_divergence is True:
+            start_time = evidence.lifetimes[entry.node_id][0]
+            verdict.add_finding(
+                f"the job finished although {entry.node_id} found a divergence: {entry.reason}",
+                is_certain=all(time < start_time for time in failure_times),
+            )
+
+
+def _check_final_state(evidence: Evidence, verdict: Verdict) -> None:
+    stored, reports = evidence.records[-1].newest_store_commit, evidence.select(OutputCompleted)
+    if not (stored and stored.is_final) and all(item.final_state != "skipped" for item in reports):
+        verdict.add_finding(
+            "the job finished without its final state in the store", is_certain=bool(reports)
+        )
+
+
 def _check_finish(evidence: Evidence, published_groups: set[int], verdict: Verdict) -> None:
     record = evidence.records[-1]
-    if record.output is None or not (record.newest_commit and record.newest_commit.is_final):
-        # Once the output is committed, the last step's state is no longer needed.
-        has_final_commit = any(commit.is_final for commit in evidence.commits.values())
-        if record.output is None or not has_final_commit:
-            verdict.violations.append("the finish record precedes the final commit or its output")
-            return
+    if record.output is None or not any(commit.is_final for commit in evidence.commits.values()):
+        verdict.violations.append("the finish record precedes the final commit or its output")
+        return
     time = evidence.proposal_times[record.index] + evidence.tolerance
     exited_groups = {
         entry.group

@@ -22,7 +22,7 @@ from tideover.node.ranks.rank_process import RankProcess
 from tideover.node.ranks.waves import close_stream
 from tideover.node.tasks import gather_all
 from tideover.protocol import events, history, instructions
-from tideover.protocol.messages import ShadowState, Source
+from tideover.protocol.messages import DigestMismatch, ShadowState, Source
 from tideover.protocol.takeover_policy import compute_catch_up_timeout, compute_wave_size
 from tideover.rank import messages
 from tideover.rank.shadow_stream import HEADER, TIMINGS, FrameKind
@@ -105,11 +105,20 @@ class Shadows:
             case messages.ShadowStopped(cause="ended"):
                 self._disconnect(follower)
             case messages.ShadowStopped(cause="diverged"):
+                self._report_mismatch(message)
                 self._submit("diverged")
                 self.cancel()
             case messages.ShadowStopped():
                 self._fail(f"rank {rank.rank}: {message.reason}")
         self._changed.set()
+
+    def _report_mismatch(self, message: messages.ShadowStopped) -> None:
+        if self._context.settings.is_divergence_fatal:
+            text = (
+                f"{message.reason}. If the difference is harmless, resume with --ignore-divergence"
+            )
+            mismatch = DigestMismatch(self._start.instance_id, message.checkpoint_id, text)
+            self._context.submit(events.DigestDiffered(mismatch))
 
     async def _run(self) -> None:
         start_time, ready_time = time.monotonic(), math.inf

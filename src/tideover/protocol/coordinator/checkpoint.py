@@ -108,7 +108,9 @@ class Checkpoints:
 
     def export_hold(self) -> Hold | None:
         """Return the hold in the form that a successor adopts."""
-        hold = self.hold
+        hold, attempt = self.hold, self.attempt
+        if self._termination.outcome and attempt and not attempt.is_output:
+            hold = attempt  # Its ranks have ended, so it cannot be repeated.
         if hold is None:
             return None
         cut = Cut(hold.checkpoint_id, hold.step, is_hold=True)

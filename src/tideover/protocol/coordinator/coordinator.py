@@ -107,7 +107,7 @@ class Coordinator:
         )  # fmt: skip
 
         # What it decides.
-        self._termination = termination = Termination(log)
+        self._termination = termination = Termination(parameters, log)
         self._map = rank_map = RankMap(environment, members, log)
         takeover_table: dict[int, Takeover] = {}
         self._hosts = hosts = Hosts(environment, members, log, rank_map, takeover_table)
@@ -116,7 +116,7 @@ class Coordinator:
             environment, members, log, inventory, redundancy, costs, rank_map, termination
         )
         self._takeovers = takeovers = Takeovers(
-            environment, members, log, inventory, costs, rank_map, hosts, checkpoints, termination,
+            environment, members, log, inventory, costs, rank_map, hosts, checkpoints,
             takeover_table,
         )  # fmt: skip
         self._restore_point = restore_point = RestorePoint(
@@ -221,10 +221,12 @@ class Coordinator:
                 )
                 if report.state is None:
                     return
-                for part in (self._inventory, self._termination, self._recovery):
+                for part in (self._inventory, self._recovery):
                     part.note_node_state(report.state)
+                member_id = members[event.connection_id].node_id
+                self._termination.note_node_state(member_id, report.state)
             case events.Received(message=LinkFailure() as failure):
-                if event.connection_id in members and self._is_supervising():
+                if event.connection_id in members and self._adoption.is_finished:
                     self._failures.handle_link_failure(members[event.connection_id], failure)
             case events.Disconnected() if event.connection_id in members:
                 self._members.mark_closed(members[event.connection_id])
@@ -311,7 +313,7 @@ class Coordinator:
         own = members.by_node.get(self.leader.node_id)
         timeout = STORE_TIMEOUTS * environment.parameters.failure_timeout_seconds
         is_stuck = environment.now - self._log_idle_at > timeout and not self._takeovers.by_group
-        if own is None or (own.is_safe and not is_stuck) or self._termination.outcome is not None:
+        if own is None or (own.is_safe and not is_stuck):
             return False
         candidates = [
             item for item in members.list_safe() if item is not own and not item.is_closed
@@ -342,13 +344,12 @@ class Coordinator:
 
     def _reconcile_job(self) -> None:
         checkpoints, termination = self._checkpoints, self._termination
-        for member in self._members.by_node.values():
-            if member.state.error is not None:
-                termination.end_job(Outcome("failed", member.state.error))
-        termination.record_stop_request()
+        termination.record_decisions()
         output_commit = self._finish.find_publishable_output()
         checkpoints.collect_captures()
-        if output_commit is not None and self._map.header.state != "waiting":
+        if output_commit is None:
+            termination.withdraw_finish()
+        elif self._map.header.state != "waiting":
             checkpoints.cancel_output()
             self._recovery.remove_ranks()
         if termination.outcome is None and output_commit is None:
@@ -356,8 +357,10 @@ class Coordinator:
         if termination.outcome is None and output_commit is None:
             self._move_ranks()
         self._stop_if_captured()
+        termination.check_mismatches(self._takeovers.is_explainable)
         if termination.outcome is not None:
-            checkpoints.release_ranks()
+            self._recovery.end_ranks()
+            termination.record_decisions()
         self._order_transfers(output_commit)
         self._retention.collect_garbage()
         self._record_outcome()
@@ -368,8 +371,6 @@ class Coordinator:
         for member in self._departures.list_quarantined():
             recovery.remove_node(member, "it is quarantined")
         takeovers.remove_failed_standbys()
-        if self._termination.outcome is not None:
-            return
         takeovers.switch_routes()
         recovery.restore_groups()
         state, newest = self._map.header.state, self._log.tail.newest_commit
@@ -422,7 +423,12 @@ class Coordinator:
         if outcome is None or self._checkpoints.attempt or log.pending:
             return
         is_flushed = self._finish.is_flush_skipped() or not self._flush.is_behind()
-        if self._restore_point.is_settled() and is_flushed:
+        if not (self._restore_point.is_settled() and is_flushed):
+            return
+        if outcome.state == "finished" and self._finish.lacks_final_state():
+            message = "the store's copy of the final state is corrupt; a resume computes it again"
+            self._termination.end_job(Outcome("failed", message))
+        else:
             log.append(log.tail.with_outcome(outcome))
 
     def _resign_if_deposed(self, record: Record) -> None:

@@ -60,7 +60,7 @@ class Directives:
 
     def send_directives(self) -> None:
         """Send the plan and the directive to each member that lacks them."""
-        plan, tail = self._map.plan, self._log.tail
+        plan, tail, failure = self._map.plan, self._log.tail, self._termination.failure
         common = Directive(
             cut=self._checkpoints.get_cut(),
             retained_ids=self._retention.list_ids(),
@@ -70,6 +70,7 @@ class Directives:
             stopped_run_index=tail.run_index if self._termination.is_stop_requested else None,
             log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
             quarantined_ids=tuple(sorted(self._departures.quarantined_ids)),
+            failure=(tail.run_index, failure) if failure else None,
         )
         pinned_id = self._log.get_pinned_id()
         order_inputs = (plan.header, common.committed_id, self._termination.outcome)

@@ -89,7 +89,7 @@ class Failures:
         if peer is None:
             return
         if failure.generation is not None:
-            if not self._is_current(failure):
+            if self._termination.outcome is not None or not self._is_current(failure):
                 return
             self._broken_links.setdefault(failure, self._environment.now)
         if peer is not member and not peer.is_quarantined and not member.is_quarantined:
@@ -137,7 +137,8 @@ class Failures:
     def _evict(self, member: Member, reason: str) -> None:
         self._departures.quarantine_nodes((member.node_id,))
         self._environment.report_problem(f"evicting {member.node_id}: {reason}")
-        self._recovery.remove_node(member, reason)
+        if self._termination.outcome is None:
+            self._recovery.remove_node(member, reason)
 
     def _check_failures(self) -> None:
         crashes: dict[int, str] = {}

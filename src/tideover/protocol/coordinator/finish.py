@@ -56,7 +56,10 @@ class Finish:
             self._environment.output.append(history.PhaseStarted(phase="final_output"))
 
     def find_publishable_output(self) -> Commit | None:
-        """Return the recorded output commit if every group of it is published or held."""
+        """Return the recorded output commit if every group of it is published or held.
+
+        Return None while the steps must be repeated because the final state is lost.
+        """
         commit, pending = self._log.tail.output, self._log.pending
         if commit is None or (pending is not None and pending.output != commit):
             return None
@@ -68,7 +71,14 @@ class Finish:
             group in published or self._members.list_holders((checkpoint_id, group), digest)
             for group, digest in enumerate(commit.digests)
         )
-        return commit if is_publishable else None
+        newest = self._log.tail.newest_commit
+        has_final_commit = newest is not None and newest.is_final
+        is_complete = has_final_commit or self._environment.parameters.skips_final_flush
+        return commit if is_publishable and is_complete else None
+
+    def lacks_final_state(self) -> bool:
+        """Return whether the store must get the final state before the job may finish."""
+        return self._describe_final_state() == "flushing"
 
     def order_publication(self, commit: Commit) -> None:
         """Publish the output commit, and finish the job when all of it is published."""
@@ -82,6 +92,6 @@ class Finish:
 
     def _describe_final_state(self) -> Literal["stored", "flushing", "skipped"]:
         newest = self._log.tail.newest_commit
-        if newest is not None and newest.level == "store":
+        if newest is not None and newest.is_final and newest.level == "store":
             return "stored"
-        return "skipped" if self.is_flush_skipped() else "flushing"
+        return "skipped" if self._environment.parameters.skips_final_flush else "flushing"

@@ -148,6 +148,14 @@ class Recovery:
         self._note_interrupted_step()
         self._clear_plan()
 
+    def end_ranks(self) -> None:
+        """The outcome is decided. The steps so far count as undone until a commit has them."""
+        self._note_interrupted_step()
+        if hold := self._checkpoints.get_captured_hold():
+            self.interrupted_step = max(self.interrupted_step, hold.summaries[0].step)
+        self._checkpoints.release_ranks()
+        self._takeovers.cancel_all()
+
     def restore_groups(self) -> None:
         """Take every step towards `running` that the reports allow."""
         self._relaunch_if_requested()

@@ -13,15 +13,14 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.takeover import LIVE_PHASES, Takeover
-from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.messages import (
+    DigestMismatch,
     InstanceOrder,
     InstanceReport,
     Route,
     TakeoverPhase,
     TakeoverState,
 )
-from tideover.protocol.records import Outcome
 from tideover.protocol.takeover_policy import is_live_better, may_defer_waves
 
 MAX_STANDBY_CRASHES = 2
@@ -48,7 +47,6 @@ class Takeovers:
     _map: RankMap
     _hosts: Hosts
     _checkpoints: Checkpoints
-    _termination: Termination
     by_group: dict[int, Takeover]
     relaunch_reason: str | None = None
     paused_since: float | None = None
@@ -59,6 +57,13 @@ class Takeovers:
     def is_standby(self, group: int, route: Route) -> bool:
         """Return whether the route is the target of the group's takeover."""
         return group in self.by_group and self.by_group[group].target == route
+
+    def is_explainable(self, mismatch: DigestMismatch) -> bool:
+        """Return whether the standby is still going to load the hold at which it differed."""
+        hold = self._checkpoints.hold
+        return (hold is not None and hold.checkpoint_id == mismatch.checkpoint_id) and any(
+            item.target.instance_id == mismatch.instance_id for item in self.by_group.values()
+        )
 
     def list_ready_groups(self) -> list[int]:
         """Return the groups whose standby needs the job to hold."""
@@ -156,8 +161,6 @@ class Takeovers:
                 # A rehearsal may be what killed the node, so it is not repeated.
                 self._is_rehearsal_due &= member is not None
                 del self.by_group[group]
-            elif failure is not None and failure.kind == "divergence":
-                self._termination.end_job(Outcome("failed", failure.message))
             elif takeover.is_speculative:
                 continue
             elif failure is not None:

@@ -1,0 +1,116 @@
+"""Faults between the decision on an outcome and its record."""
+
+import pytest
+
+from tests.simulation.invariants import Invariants
+from tests.simulation.run import check_world, run_seeds, select_entries
+from tests.simulation.scenarios import Fault, Scenario
+from tests.simulation.test_operations import RARE_CHECKPOINTS
+from tests.simulation.world import World
+from tideover.protocol import history
+from tideover.protocol.coordinator.finish import Finish
+from tideover.protocol.coordinator.termination import Termination
+
+
+def list_outcomes(world):
+    return [record.outcome.state for record in world.store.records if record.outcome]
+
+
+def create_diverging_world(seed=0):
+    faults, settings = (Fault(6, "divergence", "node-1", 12),), {"takeover_method": "live"}
+    return World(Scenario(seed=seed, faults=faults, settings=settings, upload_seconds=8.0))
+
+
+def run_until(world, predicate):
+    while not predicate():
+        assert world.now < 100
+        world.run_next()
+
+
+def lose_both_holders():
+    fault = Fault(0, "kill", "node_and_replica", trigger="final_output", delay=3)
+    return run_seeds(fault, group_count=4, store_bundle_seconds=3.0, step_count=10)
+
+
+def test_final_state_is_computed_again_after_loss_of_both_holders():
+    for world in lose_both_holders():
+        assert "revoke" in [record.kind for record in world.store.records]
+        assert world.store.records[-1].newest_store_commit.is_final
+
+
+def test_checker_finds_finish_without_final_state(monkeypatch):
+    monkeypatch.setattr(Termination, "withdraw_finish", lambda _: None)
+    monkeypatch.setattr(Finish, "lacks_final_state", lambda _: False)
+    monkeypatch.setattr(Invariants, "check_append", lambda *_: None)
+    with pytest.raises(AssertionError, match=r"check P3.*without its final state"):
+        lose_both_holders()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("loss", ["coordinator", "all", "all_with_resume", "in_store_outage"])
+def test_failure_outlives_its_coordinator(loss, seed):
+    world = create_diverging_world(seed)
+    if loss == "in_store_outage":
+        run_until(world, lambda: select_entries(world, history.NoticeReceived))
+        world.store.outage_count += 1
+    run_until(world, lambda: any(h.machine.agent.directive.failure for h in world.hosts.values()))
+    end_time = world.now + 0.5
+    run_until(world, lambda: world.now > end_time)
+    for host in world.get_live_hosts():
+        if loss.startswith("all") or host.machine.coordinator:
+            world.kill(host, is_silent=False)
+    world.store.outage_count = 0
+    if loss == "all_with_resume":
+        world._start_index = world.store.records[-1].index
+    world.run()
+    assert list_outcomes(world) == ["failed", "finished"]
+
+
+@pytest.mark.parametrize("lost_id", ["node-1", "node-2", "node-3"])
+def test_differing_digest_fails_job_although_its_hold_is_never_loaded(lost_id):
+    def is_mismatch_reported():
+        host = world.hosts.get("node-3")
+        state = host and host.machine._reported_state
+        return state and state.digest_mismatch
+
+    world = create_diverging_world()
+    run_until(world, is_mismatch_reported)
+    world.kill(world.hosts[lost_id], is_silent=False)
+    world.run()
+    assert list_outcomes(world) == ["failed", "finished"]
+
+
+def test_checker_finds_forgotten_divergence(monkeypatch):
+    monkeypatch.setattr(Termination, "_accept_failure", lambda *_: None)
+    world = create_diverging_world()
+    world.run()
+    assert "found a divergence" in check_world(world)[2].violations[0]
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        Fault(5, "store_partition", "coordinator", 500),
+        Fault(5, "coordinator_link_failure", "spare", 500),
+        Fault(7, "reclaim", "coordinator", 2),
+    ],
+    ids=lambda fault: fault.kind,
+)
+def test_stop_saves_current_step_despite_fault(fault):
+    faults = (fault, Fault(6, "stop", "follower"))
+    for world in run_seeds(*faults, settings=RARE_CHECKPOINTS, store_bundle_seconds=2.0):
+        stop = next(record for record in world.store.records if record.outcome)
+        assert stop.newest_store_commit.step > 10
+        assert select_entries(world, history.JobEnded)[0].time < 100
+
+
+def test_checkpoint_request_during_stop_is_not_answered_with_older_step():
+    faults = (Fault(1, "save_request"), Fault(8, "stop", "coordinator"))
+    world = World(Scenario(faults=faults, settings=RARE_CHECKPOINTS, transfer_seconds=1.0))
+    run_until(world, lambda: world.now > 8 and not world.hosts["node-1"].instances)
+    follower = next(host for host in world.get_live_hosts() if not host.machine.coordinator)
+    leader = next(host for host in world.get_live_hosts() if host.machine.coordinator)
+    world.kill(follower, is_silent=False)
+    while leader.is_alive:
+        assert leader.machine.request_save(None, 0).stored_step is None
+        world.run_next()
