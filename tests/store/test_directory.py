@@ -7,6 +7,9 @@ from pathlib import Path
 import pytest
 
 from tideover.errors import StoreError
+from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
+from tideover.store.checkpoints import CheckpointStore
+from tideover.store.commit_log import CommitLog
 from tideover.store.directory import DirectoryStore
 from tideover.store.keys import STAGING_DIRECTORY_NAME
 from tideover.store.output_access import share_output
@@ -67,6 +70,24 @@ def test_create_syncs_an_existing_object(store, system_calls):
     (store.root / "log/0").write_bytes(b"first")
     assert store.create("log/0", b"second") == b"first"
     assert system_calls[1:] == [("fsync", f"{store.root}{end}") for end in ["/log/0", "/log", ""]]
+
+
+def test_reader_syncs_a_record_and_an_index_before_it_relies_on_them(store, system_calls):
+    """Their writer may not have synced their directories yet."""
+    job = JobDescription(
+        format_version=FORMAT_VERSION, job_id="id", group_count=1, group_size=1, identity={}
+    )
+    log, checkpoints, key = CommitLog(store), CheckpointStore(store, "id"), ("1-1-1", 0)
+    log.append(log.append(Record(index=0, kind="job", job=job)).with_stop_request())
+    checkpoints.write_index(key, [])
+    for read, directory in (
+        (CommitLog(store).read_tail, "log/id"),
+        (lambda: checkpoints.has_bundle(key), "checkpoints/id/1-1-1/index"),
+        (lambda: checkpoints.list_bundles(key[0]), "checkpoints/id/1-1-1/index"),
+    ):
+        system_calls.clear()
+        assert read()
+        assert ("fsync", f"{store.root}/{directory}") in system_calls
 
 
 def test_create_root_syncs_every_new_directory(tmp_path, system_calls):

@@ -91,7 +91,11 @@ def test_next_retirement_frees_what_a_throttled_one_left(versioned_bucket, monke
     for key in keys:
         store.put(key, b"1")
 
-    def throttle(*_, **__):
+    call = SdkClient.call
+
+    def throttle(sdk_client, operation, **parameters):
+        if operation == "list_objects_v2":
+            return call(sdk_client, operation, **parameters)
         raise RequestFailure("SlowDown", 503, "SlowDown")
 
     with monkeypatch.context() as throttling:

@@ -14,6 +14,7 @@ from weakref import WeakKeyDictionary
 from tideover.errors import CorruptDataError
 from tideover.output.manifest import ChunkReference, OutputSection, compute_digest, is_valid_path
 from tideover.store.base import Bytes, Store
+from tideover.store.verified_reads import repeat_failed_read
 
 THREAD_COUNT = 8
 # A failed request repeats the upload of at most this many chunks.
@@ -42,13 +43,15 @@ def verify_chunk(data: Bytes | None, reference: ChunkReference, source: str) -> 
         raise CorruptDataError(
             f"chunk {reference.digest} of output file {reference.path!r} at offset "
             f"{reference.offset} is {'missing from' if data is None else 'corrupt in'} {source}"
+            + ("" if data is None else f" (its digest is {compute_digest(data)})")
         )
     return data
 
 
 def download_chunk(store: Store, reference: ChunkReference) -> Bytes:
     """Return the verified chunk from the store."""
-    return verify_chunk(store.get(get_chunk_key(reference.digest)), reference, "the store")
+    key = get_chunk_key(reference.digest)
+    return repeat_failed_read(lambda: verify_chunk(store.get(key), reference, "the store"))
 
 
 def upload_chunks(

@@ -23,7 +23,13 @@ from tideover.output.manifest import (
 )
 from tideover.output.open_files import OpenFileTracker
 from tideover.output.restore import RestorePlan
-from tideover.output.scanner import FileScanner, list_tree, open_for_reading, read_symbolic_link
+from tideover.output.scanner import (
+    FileScanner,
+    list_tree,
+    open_for_reading,
+    read_into,
+    read_symbolic_link,
+)
 from tideover.output.setup_names import (
     DIRECTORY,
     FILE,
@@ -59,7 +65,7 @@ class OutputSnapshot:
             try:
                 for reference in references:
                     target = view[offset : offset + reference.size]
-                    size = os.preadv(descriptor, [target], reference.offset)
+                    size = read_into(descriptor, target, reference.offset)
                     if compute_digest(target[:size]) != reference.digest:
                         raise create_modification_error(path)
                     offset += size

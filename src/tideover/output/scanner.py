@@ -1,10 +1,11 @@
 """Lists an output directory and hashes its files, rereading only those that may have changed."""
 
+import mmap
 import os
 import stat
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from tideover.output.manifest import Chunk, FileEntry, SymbolicLinkEntry, compute_digest
 from tideover.system_calls import scan_directory
@@ -58,15 +59,28 @@ def open_for_reading(root: Path, path: str) -> int:
     return os.open(f"{root}/{path}", os.O_RDONLY | os.O_NOATIME | os.O_NOFOLLOW)
 
 
-def is_memory_file_system(path: Path) -> bool:
-    """Return whether `path` is on tmpfs or ramfs."""
-    device = path.stat().st_dev
-    device_name = f"{os.major(device)}:{os.minor(device)}".encode()
-    for line in Path("/proc/self/mountinfo").read_bytes().splitlines():
-        fields = line.split()
-        if fields[2] == device_name:
-            return fields[fields.index(b"-") + 1] in (b"tmpfs", b"devtmpfs", b"ramfs")
-    return False
+def read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
+    """Read until `buffer` is full or the file ends, and return the byte count."""
+    size = 0
+    while size < len(buffer) and (count := os.preadv(descriptor, [buffer[size:]], offset + size)):
+        size += count
+    return size
+
+
+def probe_mapped_write(directory: Path) -> Literal["mtime", "atime"] | None:
+    """Return a timestamp that changes when a file in `directory` is written through a mapping."""
+    path = directory / f".tideover-probe-{os.getpid()}"
+    try:
+        with open(path, "x+b", buffering=0) as file:
+            path.unlink()
+            file.write(b"0")
+            os.utime(file.fileno(), ns=(0, 0))
+            with mmap.mmap(file.fileno(), 1) as mapping:
+                mapping[0] += 1  # On tmpfs a page that was read takes no write fault.
+            status = os.fstat(file.fileno())
+    except OSError:
+        return None
+    return "mtime" if status.st_mtime_ns else "atime" if status.st_atime_ns else None
 
 
 def has_current_timestamp(status: os.stat_result) -> bool:
@@ -89,7 +103,7 @@ def split_file(descriptor: int, size: int, previous: FileEntry | None) -> tuple[
     buffer = memoryview(bytearray(min(size, BLOCK_SIZE)))
     chunks: list[Chunk] = []
     for block_offset in range(0, size, BLOCK_SIZE):
-        block = buffer[: os.preadv(descriptor, [buffer], block_offset)]
+        block = buffer[: read_into(descriptor, buffer, block_offset)]
         block_chunks = []
         start = 0
         while start < len(block):
@@ -113,14 +127,15 @@ class FileScanner:
     The signature includes the change time, which a program cannot set. As in git's racy-clean
     rule, it counts only if the clock had passed that time before the file was read.
 
-    On tmpfs a write through a mapping need not update any timestamp, but `mmap` itself updates the
-    access time. There the signature includes the access time, and with `noatime` nothing is cached.
+    On some file systems, such as tmpfs, a write through a mapping updates no timestamp, but `mmap`
+    updates the access time. There the signature includes it, and with `noatime` nothing is cached.
     """
 
     def __init__(self, root: Path) -> None:
         self._root = root
-        self._needs_access_time = is_memory_file_system(root)
-        self._can_cache = not (self._needs_access_time and os.statvfs(root).f_flag & os.ST_NOATIME)
+        timestamp_name = probe_mapped_write(root)
+        self._needs_access_time = timestamp_name == "atime"
+        self._can_cache = timestamp_name is not None
         self._files: dict[str, CachedFile] = {}
 
     def get_cached_entry(self, path: str, status: os.stat_result) -> FileEntry | None:

@@ -102,6 +102,12 @@ class Store(ABC):
     def delete_old_versions(self, prefix: str) -> None:  # noqa: B027
         """Free what a versioned bucket still keeps below `prefix`, after a failure or a crash."""
 
+    def sync_keys(self, keys: Iterable[str]) -> None:  # noqa: B027
+        """Make objects that a read has found durable, before a decision relies on them.
+
+        In a directory, an object is visible before its writer has synced its name.
+        """
+
     def create_root(self) -> None:  # noqa: B027
         """Create the job's directory, if the back end has directories."""
 

@@ -17,6 +17,7 @@ from tideover.store.digests import (
     count_parts,
     get_part,
 )
+from tideover.store.verified_reads import repeat_failed_read
 
 # Other names can appear in a directory store, such as `.nfs0001` for a replaced file that is open.
 _CHECKPOINT_ID = re.compile(r"[0-9]+-[0-9]+-[0-9]+")
@@ -77,16 +78,32 @@ class CheckpointStore:
         """Invert `write_probe`. One that an upload leaves is deleted with its checkpoint."""
         self._store.delete(self._get_probe_key(key))
 
-    def read_index(self, key: BundleKey) -> list[PieceEntry]:
-        """Return a bundle's pieces. Raise `CorruptDataError` if the index is missing or invalid."""
+    def read_index(
+        self, key: BundleKey, verify_entries: Callable[[list[PieceEntry]], None] | None = None
+    ) -> list[PieceEntry]:
+        """Return a bundle's pieces.
+
+        Raises:
+            CorruptDataError: The index is missing or invalid, or `verify_entries` raises that.
+        """
         index_key = self._get_index_key(key)
-        data = self._store.get(index_key)
-        if data is None:
-            raise CorruptDataError(f"{index_key} is missing from the store")
-        try:
-            return msgspec.json.decode(data, type=list[PieceEntry])
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise CorruptDataError(f"{index_key} in the store is invalid: {error}") from error
+
+        def read_once() -> list[PieceEntry]:
+            data = self._store.get(index_key)
+            if data is None:
+                raise CorruptDataError(f"{index_key} is missing from the store")
+            try:
+                entries = msgspec.json.decode(data, type=list[PieceEntry])
+                if verify_entries:
+                    verify_entries(entries)
+            except (msgspec.DecodeError, UnicodeDecodeError, CorruptDataError) as error:
+                raise CorruptDataError(
+                    f"{index_key} in the store is invalid: {error} (its digest is "
+                    f"{xxhash.xxh3_128_hexdigest(data)})"
+                ) from error
+            return entries
+
+        return repeat_failed_read(read_once)
 
     def download_piece(
         self,
@@ -101,7 +118,20 @@ class CheckpointStore:
 
         If `handle_error` returns from a `StoreError`, the download resumes where it stopped.
         """
-        piece_key, offset = self._get_piece_key(key, index), 0
+        piece_key = self._get_piece_key(key, index)
+        repeat_failed_read(
+            lambda: self._download_once(piece_key, destination, digest, pace, handle_error)
+        )
+
+    def _download_once(
+        self,
+        piece_key: str,
+        destination: memoryview,
+        digest: str,
+        pace: Pace,
+        handle_error: Callable[[StoreError], None] | None,
+    ) -> None:
+        offset = 0
         part_digests: list[bytes] = []
         try:
             for data in self._stream_object(piece_key, handle_error):
@@ -116,10 +146,11 @@ class CheckpointStore:
                     part_digests.append(compute_part_digest(get_part(destination, part_index)))
         except FileNotFoundError:
             raise CorruptDataError(f"{piece_key} is missing from the store") from None
-        if offset != len(destination) or combine_part_digests(part_digests) != digest:
+        actual_digest = combine_part_digests(part_digests)
+        if offset != len(destination) or actual_digest != digest:
             raise CorruptDataError(
-                f"{piece_key} in the store does not match its digest ({offset} bytes, expected "
-                f"{len(destination)})"
+                f"{piece_key} in the store does not match its digest ({offset} bytes with "
+                f"{actual_digest}, expected {len(destination)} with {digest})"
             )
 
     def read_range(self, key: BundleKey, index: int, start: int, end: int) -> bytearray:
@@ -134,11 +165,15 @@ class CheckpointStore:
 
     def has_bundle(self, key: BundleKey) -> bool:
         """Return whether the bundle is completely uploaded."""
-        return self._store.get_size(self._get_index_key(key)) is not None
+        if self._store.get_size(index_key := self._get_index_key(key)) is None:
+            return False
+        self._store.sync_keys([index_key])
+        return True
 
     def list_bundles(self, checkpoint_id: str) -> list[BundleKey]:
         """Return the completely uploaded bundles of a checkpoint."""
         keys = self._store.list_keys(f"{self._prefix}/{checkpoint_id}/index")
+        self._store.sync_keys(keys)
         return [
             (checkpoint_id, int(match[1])) for match in map(_INDEX_KEY.fullmatch, keys) if match
         ]

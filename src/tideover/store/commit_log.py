@@ -3,15 +3,18 @@
 import re
 
 import msgspec
+import xxhash
 
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.store.base import Store
+from tideover.store.verified_reads import encode_with_checksum, repeat_failed_read, verify_checksum
 
 JOB_KEY = "job.json"
 LOG_PREFIX = "log/"
 RECORD_KEY_PATTERN = re.compile(rf"{LOG_PREFIX}[0-9a-f]{{32}}/[0-9]{{10}}\.json")
 
+_READ_ERRORS = (ConfigurationError, CorruptDataError)
 _decoder = msgspec.json.Decoder(Record)
 
 
@@ -41,15 +44,22 @@ class CommitLog:
 
         After a `StoreError` the append may still take effect. Call again with the same record.
         """
-        key = self._get_key(record.index)
-        return self._decode(record.index, self._store.create(key, msgspec.json.encode(record)))
+        key, data = self._get_key(record.index), encode_with_checksum(record)
+        return repeat_failed_read(
+            lambda: self._decode(record.index, self._store.create(key, data)), _READ_ERRORS
+        )
 
     def read(self, index: int) -> Record | None:
         """Return the record in slot `index`, if any."""
-        data = self._store.get(self._get_key(index))
-        if data is None and index == 0 and self._job_id is not None:
-            raise ConfigurationError("the job was deleted from the store")
-        return None if data is None else self._decode(index, data)
+        key = self._get_key(index)
+
+        def read_once() -> Record | None:
+            data = self._store.get(key)
+            if data is None and index == 0 and self._job_id is not None:
+                raise ConfigurationError("the job was deleted from the store")
+            return None if data is None else self._decode(index, data)
+
+        return repeat_failed_read(read_once, _READ_ERRORS)
 
     def read_job(self) -> JobDescription | None:
         """Return the description in record 0, if the job exists."""
@@ -72,6 +82,7 @@ class CommitLog:
                 filled_index += stride
         if filled_index != tail.index:
             tail = self.read(filled_index) or tail
+            self._store.sync_keys([self._get_key(tail.index)])
         self._known_tail = tail
         return tail
 
@@ -101,11 +112,17 @@ class CommitLog:
         try:
             if index == 0:
                 self._check_job(msgspec.json.decode(data, type=_FirstRecord).job)
+            verify_checksum(key, data)
             record = _decoder.decode(data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise CorruptDataError(f"{key} is not a valid record: {error}") from error
+            raise CorruptDataError(
+                f"{key} is not a valid record: {error} (its digest is "
+                f"{xxhash.xxh3_128_hexdigest(data)})"
+            ) from error
         if record.index != index:
             raise CorruptDataError(f"{key} holds the record with index {record.index}")
+        if index == 0 and record.job:
+            self._job_id = record.job.job_id
         return record
 
     def _check_job(self, job: _JobVersion) -> None:
@@ -116,4 +133,3 @@ class CommitLog:
             )
         if self._job_id not in (None, job.job_id):
             raise ConfigurationError("the job was discarded, and another was started in its place")
-        self._job_id = job.job_id

@@ -40,6 +40,7 @@ from tideover.store.staging import (
 _READ_SIZE = 4 << 20
 _MAX_ATTEMPT_COUNT = 100
 _NO_LINK_ERRNOS = (errno.ENOSYS, errno.EOPNOTSUPP, errno.EPERM)
+_READ_ONLY_ERRNOS = (errno.EINVAL, errno.EROFS)  # Of fsync.
 _ABSENT_ERRORS = (FileNotFoundError, NotADirectoryError)
 
 
@@ -133,6 +134,15 @@ class DirectoryStore(Store):
         with translate_os_errors("write", self.root):
             for directory in batch.changed_directories:
                 self._sync_directories(directory)
+
+    def sync_keys(self, keys: Iterable[str]) -> None:
+        with translate_os_errors("sync", self.root):
+            try:
+                for directory in {(self.root / key).parent for key in keys}:
+                    self._sync_directories(directory)
+            except OSError as error:
+                if error.errno not in _READ_ONLY_ERRNOS:
+                    raise
 
     def fence_guarded_writes(self) -> None:
         with translate_os_errors("fence the writes in", self.root):

@@ -8,10 +8,11 @@ _WORKING_DIRECTORIES = ("chunks", "claims", "digests", "receipts", "heartbeats")
 
 
 def list_final_checkpoints(tail: Record) -> list[str]:
-    """Return the ids of a finished job's last checkpoint, and of those that `--keep` asks for."""
+    """Return the ids of a finished job's last store checkpoint, and of those for `--keep`."""
     has_history = tail.keep is not None and tail.keep.count > STORE_COMMIT_COUNT
-    commit_ids = [commit.checkpoint_id for commit in tail.commits[: None if has_history else 1]]
-    return commit_ids + [item.checkpoint_id for item in tail.earlier]
+    # After `--skip-final-flush` the newest commit is not in the store.
+    commit_ids = [commit.checkpoint_id for commit in tail.commits if commit.level == "store"]
+    return commit_ids[: None if has_history else 1] + [item.checkpoint_id for item in tail.earlier]
 
 
 def list_obsolete_directories(

@@ -123,8 +123,7 @@ class S3Store(Store):
         return sorted(key for key in keys if not key.startswith(f"{STAGING_DIRECTORY_NAME}/"))
 
     def list_directories(self, prefix: str) -> list[str]:
-        with self._request("list", prefix) as client:
-            paths = client.list_with_delimiter(self._get_prefix_path(prefix))["common_prefixes"]
+        paths = self._list_directory_paths(self._get_prefix_path(prefix))
         return sorted({path.rpartition("/")[2] for path in paths} - {STAGING_DIRECTORY_NAME})
 
     def delete(self, key: str) -> None:
@@ -157,6 +156,10 @@ class S3Store(Store):
             return [
                 item["path"] for page in client.list(prefix_path, chunk_size=1000) for item in page
             ]
+
+    def _list_directory_paths(self, prefix_path: str) -> list[str]:
+        with self._request("list", prefix_path) as client:
+            return list(client.list_with_delimiter(prefix_path)["common_prefixes"])
 
     def _delete_paths(self, key: str, paths: list[str]) -> None:
         if paths:

@@ -1,6 +1,10 @@
-"""A sequence of objects with consecutive numbers, of which the highest is in force."""
+"""A sequence of objects with ascending numbers, of which the highest is in force."""
+
+import re
 
 from tideover.store.base import Store
+
+_SLOT_NAME = re.compile(r"[0-9]{6}|[1-9][0-9]{6,}")
 
 
 def get_slot_key(prefix: str, index: int) -> str:
@@ -10,5 +14,6 @@ def get_slot_key(prefix: str, index: int) -> str:
 
 def read_last_slot(store: Store, prefix: str) -> tuple[int, bytes]:
     """Return the highest index and its object, or -1 and no bytes."""
-    index = len(store.list_keys(prefix)) - 1
+    names = (key.removeprefix(f"{prefix}/") for key in store.list_keys(prefix))
+    index = max(map(int, filter(_SLOT_NAME.fullmatch, names)), default=-1)
     return index, (store.get(get_slot_key(prefix, index)) or b"") if index >= 0 else b""

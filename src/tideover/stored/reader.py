@@ -114,15 +114,17 @@ class CheckpointReader:
         group, index = divmod(rank, self.job.description.group_size)
         if group not in self._indexes:
             key = (self.commit.checkpoint_id, group)
-            try:
-                entries = self._checkpoints.read_index(key)
+
+            def verify_entries(entries: list[PieceEntry]) -> None:
                 if compute_bundle_digest(key, entries) != self.commit.digests[group]:
                     raise CorruptDataError(
                         f"the index of group {group} does not match the commit record's digest"
                     )
+
+            try:
+                self._indexes[group] = self._checkpoints.read_index(key, verify_entries)
             except CorruptDataError as error:
                 raise self._explain_error(error) from error
-            self._indexes[group] = entries
         return self._indexes[group][index]
 
     def read_piece(

@@ -48,8 +48,8 @@ class StoreFetch:
 
     async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces."""
-        entries = await run_in_thread(self._checkpoints.read_index, self._key)
-        verify_entries(entries)  # A corrupt size must not reach the allocator.
+        # A corrupt size must not reach the allocator.
+        entries = await run_in_thread(self._checkpoints.read_index, self._key, verify_entries)
         shares = split_indices([entry.byte_count for entry in entries], STREAM_COUNT)
         await gather_all(run_in_thread(self._download, share, entries) for share in shares)
         return entries

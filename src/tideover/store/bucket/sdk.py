@@ -1,8 +1,11 @@
-"""Requests through botocore, for what obstore lacks: single parts of an upload, and versions."""
+"""Requests through botocore, for what obstore lacks: single parts, versions, checked listings."""
 
 import io
+import itertools
+import math
 import os
 import random
+import re
 import ssl
 import threading
 import time
@@ -20,6 +23,15 @@ _BLOCK_SIZE = 2 << 20
 _TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 _CERTIFICATE_PATHS = ("/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt")
 _TRANSIENT_CODES = ("", "RequestTimeout")
+# S3 sends status 200 before it has a result, and botocore accepts a response without one.
+_RESULT_FIELDS = {
+    "complete_multipart_upload": "ETag",
+    "create_multipart_upload": "UploadId",
+    "head_object": "ETag",
+    "put_object": "ETag",
+    "upload_part": "ETag",
+}
+_LISTING_START = re.compile(rb"[^<]*(<\?[^>]*>\s*)?<(\w+:)?List(Bucket|ObjectsV2)")
 
 
 @dataclass(frozen=True)
@@ -32,6 +44,7 @@ class SdkLimits:
     """No retry starts later than this after the first attempt."""
     has_rate_limit: bool
     """Whether each 503 lowers the rate of all requests of the client, and a success raises it."""
+    retry_count: float = math.inf
 
 
 class RequestFailure(Exception):
@@ -83,14 +96,15 @@ class SdkClient:
         """
         deadline = time.monotonic() + self._limits.retry_window_seconds
         backoff_seconds = _INITIAL_BACKOFF_SECONDS
-        while True:
+        for retry_count in itertools.count():
             try:
                 return self._send(operation, parameters)
             except RequestFailure as failure:
                 is_transient = (
                     failure.status in _TRANSIENT_STATUSES or failure.code in _TRANSIENT_CODES
                 )
-                if not (is_transient and time.monotonic() < deadline):
+                may_retry = retry_count < self._limits.retry_count and time.monotonic() < deadline
+                if not (is_transient and may_retry):
                     raise
             time.sleep(random.SystemRandom().uniform(0, backoff_seconds))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
@@ -102,7 +116,7 @@ class SdkClient:
         if "Body" in parameters:
             parameters = {**parameters, "Body": _BodyReader(parameters["Body"])}
         try:
-            return getattr(self._get_client(), operation)(Bucket=self._bucket, **parameters)
+            response = getattr(self._get_client(), operation)(Bucket=self._bucket, **parameters)
         except ClientError as error:
             details, metadata = error.response.get("Error", {}), error.response["ResponseMetadata"]
             code = details.get("Code") or "Unknown"
@@ -111,6 +125,9 @@ class SdkClient:
             raise RequestFailure(details.get("Message") or code, status, code) from error
         except (BotoCoreError, ResponseParserError) as error:
             raise RequestFailure(str(error)) from error
+        if (field := _RESULT_FIELDS.get(operation)) and not response.get(field):
+            raise RequestFailure(f"the response to {operation} has no {field}")
+        return response
 
     def _get_client(self) -> Any:
         with self._lock:
@@ -146,9 +163,16 @@ class SdkClient:
             verify=_find_system_certificates(),
             config=config,
         )
+        client.meta.events.register("after-call.s3.ListObjectsV2", _check_listing)
         if self._limits.has_rate_limit:
             _register_rate_limiter(client)
         return client
+
+
+def _check_listing(http_response: Any, **_: object) -> None:
+    """botocore and obstore both parse an empty body, or another document, as an empty listing."""
+    if http_response.status_code < 300 and not _LISTING_START.match(http_response.content):
+        raise RequestFailure(f"the response is not a listing: {http_response.content[:200]!r}")
 
 
 def _register_rate_limiter(client: Any) -> None:

@@ -22,7 +22,7 @@ from tideover.store.bucket.sdk import RequestFailure, SdkClient, SdkLimits
 from tideover.store.bucket.uploads import MultipartUpload
 from tideover.store.bucket.versions import VersionPruner
 from tideover.store.keys import STAGING_DIRECTORY_NAME, KeyTooLongError
-from tideover.store.s3 import S3Store, split_into_chunks
+from tideover.store.s3 import LONG_LIMITS, SMALL_LIMITS, S3Store, split_into_chunks
 from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
 from tideover.store.staging import GUARDED_PREFIX
 
@@ -61,6 +61,19 @@ class BucketStore(S3Store):
         super().__init__(bucket, prefix, S3Settings(config, client_options, hint))
         self._upload_client = SdkClient(bucket, credentials, UPLOAD_LIMITS)
         self._cleanup_client = SdkClient(bucket, credentials, CLEANUP_LIMITS)
+        self._listing_clients = {
+            limits: SdkClient(
+                bucket,
+                credentials,
+                SdkLimits(
+                    limits.read_timeout_seconds,
+                    limits.retry_window_seconds,
+                    has_rate_limit=False,
+                    retry_count=limits.retry_count,
+                ),
+            )
+            for limits in (SMALL_LIMITS, LONG_LIMITS)
+        }
         self._may_have_expired = credentials.has_exported_session
         self._pruner = VersionPruner(self._cleanup_client)
 
@@ -146,6 +159,27 @@ class BucketStore(S3Store):
         self._detect_versioning()
         # Of thousands of throttled requests, one would exceed the retries of `_cleanup_client`.
         self._pruner.prune_deleted(self._get_prefix_path(prefix), client=self._upload_client)
+
+    def _list_paths(self, prefix_path: str) -> list[str]:
+        pages = self._list_pages(prefix_path)
+        paths = (item["Key"] for page in pages for item in page.get("Contents", []))
+        return [path for path in paths if not path.endswith("/")]  # Those mark directories.
+
+    def _list_directory_paths(self, prefix_path: str) -> list[str]:
+        pages = self._list_pages(prefix_path, Delimiter="/")
+        return [item["Prefix"][:-1] for page in pages for item in page.get("CommonPrefixes", [])]
+
+    def _list_pages(self, prefix_path: str, **parameters: str) -> Iterator[Any]:
+        self._prepare_request()
+        client = self._listing_clients[LONG_LIMITS if self.has_long_timeouts else SMALL_LIMITS]
+        with self._translate_failure("list", prefix_path):
+            while True:
+                yield (page := client.call("list_objects_v2", Prefix=prefix_path, **parameters))
+                if not page.get("IsTruncated"):
+                    return
+                if not (token := page.get("NextContinuationToken")):
+                    raise RequestFailure("a truncated listing has no NextContinuationToken")
+                parameters["ContinuationToken"] = token
 
     def _delete_paths(self, key: str, paths: list[str]) -> None:
         super()._delete_paths(key, paths)
