@@ -3,7 +3,6 @@
 # Every imported name is part of the API.
 # ruff: noqa: F401
 
-import socket as _socket
 import threading as _threading
 import time as _time
 from typing import Any as _Any
@@ -60,11 +59,16 @@ MESSAGE_NULL = Message()
 
 Exception = _ProgramError
 Wtime = _time.perf_counter
-Get_processor_name = _socket.gethostname
 
 globals().update(_datatypes.DATATYPES_BY_NAME)
 globals().update(_unsupported.create_unsupported_classes())
 _typedict = _datatypes.DATATYPES_BY_TYPECHAR
+
+
+def Get_processor_name() -> str:
+    """Name the rank's group, since its host changes with a takeover."""
+    endpoint = COMM_WORLD._endpoint
+    return f"group-{endpoint.rank // endpoint.group_size}"
 
 
 def Wtick() -> float:

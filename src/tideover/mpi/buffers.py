@@ -1,6 +1,8 @@
 """mpi4py's buffer specifications. Each becomes contiguous bytes, staged if its type has gaps."""
 
+import ctypes
 import operator
+from collections.abc import Iterable
 from itertools import accumulate
 from numbers import Integral
 from pickle import PickleBuffer
@@ -67,22 +69,45 @@ def parse_equal_blocks(
     specification: Any, block_count: int, is_output: bool = False
 ) -> tuple[memoryview, Datatype]:
     """Return the bytes of one block per rank. A count in `specification` is per block."""
+    view, datatype, count, start = _split_block_specification(specification, block_count, is_output)
+    return _select_items(view, datatype, count * block_count, start), datatype
+
+
+def parse_blocks(
+    specification: Any, block_count: int, is_output: bool = False
+) -> tuple[list[memoryview], Datatype]:
+    """Like `parse_equal_blocks`, but each block is staged by itself, so a call can omit some."""
+    view, datatype, count, start = _split_block_specification(specification, block_count, is_output)
+    origins = (start + index * count * datatype.extent for index in range(block_count))
+    return [_select_items(view, datatype, count, origin) for origin in origins], datatype
+
+
+def _split_block_specification(
+    specification: Any, block_count: int, is_output: bool
+) -> tuple[memoryview, Datatype, int, int]:
+    """Return the buffer, the datatype, the item count of a block and the first block's offset."""
     view, datatype, count, first = _split_specification(specification, is_output)
     if first is None and isinstance(count, (list, tuple)):
         count, first = count
     start = 0 if first is None else operator.index(first) * datatype.extent
     if count is None:
         count = _divide_evenly(len(view) - start, datatype, block_count)
-    return _select_items(view, datatype, operator.index(count) * block_count, start), datatype
+    return view, datatype, operator.index(count), start
 
 
-def parse_blocks(
-    specification: Any, block_count: int, is_output: bool = False
-) -> tuple[list[memoryview], Datatype]:
-    """Like `parse_equal_blocks`, with the blocks apart."""
-    items, datatype = parse_equal_blocks(specification, block_count, is_output)
-    size = len(items) // block_count
-    return [items[index * size : (index + 1) * size] for index in range(block_count)], datatype
+def copy_specification(specification: Any) -> Any:
+    """Return a specification of the same buffer, with copies of the counts and displacements."""
+    if not isinstance(specification, (list, tuple)):
+        return specification
+    return [*specification[:1], *map(_copy_sequences, specification[1:])]
+
+
+def _copy_sequences(value: Any) -> Any:
+    if isinstance(value, ndarray):
+        return value.copy()
+    if isinstance(value, str) or not isinstance(value, Iterable):
+        return value
+    return (tuple if isinstance(value, tuple) else list)(map(_copy_sequences, value))
 
 
 def parse_vector_blocks(
@@ -218,7 +243,17 @@ def _get_exporter(buffer: Any) -> Any:
     if buffer is None:
         return bytearray()
     is_foreign_array = not isinstance(buffer, ndarray) and hasattr(buffer, "__dlpack__")
-    return np.from_dlpack(buffer) if is_foreign_array else buffer
+    return _import_dlpack(buffer) if is_foreign_array else buffer
+
+
+def _import_dlpack(buffer: Any) -> Any:
+    """An unversioned capsule has no read-only flag. mpi4py takes it as writable, unlike NumPy."""
+    array = np.from_dlpack(buffer)
+    if array.flags.writeable or not array.flags.forc or "versioned" in repr(array.base):
+        return array
+    memory = (ctypes.c_char * array.nbytes).from_address(array.ctypes.data)
+    vars(memory)["owner"] = array
+    return np.frombuffer(memoryview(memory), array.dtype)
 
 
 def _find_datatype(dtype: np.dtype[Any]) -> Datatype:

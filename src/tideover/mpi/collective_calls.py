@@ -15,12 +15,13 @@ from tideover.mpi.barriers import join_announcements
 from tideover.mpi.buffers import (
     check_element_types,
     is_in_place,
+    parse_blocks,
     parse_buffer,
     parse_equal_blocks,
     parse_typed_blocks,
     parse_vector_blocks,
 )
-from tideover.mpi.datatypes import DATATYPES_BY_TYPECHAR, Datatype
+from tideover.mpi.datatypes import BYTE, DATATYPES_BY_TYPECHAR, Datatype
 from tideover.mpi.operations import LOR, SUM, Op, decode_operand, encode_object, reduce_objects
 from tideover.mpi.point_to_point import PointToPoint
 from tideover.transport.collectives import Collectives
@@ -50,6 +51,7 @@ from tideover.transport.messages import (
 BlockParser = Callable[[Any, int, bool], tuple[list[memoryview], Datatype]]
 ObjectOperation = Op | Callable[[Any, Any], Any]
 
+_NO_BLOCKS: tuple[list[memoryview], Datatype] = [], BYTE
 _BARRIER_SIGNATURE = create_signature("Barrier")
 _FLAG_REDUCTION = LOR.create_reduction(DATATYPES_BY_TYPECHAR["?"])
 
@@ -178,9 +180,10 @@ class CollectiveCalls(PointToPoint):
 
     def Scatterv(self, sendbuf: Any, recvbuf: Any, root: int = 0) -> None:
         root = self._convert_root(root)
-        blocks = parse_vector_blocks(sendbuf, self.size)[0] if root == self.rank else []
-        outputs = [] if blocks and is_in_place(recvbuf) else [parse_buffer(recvbuf, True)[0]]
-        self._move_vector("Scatterv", SCATTER, root, blocks, outputs)
+        source = parse_vector_blocks(sendbuf, self.size) if root == self.rank else _NO_BLOCKS
+        is_own_input = root == self.rank and is_in_place(recvbuf)
+        target = _NO_BLOCKS if is_own_input else parse_blocks(recvbuf, 1, True)
+        self._move_vector("Scatterv", SCATTER, root, source, target)
 
     def Alltoall(self, sendbuf: Any, recvbuf: Any) -> None:
         output, datatype = parse_equal_blocks(recvbuf, self.size, True)
@@ -332,29 +335,38 @@ class CollectiveCalls(PointToPoint):
     def _gather_vector(
         self, call_name: str, algorithm: int, sendbuf: Any, recvbuf: Any, root: int
     ) -> None:
-        outputs = (
-            parse_vector_blocks(recvbuf, self.size, True)[0] if root in (-1, self.rank) else []
-        )
-        is_own_output = outputs and is_in_place(sendbuf)
-        view = outputs[self.rank] if is_own_output else parse_buffer(sendbuf)[0]
-        self._move_vector(call_name, algorithm, root, [view], outputs)
+        has_output = root in (-1, self.rank)
+        target = parse_vector_blocks(recvbuf, self.size, True) if has_output else _NO_BLOCKS
+        is_own_output = has_output and is_in_place(sendbuf)
+        source = ([target[0][self.rank]], target[1]) if is_own_output else parse_blocks(sendbuf, 1)
+        self._move_vector(call_name, algorithm, root, source, target)
 
     def _exchange_vector(
         self, call_name: str, parse: BlockParser, sendbuf: Any, recvbuf: Any
     ) -> None:
-        outputs = parse(recvbuf, self.size, True)[0]
-        blocks = parse(recvbuf if is_in_place(sendbuf) else sendbuf, self.size, False)[0]
-        self._move_vector(call_name, ALLTOALL, -1, _copy_if_overwritten(blocks, outputs), outputs)
+        target = parse(recvbuf, self.size, True)
+        blocks, datatype = parse(recvbuf if is_in_place(sendbuf) else sendbuf, self.size, False)
+        source = _copy_if_overwritten(blocks, target[0]), datatype
+        self._move_vector(call_name, ALLTOALL, -1, source, target)
 
     def _move_vector(
         self,
         call_name: str,
         algorithm: int,
         root: int,
-        inputs: Sequence[Payload],
-        outputs: list[memoryview],
+        source: tuple[Sequence[Payload], Datatype],
+        target: tuple[list[memoryview], Datatype],
     ) -> None:
-        if self._collectives.begin(create_signature(call_name, root)):
+        """Bytes, structs and empty buffers match every element type."""
+        inputs, outputs = source[0], target[0]
+        types = {item.element_type for blocks, item in (source, target) if any(blocks)} - {0}
+        if len(types) > 1 and algorithm != ALLTOALL:
+            raise ProgramError(
+                f"{call_name} has a send buffer of {source[1]!r}, but a receive buffer of "
+                f"{target[1]!r}."
+            )
+        element_type = types.pop() if len(types) == 1 else -1
+        if self._collectives.begin(create_signature(call_name, root, -1, element_type)):
             plan = self._collectives.get_plan(algorithm, VECTOR_CLASS, max(root, 0))
             self._run_vector(call_name, plan, inputs, outputs, range(len(outputs)))
         self._collectives.finish_buffers(outputs)

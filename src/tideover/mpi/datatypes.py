@@ -29,6 +29,9 @@ ORDER_C, ORDER_FORTRAN = 56, 57
 RAW_KIND, PAIR_KIND, MIXED_KIND = "V", "P", "M"
 _UINT8 = np.dtype(np.uint8)
 
+# The size of every element, or the packed size and the pattern of each field of a repeated struct.
+ElementPattern = int | tuple[tuple[int, "ElementPattern"], ...]
+
 
 class Datatype(LocalHandle):
     """The positions and the element type of the bytes of one item of a buffer.
@@ -50,6 +53,8 @@ class Datatype(LocalHandle):
 
     def _set_elements(self, dtype: np.dtype[Any], kind: str, alignment: int) -> None:
         self.dtype, self.kind, self._alignment = dtype, kind, alignment
+        sizes = [dtype[name].itemsize for name in dtype.names or ()]
+        self._pattern: ElementPattern = tuple(zip(sizes, sizes, strict=True)) or dtype.itemsize
         type_name = {"g": "longdouble", "G": "clongdouble"}.get(dtype.char, dtype.name)
         is_opaque = kind in (RAW_KIND, PAIR_KIND, MIXED_KIND)
         self.element_type = ELEMENT_TYPE_NAMES.index("byte" if is_opaque else type_name)
@@ -72,6 +77,10 @@ class Datatype(LocalHandle):
         if self._packing is None or self._packing[0] != count:
             self._packing = count, Packing(self.layout.repeat(count, self.extent))
         return self._packing[1]
+
+    def count_elements(self, byte_count: int) -> int | None:
+        """Return the number of elements in `byte_count` packed bytes, or None if one is partial."""
+        return _count_elements(self._pattern, byte_count)
 
     def __repr__(self) -> str:
         return self.name or f"a derived datatype with size={self.size} and extent={self.extent}"
@@ -103,17 +112,22 @@ class Datatype(LocalHandle):
     def Pack(self, inbuf: Any, outbuf: Any, position: int, comm: object) -> int:
         from tideover.mpi.buffers import parse_buffer  # That module imports this one.
 
-        items = parse_buffer([inbuf, self])[0]
+        items = parse_buffer([inbuf, self._count_items(inbuf), self])[0]
         _select_packed(parse_buffer([outbuf, BYTE], True)[0], position, len(items))[:] = items
         return position + len(items)
 
     def Unpack(self, inbuf: Any, position: int, outbuf: Any, comm: object) -> int:
         from tideover.mpi.buffers import parse_buffer
 
-        items = parse_buffer([outbuf, self], True, False)[0]
+        items = parse_buffer([outbuf, self._count_items(outbuf), self], True, False)[0]
         items[:] = _select_packed(parse_buffer([inbuf, BYTE])[0], position, len(items))
         unpack_view(items)
         return position + len(items)
+
+    def _count_items(self, buffer: Any) -> int:
+        from tideover.mpi.buffers import parse_buffer
+
+        return len(parse_buffer([buffer, BYTE])[0]) // self.extent if self.extent else 0
 
     def Pack_size(self, count: int, comm: object) -> int:
         return count * self.size
@@ -236,6 +250,9 @@ class Datatype(LocalHandle):
                 f"Create_struct got {len(blocklengths)} blocklengths, {len(displacements)} "
                 f"displacements and {len(datatypes)} datatypes, but needs equal numbers."
             )
+        if datatypes and all(datatype == datatypes[0] for datatype in datatypes):
+            # MPICH pads only a struct of different datatypes.
+            return datatypes[0].Create_hindexed(blocklengths, displacements)
         fields = [
             datatype.Create_contiguous(count)._translate(np.array([displacement], np.int64))
             for count, displacement, datatype in zip(
@@ -249,6 +266,7 @@ class Datatype(LocalHandle):
         struct = fields[0]._derive(layout, lb, lb + round_up(ub - lb, alignment))
         if len({(field.dtype, field.kind) for field in fields}) > 1:
             struct._set_elements(_UINT8, MIXED_KIND, alignment)
+            struct._pattern = tuple((item.size, item._pattern) for item in fields if item.size) or 1
         return struct
 
     def _repeat(self, count: int, stride: int) -> "Datatype":
@@ -283,17 +301,32 @@ class Datatype(LocalHandle):
             "elements": (type_codes or self.dtype.char, self.kind, self._alignment),
             "layout": (run_bytes, offsets.astype("<i8").tobytes(), axes),
             "bounds": (self.lb, self.ub),
+            **({"pattern": self._pattern} if self.kind == MIXED_KIND and self.size else {}),
         }
 
     def _load_value(self, state: dict[str, Any]) -> None:
         self.name, self._is_null = state["name"], state["is_null"]
         type_codes, kind, alignment = state["elements"]
         self._set_elements(np.dtype(type_codes), kind, alignment)
+        self._pattern = state.get("pattern", self._pattern)
         run_bytes, offsets, axes = state["layout"]
         self._set_layout(Layout(run_bytes, np.frombuffer(offsets, "<i8"), axes), *state["bounds"])
 
 
 add_unsupported_methods(Datatype, DATATYPE_ALTERNATIVES)
+
+
+def _count_elements(pattern: ElementPattern, byte_count: int) -> int | None:
+    if isinstance(pattern, int):
+        return None if byte_count % pattern else byte_count // pattern
+    item_count, remainder = divmod(byte_count, sum(size for size, _ in pattern))
+    total = 0
+    for size, field_pattern in pattern:
+        count = _count_elements(field_pattern, item_count * size + min(size, remainder))
+        if count is None:
+            return None
+        total, remainder = total + count, max(remainder - size, 0)
+    return total
 
 
 def _select_packed(view: memoryview, position: int, size: int) -> memoryview:

@@ -4,6 +4,7 @@ import inspect
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from tideover.mpi.buffers import copy_specification
 from tideover.mpi.neighbor_calls import NeighborCalls
 from tideover.mpi.operations import SUM, Op
 from tideover.mpi.requests import Prequest, Request
@@ -59,6 +60,11 @@ def _add_methods(blocking_name: str) -> None:
         keywords = {name: arguments[name] for name in arguments.keys() - {"self", "info"}}
         if blocking_name == "Reduce_scatter" and keywords.get("recvcounts") is None:
             keywords["recvcounts"] = self._gather_counts(keywords["recvbuf"])
+        # As in mpi4py, the program may reuse its lists of counts after this call.
+        for name in keywords.keys() & {"buf", "sendbuf", "recvbuf"}:
+            keywords[name] = copy_specification(keywords[name])
+        if "recvcounts" in keywords:
+            keywords["recvcounts"] = list(keywords["recvcounts"])
         # Ranks may start persistent collectives in different orders, so each has its own context.
         duplicate = self.Dup()
         return Prequest(lambda: duplicate._start_call(blocking_name, **keywords))

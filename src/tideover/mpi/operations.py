@@ -178,6 +178,26 @@ def _call_with_gaps(function: Any, left: Any, right: Any, datatype: Datatype) ->
     return np.frombuffer(parse_buffer([buffers[1], count, datatype])[0], datatype.dtype)
 
 
+def _multiply_arrays(left: Any, right: Any) -> Any:
+    """NumPy's complex product uses fused multiply-adds on some CPUs, and MPICH's does not."""
+    if left.dtype.kind != "c":
+        return np.multiply(left, right)
+    product = np.empty_like(left)
+    product.real = left.real * right.real - left.imag * right.imag
+    product.imag = left.real * right.imag + left.imag * right.real
+    return product
+
+
+def _propagate_nan(select: Combine) -> Combine:
+    """`max` and `min` keep a NaN only if it is their first operand."""
+
+    def combine(left: Any, right: Any) -> Any:
+        is_number = isinstance(right, (float, np.floating, np.ndarray))
+        return right if is_number and right != right else select(left, right)
+
+    return combine
+
+
 def _keep_dtype(function: np.ufunc) -> Combine:
     return lambda left, right: function(left, right).astype(left.dtype)
 
@@ -201,9 +221,9 @@ def _create_location_operation(code: OperationCode, is_better: Combine) -> Op:
 
 
 SUM = Op(OperationCode.SUM, operator.add, np.add, "iufc")
-PROD = Op(OperationCode.PROD, operator.mul, np.multiply, "iufc")
-MAX = Op(OperationCode.MAX, max, np.maximum, "biuf")
-MIN = Op(OperationCode.MIN, min, np.minimum, "biuf")
+PROD = Op(OperationCode.PROD, operator.mul, _multiply_arrays, "iufc")
+MAX = Op(OperationCode.MAX, _propagate_nan(max), np.maximum, "biuf")
+MIN = Op(OperationCode.MIN, _propagate_nan(min), np.minimum, "biuf")
 LAND = Op(OperationCode.LAND, lambda x, y: bool(x) and bool(y), _keep_dtype(np.logical_and), "biu")
 LOR = Op(OperationCode.LOR, lambda x, y: bool(x) or bool(y), _keep_dtype(np.logical_or), "biu")
 LXOR = Op(OperationCode.LXOR, lambda x, y: bool(x) != bool(y), _keep_dtype(np.logical_xor), "biu")

@@ -40,6 +40,7 @@ class PointToPoint:
     _collectives: Collectives
     _members: Members  # The world rank of each rank.
     _context: int
+    _is_freed = False
     _native = 0  # The address of the engine's communicator while fast paths may use it.
     rank: int
     size: int
@@ -181,26 +182,26 @@ class PointToPoint:
 
     def Send_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
         return self._create_persistent_send(
-            buf, dest, lambda view: Request(self, self._start_send(view, dest, tag))
+            buf, dest, lambda comm, view: Request(comm, comm._start_send(view, dest, tag))
         )
 
     Rsend_init = Send_init
 
     def Ssend_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
         return self._create_persistent_send(
-            buf, dest, lambda view: self._start_synchronous_send(view, dest, tag)
+            buf, dest, lambda comm, view: comm._start_synchronous_send(view, dest, tag)
         )
 
     def Bsend_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
         return self._create_persistent_send(
-            buf, dest, lambda view: self._start_buffered_send(view, dest, tag)
+            buf, dest, lambda comm, view: comm._start_buffered_send(view, dest, tag)
         )
 
     def Recv_init(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Prequest:
         if source == PROC_NULL:
             return Prequest(lambda: Request(self))
         view = parse_buffer(buf, True, False)[0]
-        return Prequest(lambda: self._create_receive_request(view, source, tag))
+        return self._create_persistent(lambda comm: comm._create_receive_request(view, source, tag))
 
     def Probe(
         self, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None
@@ -236,20 +237,25 @@ class PointToPoint:
         return Message(self.irecv(None, status.source, status.tag))
 
     def _create_persistent_send(
-        self, buf: Any, dest: int, start: Callable[[memoryview], Request]
+        self, buf: Any, dest: int, start: Callable[["PointToPoint", memoryview], Request]
     ) -> Prequest:
         if dest == PROC_NULL:
             return Prequest(lambda: Request(self))
         view = parse_buffer(buf)[0]
         staging: object = view.obj
-        if not isinstance(staging, StagingBuffer):
-            return Prequest(partial(start, view))
 
-        def pack_and_start() -> Request:
-            staging.pack()
-            return start(view)
+        def pack_and_start(comm: PointToPoint) -> Request:
+            if isinstance(staging, StagingBuffer):
+                staging.pack()
+            return start(comm, view)
 
-        return Prequest(pack_and_start)
+        return self._create_persistent(pack_and_start)
+
+    def _create_persistent(self, start: Callable[["PointToPoint"], Request]) -> Prequest:
+        """The request stays usable after the communicator's `Free`."""
+        binding = PointToPoint()
+        vars(binding).update(vars(self), _endpoint=self._owner)
+        return Prequest(lambda: start(binding if self._is_freed else self))
 
     def _start_buffered_send(self, view: memoryview, dest: int, tag: int) -> Request:
         self._start_send(memoryview(view.tobytes()), dest, tag)

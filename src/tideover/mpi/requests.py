@@ -2,20 +2,19 @@
 
 import os
 import pickle
+import weakref
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Self
 
 from tideover.errors import ProgramError
 from tideover.mpi.buffers import parse_buffer
-from tideover.mpi.datatypes import BYTE, MIXED_KIND, PAIR_KIND, Datatype
+from tideover.mpi.datatypes import BYTE, Datatype
 from tideover.mpi.setup_objects import record_setup_object
 from tideover.mpi.unsupported import (
     HANDLE_ALTERNATIVES,
     REQUEST_ALTERNATIVES,
     STATUS_ALTERNATIVES,
-    UnsupportedCallError,
     add_unsupported_methods,
-    describe_unsupported,
 )
 from tideover.transport.engine.bindings import finish_operation, is_open, withdraw_receive
 from tideover.transport.layouts import unpack_view
@@ -76,11 +75,8 @@ class Status:
         return UNDEFINED if remainder else count
 
     def Get_elements(self, datatype: Datatype) -> int:
-        if datatype.kind in (MIXED_KIND, PAIR_KIND):
-            call = "Status.Get_elements with several element types"
-            raise UnsupportedCallError(describe_unsupported(call, "Get_count"))
-        count, remainder = divmod(self.count, datatype.dtype.itemsize)
-        return UNDEFINED if remainder else count
+        count = datatype.count_elements(self.count)
+        return UNDEFINED if count is None else count
 
     def Is_cancelled(self) -> bool:
         return self.cancelled
@@ -113,11 +109,19 @@ class Request:
 
     __slots__ = ("_comm", "_operation")
 
-    def __init__(
-        self, comm: "PointToPoint | None" = None, operation: Pending | None = None
-    ) -> None:
-        self._comm = comm
-        self._operation = operation
+    _comm: "PointToPoint | None"
+    _operation: Pending | None
+
+    def __new__(
+        cls, request: "Request | PointToPoint | None" = None, operation: Pending | None = None
+    ) -> Self:
+        """A program passes a request to copy, as in mpi4py. A communicator passes itself."""
+        self = super().__new__(cls)
+        if isinstance(request, Request):
+            self._comm, self._operation = request._comm, request._operation
+        else:
+            self._comm, self._operation = request, operation
+        return self
 
     def __bool__(self) -> bool:
         return self._comm is not None
@@ -270,14 +274,22 @@ add_unsupported_methods(Request, REQUEST_ALTERNATIVES)
 
 
 class Prequest(Request):
-    """A persistent request. `start` begins one operation."""
+    """A persistent request. `_start` begins one operation."""
 
-    __slots__ = ("__weakref__", "_setup_start", "_start")
+    __slots__ = ("__weakref__", "_copies", "_setup_start", "_start")
 
-    def __init__(self, start: Callable[[], Request] | None = None) -> None:
-        super().__init__()
-        self._start = start
+    _start: Callable[[], Request] | None
+    _copies: "list[weakref.ref[Prequest]]"  # All references to this request, which share the list.
+
+    def __new__(cls, request: Request | Callable[[], Request] | None = None) -> Self:
+        self = super().__new__(cls, request if isinstance(request, Request) else None)
+        self._start, self._copies = None if isinstance(request, Request) else request, []
+        if isinstance(request, Prequest):
+            self._start, self._copies = request._start, request._copies
+        self._copies[:] = [item for item in self._copies if item() is not None]
+        self._copies.append(weakref.ref(self))
         record_setup_object(self)
+        return self
 
     def __bool__(self) -> bool:
         return self._start is not None
@@ -288,7 +300,9 @@ class Prequest(Request):
         if self._is_open():
             raise ProgramError("Start was called on an active request. Call Wait or Test first.")
         request = self._start()
-        self._comm, self._operation = request._comm, request._operation
+        for reference in self._copies:
+            if (copy := reference()) is not None:
+                copy._comm, copy._operation = request._comm, request._operation
 
     @classmethod
     def Startall(cls, requests: Sequence["Prequest"]) -> None:
@@ -314,8 +328,10 @@ class Prequest(Request):
 class Message:
     """A message that a matched probe has taken. It is an open receive of bytes."""
 
-    def __init__(self, request: Request | None = None) -> None:
-        self._request = request
+    def __init__(self, message: "Message | Request | None" = None) -> None:
+        self._request: Request | None = (
+            message._request if isinstance(message, Message) else message
+        )
 
     def __bool__(self) -> bool:
         return self._request is not None

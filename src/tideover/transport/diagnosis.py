@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from tideover.errors import ProgramError
 from tideover.transport.engine import state
+from tideover.transport.engine.matching import is_same_call
 from tideover.transport.engine.operations import find_operation
 from tideover.transport.engine.state import Engine, Header, Operation
 from tideover.transport.messages import (
@@ -87,10 +88,10 @@ def check_collectives(engine: Engine) -> None:
         header = message.header
         if header.step != engine.step or not header.context % 2:
             continue
-        context, tag, signature = header.context, header.tag, _get_signature(header)
+        context, tag = header.context, header.tag
         for index in range(min(engine.recent_call_count, state.RECENT_CALL_COUNT)):
             own = engine.recent_calls[index]
-            if own.tag == tag and own.context == context and _get_signature(own) != signature:
+            if own.tag == tag and own.context == context and not is_same_call(own, header):
                 raise _create_mismatch_error(engine, own, message.peer_rank, header)
 
 

@@ -41,6 +41,7 @@ class EnvironmentCalls:
             pending.request.Cancel()
             pending.request.Wait()
         session.pending_requests.clear()
+        mpi.Request.Waitall(session.freed_requests)
         session.world.Barrier()
         session.is_finalized, session.collective_comm = True, None
 

@@ -8,7 +8,7 @@ import numpy as np
 from tideover.compiled.calls.memory import Buffer, compute_size
 from tideover.compiled.calls.protocol import ADDRESS_UNWEIGHTED
 from tideover.compiled.calls.session import Session
-from tideover.compiled.calls.tables import UserOperation
+from tideover.compiled.calls.tables import LOWER_BOUND, UPPER_BOUND, UserOperation
 from tideover.errors import ProgramError
 from tideover.mpi import api as mpi
 from tideover.mpi.api import Comm, Datatype, Group
@@ -34,6 +34,24 @@ def _check_graph(comm: Comm) -> Any:
 def _check_type(datatype: Datatype) -> Datatype:
     compute_size(1, datatype)
     return datatype
+
+
+def _create_struct(
+    count: int, lengths: list[int], displacements: list[int], datatypes: list[Datatype]
+) -> Datatype:
+    """As in MPICH, MPI_LB and MPI_UB resize the struct of the other fields."""
+    markers = LOWER_BOUND, UPPER_BOUND
+    indices = [index for index in range(count) if datatypes[index] not in markers]
+    struct = Datatype.Create_struct(
+        [lengths[index] for index in indices],
+        [displacements[index] for index in indices],
+        [datatypes[index] for index in indices],
+    )
+    if len(indices) == count:
+        return struct
+    bounds = dict(zip(datatypes, displacements, strict=True))
+    lb = bounds.get(LOWER_BOUND, struct.lb)
+    return struct.Create_resized(lb, bounds.get(UPPER_BOUND, struct.ub) - lb)
 
 
 def _adapt_constructor(name: str, first_index: int = 0) -> Callable[..., Datatype]:
@@ -78,9 +96,7 @@ HANDLERS: dict[str, Callable[..., Any]] = {
     ),
     "Type_create_indexed_block": _adapt_constructor("Create_indexed_block", 1),
     "Type_create_hindexed_block": _adapt_constructor("Create_hindexed_block", 1),
-    **dict.fromkeys(
-        ("Type_create_struct", "Type_struct"), lambda _, *arrays: Datatype.Create_struct(*arrays)
-    ),
+    **dict.fromkeys(("Type_create_struct", "Type_struct"), _create_struct),
     "Type_create_resized": lambda datatype, *bounds: _check_type(datatype).Create_resized(*bounds),
     "Type_dup": _adapt_constructor("Dup"),
     "Type_size": lambda datatype: compute_size(1, datatype),

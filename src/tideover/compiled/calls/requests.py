@@ -12,6 +12,7 @@ from tideover.compiled.calls.protocol import (
 from tideover.compiled.calls.session import Session
 from tideover.errors import ProgramError
 from tideover.mpi.api import REQUEST_NULL, UNDEFINED, Request, Status
+from tideover.transport.pending import PendingCall
 
 RequestArray = tuple[int, list[int]]  # The address and the handles.
 
@@ -38,7 +39,10 @@ class RequestCalls:
     def Request_free(self, requests: RequestArray) -> None:
         session, (address, [handle]) = self._session, requests
         if (pending := self._pending.pop(handle, None)) is not None:
-            pending.request.Free()
+            if isinstance(pending.request._operation, PendingCall):
+                session.freed_requests.append(pending.request)
+            else:
+                pending.request.Free()
         elif self._is_in_slot(handle):
             self._take_status(handle)
         self._persistent.pop(handle, None)

@@ -49,6 +49,7 @@ class Session:
         self.tables = Tables(abi, world, c_handles)
         self.binding = BINDING_C
         self.pending_requests: dict[int, PendingRequest] = {}
+        self.freed_requests: list[mpi.Request] = []  # Synchronous sends, perhaps incomplete.
         self.posted = posted = PostedReceives.create()
         posted.transfers = channel.transfers
         posted.area_start = channel.reserve(_POSTED_AREA_BYTES).address - CHANNEL_ADDRESS
@@ -79,6 +80,9 @@ class Session:
 
     def has_requests(self) -> bool:
         """Return whether the model has yet to complete a request, apart from sends."""
+        self.freed_requests[:] = [item for item in self.freed_requests if not item.Test()]
+        if self.freed_requests:
+            return True
         return bool(self.pending_requests or self.posted.first or self._completions.any())
 
     def get_handle_code(self, binding: int) -> str:

@@ -13,6 +13,9 @@ from tideover.mpi.datatypes import BYTE, DATATYPE_NULL, DATATYPES_BY_NAME, Datat
 
 _NULL_NAMES = {"comm": "COMM_NULL", "group": "GROUP_NULL", "type": "DATATYPE_NULL"}
 _NULL_NAMES |= {"op": "OP_NULL", "request": "REQUEST_NULL", "info": "INFO_NULL"}
+# MPI_LB and MPI_UB of MPI 1, which only MPICH still has. The client needs no symbol for them.
+LOWER_BOUND, UPPER_BOUND = BYTE.Create_contiguous(0), BYTE.Create_contiguous(0)
+_BOUND_MARKERS = {0x4C000010: LOWER_BOUND, 0x4C000011: UPPER_BOUND}
 
 
 class UserOperation(NamedTuple):
@@ -66,6 +69,8 @@ class Tables:
     def _add_predefined(self) -> None:
         self._handles_by_name: dict[str, tuple[int, int]] = {}
         self._fortran_handles: dict[int, int] = {}
+        self.objects["type"].update(_BOUND_MARKERS)
+        self._fortran_handles.update({handle: handle for handle in _BOUND_MARKERS})
         rows = zip(self._constants, self._c_handles, self._predefined, strict=True)
         for constant, c_handle, item in rows:
             self._handles_by_name[constant.name] = (c_handle, constant.handle)

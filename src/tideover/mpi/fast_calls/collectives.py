@@ -308,7 +308,13 @@ def _move_vector(
     source, target = source if plan.input_count else target, target if plan.output_count else source
     if algorithm == ALLTOALL and _is_overlapping(source, target):
         return DECLINED
-    header = begin_call(communicator, pack_call(code, -1, -1, rank), -1)
+    if source.element_type != target.element_type:
+        return DECLINED
+    element_type = -1
+    for index in range(plan.input_count + plan.output_count):
+        if blocks[index].size and source.element_type:
+            element_type = source.element_type
+    header = begin_call(communicator, pack_call(code, element_type, -1, rank), -1)
     collective = create_collective(engine, header, plan)
     for index in range(plan.input_count + plan.output_count):
         set_block(collective.blocks[index], blocks[index].address, blocks[index].size, True)

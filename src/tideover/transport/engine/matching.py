@@ -29,6 +29,8 @@ from tideover.transport.engine.state import (
 )
 from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT, ANY_SOURCE, ANY_TAG
 
+_ELEMENT_TYPE_MASK = 0xFF00  # In `Header.call`; see `schedules.pack_call`.
+
 
 @native
 def post_receive(engine: Engine, receive: Operation) -> None:
@@ -148,11 +150,20 @@ def store_payload(engine: Engine, link: Link, address: int, available_size: int)
     return size
 
 
+@exported
+def is_same_call(first: Header, second: Header) -> bool:
+    """Compare two signatures. An element type of -1 matches every type."""
+    difference, mask = first.call ^ second.call, _ELEMENT_TYPE_MASK
+    if first.call & mask == mask or second.call & mask == mask:
+        difference &= ~mask
+    return not difference and first.call_size == second.call_size
+
+
 @native
 def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Header) -> bool:
     """Return False after an error, which leaves `receive` incomplete for ever."""
     expected, capacity = receive.header, receive.capacity
-    if expected.call and (message.call != expected.call or message.call_size != expected.call_size):
+    if expected.call and not is_same_call(message, expected):
         report_error(engine, MISMATCH_ERROR, peer.rank, message, expected, capacity)
         return False
     if capacity != ANY_SIZE and message.size > capacity:
