@@ -641,11 +641,11 @@ def test_only_the_blocks_that_reach_a_variable_are_analysed():
 
 def test_package_beside_its_metadata_is_a_library(tmp_path, monkeypatch):
     (tmp_path / "plots-1.0.dist-info").mkdir()
-    for name in ("plots", "physics"):
+    for name in ("plots", "dynamics"):
         module = types.SimpleNamespace(__path__=[str(tmp_path / name)], __file__=f"{name}.py")
         monkeypatch.setitem(sys.modules, name, module)
     assert is_installed("plots")
-    assert not is_installed("physics")
+    assert not is_installed("dynamics")
 
 
 def test_variables_that_affect_no_result_are_left_alone(start_process):

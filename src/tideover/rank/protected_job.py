@@ -149,7 +149,7 @@ class ProtectedJob(Job):
                 if forwarder.is_active:
                     forwarder.run_step()
                 elif checks.log is not None:
-                    stepper.run_recorded_step(checks.log)
+                    stepper.run_recorded_step(checks.log.extend)
                 elif self._is_measurement_due:
                     self._is_measurement_due = False
                     stepper.run_measured_step()

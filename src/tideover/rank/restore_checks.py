@@ -1,7 +1,7 @@
 """What a rank does at step boundaries to find hidden state: its rehearsals and its digests."""
 
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.rehearsal.rehearsal import Rehearsal
+from tideover.rank.rehearsal.rehearsal import ReceiveLog, Rehearsal
 from tideover.rank.shared_words import NO_LIMIT
 from tideover.rank.step_digests import StepDigests
 from tideover.rank.stepper import Stepper
@@ -17,7 +17,7 @@ class RestoreChecks:
 
     def __init__(self, link: AgentLink, stepper: Stepper) -> None:
         self.due_step = NO_LIMIT
-        self.log: bytearray | None = None
+        self.log: ReceiveLog | None = None
         self.digests = StepDigests(link, stepper)
         self._link, self._stepper = link, stepper
         self._rehearsal: Rehearsal | None = None

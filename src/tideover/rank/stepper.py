@@ -46,7 +46,7 @@ from tideover.rank.state.encoder import Placements
 from tideover.rank.state.late_entries import LateEntries
 from tideover.rank.state.swaps import SwapCheck
 from tideover.rank.state.value_digests import compute_key_digests
-from tideover.transport.messages import SETUP_STEP
+from tideover.transport.messages import SETUP_STEP, Payload
 
 
 class Stepper:
@@ -177,9 +177,9 @@ class Stepper:
         self._endpoint.stop_recording()
         self._words[LOG_BYTES] = sum(sizes)
 
-    def run_recorded_step(self, log: bytearray) -> None:
-        """Run one step, and append its receive log to `log`."""
-        self._endpoint.start_recording(log.extend)
+    def run_recorded_step(self, write: Callable[[Payload], None]) -> None:
+        """Run one step, and pass its receive log to `write`."""
+        self._endpoint.start_recording(write)
         self.run_step()
         self._endpoint.stop_recording()
 
@@ -192,6 +192,8 @@ class Stepper:
         self._endpoint.end_step()
         self._endpoint.creations.end_step(step)
         self._endpoint.stop_replay()
+        if self.variables is not None:
+            self.variables.end_step(step)
 
     def compute_key_digests(self, stride: int = 1) -> dict[str, int]:
         """Hash the values of the state's keys as they are now."""
@@ -321,6 +323,8 @@ class Stepper:
         self._flow_control.end_step(self.step)
         self._endpoint.end_step()
         self._endpoint.creations.end_step(self.step)
+        if self.variables is not None:
+            self.variables.end_step(self.step)
         self.marker.end_step(self.step)
         self._words[STEP] = self.step = self.step + 1
 

@@ -148,7 +148,9 @@ class Search:
             yield f"{name}.__kwdefaults__", identifier, value.__kwdefaults__
         elif children := list(_list_members(name, value)):
             yield from ((child_name, identifier, child) for child_name, child in children)
-        elif not (has_attributes or content or kind.__module__.startswith(_STATELESS_PACKAGES)):
+        elif id(value) not in self._state_ids and not (
+            has_attributes or content or kind.__module__.startswith(_STATELESS_PACKAGES)
+        ):
             self.opaque_identifiers[name] = identifier
 
     def _visit_array(self, name: str, identifier: str, value: Any) -> Iterator[_Child]:

@@ -55,8 +55,10 @@ from tideover.rank.variables import MAX_VARIABLE_COUNT
 
 # The smallest arrays, up to this total, are copied after step 0.
 COPIED_BYTES = 8 << 20
-# Smaller variables are saved even if they are scratch.
-MIN_SCRATCH_BYTES = 64 << 10
+# A smaller array is most often a message buffer, and is saved without a message.
+MIN_REPORTED_BYTES = 64 << 10
+# An array that is discarded at longer intervals, in steps, keeps data between them.
+MAX_DISCARD_INTERVAL = 4
 # Objects of these packages belong to a process, and no result is expected in them.
 _RESOURCE_PACKAGES = frozenset(
     "_io _thread asyncio concurrent logging multiprocessing queue subprocess tempfile "  # noqa: SIM905
@@ -96,7 +98,6 @@ class OutsideVariables:
     """Create this after step 0. `report` shows a message to the user.
 
     Attributes:
-        scratch_labels: The variables that steps overwrite before they read them. None is saved.
         rehearsal_count: The rehearsals that this rank has had, in any process.
         has_native_code: The program has compiled code of its own, or may load some.
         are_unchanged: No step has started since step 0, and nothing was restored.
@@ -112,13 +113,13 @@ class OutsideVariables:
         *,
         is_strict: bool,
     ) -> None:
-        self.scratch_labels: set[str] = set()
+        self._step = 1
+        self._discard_steps: dict[str, tuple[int, int]] = {}  # The last two, by label.
         self.rehearsal_count = 0
         self.are_unchanged = True
         self._state, self._origins, self._output_directory = state, origins, output_directory
         self._report, self._is_strict = report, is_strict
         self._reported_labels: set[str] = set()
-        self._last_record: tuple[dict[str, Any], EncodedState] | None = None
         encoder = self._walk_state()
         state_ids = {id(item) for item in encoder.mutables if not has_state_dict(item)}
         search = Search(advance, state, state_ids)
@@ -153,9 +154,14 @@ class OutsideVariables:
             report(f"only {MAX_VARIABLE_COUNT} objects outside the state are checked for changes")
 
     def exclude_array(self, array: Array) -> None:
-        """Never save `array`, whose content the program has declared to be undefined."""
-        if (holder := self._arrays.pop(id(array), None)) and holder.owner is array:
-            self.scratch_labels.add(Variable(holder, WHOLE).label)
+        """Note that the running step has declared the content of `array` to be undefined."""
+        if (holder := self._arrays.get(id(array))) and holder.owner is array:
+            label = Variable(holder, WHOLE).label
+            self._discard_steps[label] = self._discard_steps.get(label, (0, 0))[1], self._step
+
+    def end_step(self, step: int) -> None:
+        """Call after each step, live or replayed."""
+        self._step = step + 1
 
     def list_arrays(self) -> list[Variable]:
         """Return the arrays from step 0, whether or not they have changed."""
@@ -164,17 +170,6 @@ class OutsideVariables:
     def list_state_arrays(self) -> list[Array]:
         """Return the arrays that own the state's memory."""
         return [entry.base for entry in self._walk_state().arrays]
-
-    def has_new_arrays(self, variable: Variable) -> bool:
-        """Return whether all arrays in `variable` are a step's, and none is in the state."""
-        value = variable.read()
-        old_ids = set(
-            map(id, [*self.list_state_arrays(), *map(resolve_value, self._objects.values())])
-        )
-        items = value if type(value) is list else [value]
-        return not any(
-            id(find_base(item)[0]) in old_ids for item in items if type(item) is np.ndarray
-        )
 
     def list_opaque_objects(self) -> Iterator[tuple[str, Any]]:
         """Yield the name and the value of each object of a library."""
@@ -190,10 +185,11 @@ class OutsideVariables:
             if id(holder.owner) not in covered_ids
             for key in holder.list_changed_keys()
         ]
+        scratch_labels = self._list_discarded_labels()
         return [
             variable
             for variable in dict.fromkeys(changed + self._list_former_aliases())
-            if variable.label not in self.scratch_labels
+            if variable.label not in scratch_labels
         ]
 
     def save(self, state_arrays: Iterable[ArrayEntry] | None = None) -> EncodedState:
@@ -216,7 +212,6 @@ class OutsideVariables:
         for variable, value in self._list_invalidations(obstacles):
             nodes[variable] = encoder.encode(value)
         if self.rehearsal_count:
-            # A small array is most often a message buffer.
             notable = [
                 item
                 for item in nodes
@@ -227,16 +222,13 @@ class OutsideVariables:
             "values": {variable.label: node for variable, node in nodes.items()},
             "omitted": [variable.label for variable in omitted + obstacles + cache_members],
             "caches": [variable.label for variable in cache_members and cache_members + obstacles],
-            "scratch": sorted(self.scratch_labels),
+            "scratch": sorted(self._list_discarded_labels()),
+            "discards": self._discard_steps,
+            "step": self._step,
             "reported": sorted(self._reported_labels),
             "rehearsal_count": self.rehearsal_count,
         }
-        if not nodes and self._last_record and fields == self._last_record[0]:
-            return self._last_record[1]
-        record = encode_state(fields)
-        if not nodes:
-            self._last_record = (fields, record)
-        return record
+        return encode_state(fields)
 
     def restore(
         self, data: memoryview, reload_state: Callable[[], None], *, is_import: bool = False
@@ -250,10 +242,9 @@ class OutsideVariables:
             return
         record = read_state(data, has_program=True)
         if not is_import:
-            self.scratch_labels.update(record["scratch"])
             self._reported_labels.update(record["reported"])
             self.rehearsal_count = max(self.rehearsal_count, record["rehearsal_count"])
-        saved_labels = {*record["values"], *record["omitted"]}
+        saved_labels = {*record["values"], *record["omitted"], *record["scratch"]}
         changed = [] if self.are_unchanged else self.list_changed()
         unsaved = [item for item in changed if item.label not in saved_labels]
         caches = [item for item in changed if item.label in record["caches"]]
@@ -270,6 +261,15 @@ class OutsideVariables:
         for variable, value in self._decode_values(record["values"]):
             variable.holder.write(variable.key, value)
         del retained_values
+        self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
+
+    def _list_discarded_labels(self) -> set[str]:
+        """Return the labels of the arrays that steps pass to `job.discard` in turns."""
+        return {
+            label
+            for label, (previous, last) in self._discard_steps.items()
+            if max(last - previous, self._step - last) <= MAX_DISCARD_INTERVAL
+        }
 
     def _has_loaded_objects(self) -> bool:
         """Return whether a restore of the state calls the program's `load_state_dict`."""
@@ -307,7 +307,7 @@ class OutsideVariables:
         # An object can be both a container and a namespace.
         holders = {(item.name, isinstance(item, Namespace)): item for item in self._holders}
         values = []
-        for label in [label for label in nodes if label not in self.scratch_labels]:
+        for label in nodes:
             name, _, key = label.rpartition("\n")
             try:
                 holder, node = holders[name, key != WHOLE], nodes[label]
@@ -623,7 +623,7 @@ def _is_resource(kind: type) -> bool:
 
 def _is_small_array(variable: Variable) -> bool:
     holder = variable.holder
-    return isinstance(holder, ArrayContent) and holder.owner.nbytes < MIN_SCRATCH_BYTES
+    return isinstance(holder, ArrayContent) and holder.owner.nbytes < MIN_REPORTED_BYTES
 
 
 def _is_saved_elsewhere(value: Any) -> bool:

@@ -42,6 +42,7 @@ _ALLOWED_CALLS = {
     "ppoll": (271, 73), "fallocate": (285, 47), "dup3": (292, 24), "getrandom": (318, 278),
     "memfd_create": (319, 279), "statx": (332, 291), "faccessat2": (439, 439),
     "mbind": (237, 235), "getcpu": (309, 168), "clock_getres": (229, 114), "prlimit64": (302, 261),
+    "epoll_ctl": (233, 21),
 }  # fmt: skip
 # The column above, the AUDIT_ARCH value, and the numbers of seccomp(2), openat(2) and futex(2).
 _ARCHITECTURES = {"x86_64": (0, 0xC000003E, 317, 257, 202), "aarch64": (1, 0xC00000B7, 277, 56, 98)}

@@ -6,12 +6,12 @@ computes another state, the rehearsal is repeated with a second replica that is 
 That one differs from the first only by the restore, and from the rank only by its isolation.
 """
 
+import functools
 import os
 import time
 from collections.abc import Generator
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
-import numpy as np
 import psutil
 
 from tideover.rank import messages
@@ -19,7 +19,6 @@ from tideover.rank.agent_link import AgentLink
 from tideover.rank.failures import DivergenceError
 from tideover.rank.mappings import allocate_huge_pages, map_file
 from tideover.rank.outside.variables import (
-    MIN_SCRATCH_BYTES,
     OutsideVariables,
     format_name,
     format_names,
@@ -29,17 +28,18 @@ from tideover.rank.rehearsal.replica import (
     Recording,
     Replica,
     Report,
-    compute_variable_digests,
 )
-from tideover.rank.state.value_digests import compute_value_digest, find_different_key
+from tideover.rank.state.value_digests import find_different_key
 from tideover.rank.stepper import Stepper
 from tideover.system_calls import create_memory_file
+from tideover.transport.messages import Payload
 
-SAMPLE_BYTES = 128 << 10
 MIN_RECORDED_STEPS = 2
 MAX_RECORDING_SECONDS = 1.0
 MAX_GAP_SECONDS = 60.0
 MAX_LOG_BYTES = 64 << 20
+# The logs of `MIN_RECORDED_STEPS` may exceed that, up to this multiple of the rank's arrays.
+MAX_LOG_RATIO = 8
 # A pause of one rank stops all, so those that depend on the time fall on multiples of this step.
 ALIGNMENT_STEPS = 16
 _BASE_TIMEOUT_SECONDS = 30.0
@@ -65,8 +65,25 @@ class _Result(NamedTuple):
     is_final: bool
 
 
+class ReceiveLog:
+    """Appends one step's receive log to a file, until the log exceeds `max_bytes`."""
+
+    def __init__(self, file: BinaryIO, max_bytes: int) -> None:
+        self.byte_count = 0
+        self._file, self._max_bytes = file, max_bytes
+
+    @property
+    def is_complete(self) -> bool:
+        return self.byte_count <= self._max_bytes
+
+    def extend(self, data: Payload) -> None:
+        self.byte_count += len(data)
+        if self.is_complete:
+            self._file.write(data)
+
+
 # Each `yield` passes one step, which is recorded if a log is yielded.
-_Steps = Generator[bytearray | None, bool, _Result]
+_Steps = Generator[ReceiveLog | None, bool, _Result]
 
 
 class Rehearsal:
@@ -78,10 +95,10 @@ class Rehearsal:
 
     def __init__(self, link: AgentLink, stepper: Stepper, variables: OutsideVariables) -> None:
         self.is_active = True
-        self.log: bytearray | None = None
+        self.log: ReceiveLog | None = None
         self._has_finished_round = False
         self._link, self._stepper, self._variables = link, stepper, variables
-        self._rounds: Generator[bytearray | None, bool, None] | None = None
+        self._rounds: Generator[ReceiveLog | None, bool, None] | None = None
 
     def pass_boundary(self, *, is_final: bool) -> None:
         """Raise `DivergenceError` if a restore gave another state."""
@@ -100,7 +117,7 @@ class Rehearsal:
             self._rounds.close()
         self.log = self._rounds = None
 
-    def _run_rounds(self) -> Generator[bytearray | None, bool, None]:
+    def _run_rounds(self) -> Generator[ReceiveLog | None, bool, None]:
         stepper, variables = self._stepper, self._variables
         # A hold has no following steps to compare with, and a lost node may have taken its digests.
         is_replacement = variables.rehearsal_count and not self._has_finished_round
@@ -112,15 +129,14 @@ class Rehearsal:
             yield from self._run_round(plan)
             variables.rehearsal_count += 1
 
-    def _run_round(self, plan: _Round) -> Generator[bytearray | None, bool, None]:
+    def _run_round(self, plan: _Round) -> Generator[ReceiveLog | None, bool, None]:
         try:
             result = yield from self._rehearse(plan, has_control=False)
             if _find_difference(result.expected, result.restored):
                 if result.is_final:
                     self._report(result.first_step, 0, _UNCONFIRMED_DIFFERENCE)
-                has_skipped = bool(result.expected.variables)
                 result = yield from self._rehearse(plan, has_control=True)
-                if not (has_skipped or result.restored.obstacle):
+                if not result.restored.obstacle:
                     result.restored.obstacle = _UNCONFIRMED_DIFFERENCE
             self._judge(result)
         except (OSError, MemoryError) as error:
@@ -129,30 +145,30 @@ class Rehearsal:
 
     def _rehearse(self, plan: _Round, *, has_control: bool) -> _Steps:
         stepper, variables = self._stepper, self._variables
-        self._check_memory(replica_count=1 + has_control)
+        max_log_bytes = self._compute_log_limit(replica_count=1 + has_control)
         descriptor, replicas = create_memory_file("tideover-rehearsal"), []
+        create_replica = functools.partial(
+            Replica, self._link.endpoint, stepper, variables, descriptor
+        )
         try:
-            replicas.append(Replica(stepper, variables, descriptor, is_restored=True))
-            finds_scratch = not (has_control or variables.rehearsal_count)
-            skipped_labels = yield from self._pass_gap(plan, finds_scratch=finds_scratch)
+            replicas.append(create_replica(is_restored=True))
+            yield from self._pass_gap(plan)
             first_step, piece = stepper.step, stepper.create_piece("rehearsal")
             allocate_huge_pages(descriptor, piece.byte_count)
             os.posix_fallocate(descriptor, 0, piece.byte_count)
             piece.write_to(map_file(descriptor, piece.byte_count, is_populated=True))
-            recording = Recording(
-                stepper.get_label("rehearsal"), piece.byte_count, [], skipped_labels, 0
-            )
+            recording = Recording(stepper.get_label("rehearsal"), piece.byte_count, [], 0)
             del piece  # It retains the state's arrays.
             if has_control:
-                replicas.append(Replica(stepper, variables, descriptor, is_restored=False))
-            expected, is_final = yield from self._record_steps(plan, descriptor, recording)
+                replicas.append(create_replica(is_restored=False))
+            expected, is_final = yield from self._record_steps(
+                plan, descriptor, recording, max_log_bytes
+            )
             for replica in replicas:
                 replica.start_replay(recording)
             reports: list[Report] = []
-            # Two replicas must read the same files, and no checkpoint should hold scratch arrays.
-            must_wait = has_control or bool(skipped_labels)
-            for replica in replicas:
-                while not (report := replica.poll_report(is_blocking=is_final or must_wait)):
+            for replica in replicas:  # Two replicas must read the same files, so the rank waits.
+                while not (report := replica.poll_report(is_blocking=is_final or has_control)):
                     is_final = yield None
                 reports.append(report)
             return _Result(
@@ -163,46 +179,17 @@ class Rehearsal:
             for replica in replicas:
                 replica.close()
 
-    def _pass_gap(self, plan: _Round, *, finds_scratch: bool) -> Generator[None, bool, list[str]]:
-        """Return the labels of the large variables that every step has written to."""
-        start_time, samples = (
-            time.monotonic(),
-            self._sample_large_variables() if finds_scratch else {},
-        )
-        steady_labels: set[str] = set()
+    def _pass_gap(self, plan: _Round) -> Generator[None, bool, None]:
+        start_time = time.monotonic()
         for _ in range(plan.gap_step_count):
-            is_late = time.monotonic() - start_time > MAX_GAP_SECONDS and not finds_scratch
+            is_late = time.monotonic() - start_time > MAX_GAP_SECONDS
             if is_late and self._stepper.step % ALIGNMENT_STEPS == 0:
                 break
             yield None
-            if finds_scratch:
-                previous, samples = samples, self._sample_large_variables()
-                steady_labels |= {
-                    label
-                    for label, digest in previous.items()
-                    if digest is not None and samples.get(label) == digest
-                }
-        return sorted(samples.keys() - steady_labels)
-
-    def _sample_large_variables(self) -> dict[str, int | None]:
-        """An array that is in the state has no digest, since that is not its turn as scratch."""
-        variables, samples = self._variables, {}
-        state_arrays = set(map(id, variables.list_state_arrays()))
-        changed = variables.list_changed()
-        for variable in variables.list_arrays() + [
-            item for item in changed if variables.has_new_arrays(item)
-        ]:
-            if (byte_count := _count_array_bytes(value := variable.read())) >= MIN_SCRATCH_BYTES:
-                is_in_state = id(variable.holder.owner) in state_arrays and variable not in changed
-                stride = max(1, byte_count // SAMPLE_BYTES)
-                samples[variable.label] = (
-                    None if is_in_state else compute_value_digest(value, stride)
-                )
-        return samples
 
     def _record_steps(
-        self, plan: _Round, descriptor: int, recording: Recording
-    ) -> Generator[bytearray, bool, tuple[Report, bool]]:
+        self, plan: _Round, descriptor: int, recording: Recording, max_log_bytes: int
+    ) -> Generator[ReceiveLog, bool, tuple[Report, bool]]:
         expected, start_time, sizes = Report(), time.monotonic(), recording.log_sizes
         is_final = False
         with open(descriptor, "ab", closefd=False) as file:
@@ -214,22 +201,20 @@ class Rehearsal:
                     and sum(sizes) < MAX_LOG_BYTES
                 )
             ):
-                is_final = yield (log := bytearray())
-                sizes.append(file.write(log))
+                is_final = yield (log := ReceiveLog(file, max_log_bytes - sum(sizes)))
+                if not log.is_complete:
+                    break
+                sizes.append(log.byte_count)
                 file.flush()
                 expected.states.append(self._stepper.compute_key_digests())
-        expected.variables = compute_variable_digests(self._variables, recording.skipped_labels)
+        if not sizes:
+            raise MemoryError(f"a step receives more than {max_log_bytes >> 20} MiB")
         recording.timeout_seconds = _BASE_TIMEOUT_SECONDS + 10 * (time.monotonic() - start_time)
         return expected, is_final
 
     def _judge(self, result: _Result) -> None:
         expected, restored, control = result.expected, result.restored, result.control
         if _find_difference(expected, restored) is None:
-            self._variables.scratch_labels.update(
-                label
-                for label, digest in restored.variables.items()
-                if expected.variables.get(label) == digest
-            )
             self._report(result.first_step, len(restored.states), restored.obstacle)
         elif control is None or (difference := _find_difference(control, restored)) is None:
             obstacle = "a step depends on files that it has written, or on when it runs"
@@ -259,7 +244,8 @@ class Rehearsal:
             f"{location}, and keep it in the state"
         )
 
-    def _check_memory(self, replica_count: int) -> None:
+    def _compute_log_limit(self, replica_count: int) -> int:
+        """Return the most bytes of receive logs. Raise `MemoryError` if no replica fits."""
         specification, variables = self._stepper.specification, self._variables
         arrays = [
             *variables.list_state_arrays(),
@@ -269,8 +255,10 @@ class Rehearsal:
         rank_count = (
             specification.rank_count if specification.is_loopback else specification.group_size
         )
-        if (1 + replica_count) * array_bytes * rank_count > psutil.virtual_memory().available:
+        available_bytes = psutil.virtual_memory().available // rank_count
+        if (free_bytes := available_bytes - (1 + replica_count) * array_bytes) < 0:
             raise MemoryError("too little memory is free for a copy of each rank")
+        return int(min(free_bytes, max(MAX_LOG_BYTES, MAX_LOG_RATIO * array_bytes)))
 
     def _report(self, step: int, compared_step_count: int, obstacle: str) -> None:
         self._link.send(messages.Rehearsed(step, compared_step_count, obstacle))
@@ -282,12 +270,3 @@ def _find_difference(first: Report, second: Report) -> tuple[int, str] | None:
         if key := find_different_key(*sorted(states, key=lambda state: CALLS_KEY not in state)):
             return index, key
     return None
-
-
-def _count_array_bytes(value: object) -> int:
-    """Only an array, or a variable or container of nothing but arrays, can be scratch."""
-    if type(value) is list:
-        items = [item for item in value if type(item) is not str]
-        is_pure = all(type(item) is np.ndarray for item in items)
-        return sum(item.nbytes for item in items) if is_pure else 0
-    return value.nbytes if isinstance(value, np.ndarray) else 0

@@ -9,7 +9,6 @@ import signal
 import socket
 import types
 import warnings
-from collections.abc import Iterable
 from typing import Any, NoReturn
 
 import msgspec
@@ -23,8 +22,8 @@ from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.rank.rehearsal import isolation
 from tideover.rank.state.format import Array
 from tideover.rank.state.memory import get_address_range
-from tideover.rank.state.value_digests import compute_value_digest
 from tideover.rank.stepper import Stepper
+from tideover.transport.endpoint import Endpoint
 from tideover.transport.replay import ReplayMismatchError
 
 # In place of a state key: the step made other communication calls than the log has.
@@ -33,15 +32,11 @@ _MIN_COPIED_BYTES = 2 << 20
 
 
 class Recording(msgspec.Struct):
-    """Follows the piece in the shared file, and precedes the steps' receive logs.
-
-    The variables of `skipped_labels` keep their old values, to find out if they are scratch.
-    """
+    """Follows the piece in the shared file, and precedes the steps' receive logs."""
 
     label: PieceLabel
     piece_bytes: int
     log_sizes: list[int]
-    skipped_labels: list[str]
     timeout_seconds: float
 
 
@@ -50,13 +45,11 @@ class Report(msgspec.Struct):
 
     Attributes:
         states: The digests of the state's keys after each replayed step.
-        variables: The digests of the skipped variables after the last step, by label.
         opaque_objects: The digests of the libraries' objects after the last step, by name.
         obstacle: Why not all steps were replayed.
     """
 
     states: list[dict[str, int]] = []
-    variables: dict[str, int] = {}
     opaque_objects: dict[str, int] = {}
     obstacle: str = (
         "a step started a thread or a process, waited for a thread, or wrote a file in native code "
@@ -71,7 +64,13 @@ class Replica:
     """
 
     def __init__(
-        self, stepper: Stepper, variables: OutsideVariables, descriptor: int, *, is_restored: bool
+        self,
+        endpoint: Endpoint,
+        stepper: Stepper,
+        variables: OutsideVariables,
+        descriptor: int,
+        *,
+        is_restored: bool,
     ) -> None:
         self._connection, connection = socket.socketpair()
         self._received = bytearray()
@@ -81,7 +80,7 @@ class Replica:
             if not (pid := os.fork()):
                 try:
                     if not os.fork():
-                        _serve(stepper, variables, connection, descriptor, is_restored)
+                        _serve(endpoint, stepper, variables, connection, descriptor, is_restored)
                 finally:
                     os._exit(0)
         with contextlib.suppress(ChildProcessError):
@@ -117,6 +116,7 @@ class Replica:
 
 
 def _serve(
+    endpoint: Endpoint,
     stepper: Stepper,
     variables: OutsideVariables,
     connection: socket.socket,
@@ -140,13 +140,12 @@ def _serve(
         with open(channel, "rb", closefd=False) as stream:
             recording = msgspec.msgpack.decode(stream.read(), type=Recording)
         isolation.isolate_process(stepper.output.path)
+        endpoint.detach()  # The rank may have buffered messages of its next step.
         data = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
         signal.setitimer(signal.ITIMER_REAL, recording.timeout_seconds)
         piece = PieceReader(data[: recording.piece_bytes], recording.label)
         if is_restored:
-            variables.scratch_labels.update(recording.skipped_labels)
             stepper.restore_values(piece)
-            variables.scratch_labels.difference_update(recording.skipped_labels)
         else:  # A fork seeds some generators anew.
             restore_global_generators(piece.header.global_generators)
         offset = recording.piece_bytes
@@ -158,18 +157,11 @@ def _serve(
                 break
             send_update(states=[stepper.compute_key_digests()])
             offset += size
-        send_update(variables=compute_variable_digests(variables, recording.skipped_labels))
         send_update(obstacle="", opaque_objects=_compute_opaque_digests(variables))
     except BaseException as error:
         send_update(obstacle=describe_failure(error).strip().splitlines()[-1])
     finally:
         os._exit(0)
-
-
-def compute_variable_digests(variables: OutsideVariables, labels: Iterable[str]) -> dict[str, int]:
-    """Return the digest of each variable that `labels` names."""
-    found = {item.label: item for item in variables.list_arrays() + variables.list_changed()}
-    return {label: compute_value_digest(found[label].read()) for label in labels if label in found}
 
 
 class _DataPickler(pickle.Pickler):
