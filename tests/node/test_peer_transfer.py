@@ -30,6 +30,7 @@ class NodePair:
         for node in (self.source, self.target):
             node.cache = BundleCache(BufferPool(1 << 30, directory), node.events.append)
             node.settings.parameters.replica_count = 2
+            node.settings.memory_share = 1.0
 
     async def connect(self, node_id, address, request):
         near, far = socket.socketpair()

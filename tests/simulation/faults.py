@@ -3,6 +3,7 @@
 from tests.simulation.invariants import require
 from tests.simulation.network import STORE
 from tideover.protocol import events, history
+from tideover.protocol.messages import NodeFault
 
 LOSSLESS_KINDS = ("drain", "cancelled_drain", "save_request", "capacity_outage", "store_outage")
 
@@ -153,6 +154,23 @@ class FaultInjector:
     def _inject_store_partition(self, hosts, duration):
         self._mark_disturbed(hosts, duration)
         self._block([(host.id, STORE) for host in hosts], duration)
+
+    def _inject_read_only_store(self, hosts, duration):
+        self._mark_disturbed(hosts, duration)
+        for host in hosts:
+            self._raise_counter(host, "read_only_count", duration)
+
+    def _inject_full_cache(self, hosts, duration):
+        self._world.invariants.note_node_faults(len(hosts))
+        for host in hosts:
+            self._raise_counter(host, "full_cache_count", duration)
+
+    def _inject_disk_error(self, hosts, duration):
+        self._world.invariants.note_node_faults(len(hosts))
+        for host in hosts:
+            host.run(host.deliver, events.NodeFaulted(NodeFault("injected disk error")))
+            if instance := self._select_instance(host):
+                instance.fail("crash")
 
     def _inject_connection_reset(self, hosts, duration):
         for endpoint in [endpoint for host in hosts for endpoint in host.endpoints.values()]:

@@ -9,6 +9,7 @@ from tests.simulation.ranks import Instance
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import Measurements, NodeDescription, Plan, PlanUpdate
 from tideover.protocol.node import Node
+from tideover.protocol.store_probe import MIN_FAILURE_COUNT
 
 
 class Host:
@@ -24,6 +25,7 @@ class Host:
         self.is_silent = False
         self.is_warned = False
         self.is_fork_server_stuck = False
+        self.read_only_count = self.full_cache_count = 0
         self.pause_count = 0
         self.disturbed_until = 0.0
         self.endpoints = {}
@@ -110,7 +112,13 @@ class Host:
     def _tick(self):
         progress = tuple(item.get_progress() for item in self.instances.values() if item.is_alive)
         now = self.world.now + self._monotonic_offset
-        self.machine.handle(events.Sampled(progress, self._measurements), now)
+        is_failing = self.read_only_count and (
+            self.machine.coordinator or self.machine.agent.cache.is_writing_to_store
+        )
+        failure_count = MIN_FAILURE_COUNT if is_failing else None
+        if any(item.is_alive and item.is_waiting_for_store for item in self.instances.values()):
+            failure_count = failure_count or 0
+        self.machine.handle(events.Sampled(progress, self._measurements, failure_count), now)
         self._poll()
         if self.world.random.random() < 0.1 and (status := self.machine.get_status(now)):
             self.world.invariants.check_status(status)
@@ -327,6 +335,8 @@ class Host:
             cause = "corrupt"
             if order.source is not None:
                 source.report_corruption(key)
+        elif not self._has_room(key):
+            cause = "cache"
         else:
             self.cache[key] = bundle
             self._measurements = msgspec.structs.replace(
@@ -340,10 +350,20 @@ class Host:
         self.deliver(events.FetchFailed(key, cause, f"the copy is {cause}"))
         return True
 
+    def _has_room(self, key):
+        """Bootstrap logs take no room, and two bundles per local group are reserved."""
+        launch_id = self.machine.agent.plan.header.launch_id
+        groups = {instance.group for instance in self.instances.values()}
+        if key[0] == launch_id or self.full_cache_count:
+            return key[0] == launch_id
+        replica_count = sum(item[0] != launch_id and item[1] not in groups for item in self.cache)
+        required_count = replica_count + 1 + 2 * max(1, len(groups))
+        return key[1] in groups or required_count <= self.world.scenario.cache_bundle_count
+
     def _write_to_store(self, key, bundle, write, event):
         if key in self.corrupt_keys:
             self.report_corruption(key)
-        elif not self.world.store.is_reachable(self):
+        elif self.read_only_count or not self.world.store.is_reachable(self):
             return False
         else:
             write(key, bundle)

@@ -25,10 +25,18 @@ class Invariants:
         self.damaged_keys = set()
         self.unusable_ids = set()
         self.expected_errors = ["injected error"]
+        self._node_fault_count = 0
         self._proposals = set()
         self._start_positions = {}
         self._steps = {}
         self._published = set()
+
+    def note_node_faults(self, node_count):
+        """Only the faults of most nodes, repeated ones, or one before any commit fail the job."""
+        self._node_fault_count += node_count
+        max_count = min(MAX_ATTEMPTS - 1, len(self._groups) // 2)
+        if self._node_fault_count > max_count or not self._world.store.records[-1].commits:
+            self.expected_errors += ["injected disk error", "the state does not fit"]
 
     def check_proposal(self, record):
         """A revocation needs a group with no valid copy in the store or on an undisturbed node."""

@@ -39,7 +39,7 @@ class Instance:
         self.step = 0
         self.state = order.group
         self.is_alive = True
-        self.has_returned = False
+        self.has_returned = self.is_waiting_for_store = False
         self.is_hung = host.is_fork_server_stuck
         self.next_send_defect = None
         self.misses_next_capture = False
@@ -156,6 +156,7 @@ class Instance:
     def get_progress(self):
         first_rank = self.group * self._world.parameters.group_size
         is_busy = self.is_hung or self.phase in ("setup", "compute", "load")
+        is_busy &= not self.is_waiting_for_store
         return Progress(
             self.id,
             self.step,
@@ -229,7 +230,17 @@ class Instance:
         step_count = None if scenario.is_open_ended else scenario.step_count
         self._host.deliver(events.SetupDone(self.id, 1, step_count, seconds))
 
+    def _wait_for_store(self, callback, *arguments):
+        """Return whether `callback` must be repeated, because output files need the store."""
+        is_reachable = self._world.store.is_reachable(self._host)
+        self.is_waiting_for_store = self._world.scenario.has_output_files and not is_reachable
+        if self.is_waiting_for_store:
+            self._call_later(0.4, callback, *arguments)
+        return self.is_waiting_for_store
+
     def _finish_load(self, bundle, is_corrupt):
+        if self._wait_for_store(self._finish_load, bundle, is_corrupt):
+            return
         self.phase = "held"
         if bundle.checkpoint_id in self._world.invariants.unusable_ids:
             self._host.deliver(events.LoadFailed(self.id, "output", "injected corruption"))
@@ -332,6 +343,8 @@ class Instance:
     def _finish_step(self, states):
         self._world.invariants.check_states(self, states)
         if self.has_returned:
+            if self._wait_for_store(self._finish_step, states):
+                return
             self.phase = "exited"
             self._host.deliver(events.InstanceExited(self.id))
             return

@@ -1,5 +1,6 @@
 """What a simulation runs: the job, its environment and its faults."""
 
+import math
 import random
 from dataclasses import dataclass, field, replace
 
@@ -11,6 +12,9 @@ WIDE_SELECTORS = ("node_and_replica", "failure_domain", "all")
 TRIGGERS = ("snapshot", "commit", "store_flush", "takeover", "restore", "final_output")
 LOSS_COUNTS = ("rollback_count", "relaunch_count", "revocation_count", "recomputed_step_count")
 OPERATION_KINDS = ("drain", "drain", "cancelled_drain", "save_request")
+# The seeds from this one on also have bounded caches and nodes that work only in part.
+FIRST_PARTIAL_FAULT_SEED = 20_000_000
+PARTIAL_FAULT_KINDS = ("read_only_store", "store_partition", "full_cache", "disk_error")
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -72,7 +76,8 @@ class Scenario:
     uploads and downloads share a store that moves one bundle in that time. A fetch by a node in
     `slow_node_ids` takes `slow_link_factor` times as long, and so does one on `slow_paths`, each a
     source and a target, or None for any. With `is_open_ended`, the job goes on
-    past `step_count` until the faults have stopped and it has converged.
+    past `step_count` until the faults have stopped and it has converged. With
+    `has_output_files`, a load and the ranks' exit need the store.
     """
 
     seed: int = 0
@@ -103,6 +108,8 @@ class Scenario:
     poll_seconds: float = 0.45
     clock_offset_seconds: float = 0.0
     free_memory_bytes: int = 0
+    cache_bundle_count: float = math.inf
+    has_output_files: bool = False
     settings: dict = field(default_factory=dict)
     faults: tuple[Fault, ...] = ()
     forbidden_counts: tuple[str, ...] = ()
@@ -162,6 +169,8 @@ def generate_scenario(seed):
     """
     scenario = replace(_generate_fault_scenario(seed), is_open_ended=seed % 3 == 2)
     scenario.settings["skips_final_flush"] = seed % 7 == 3
+    if seed >= FIRST_PARTIAL_FAULT_SEED:
+        return _add_partial_faults(scenario)
     if seed % 23 not in (0, 7, 12):
         return scenario
     generator = random.Random(f"operations {seed}")
@@ -176,6 +185,28 @@ def generate_scenario(seed):
         spare_count = scenario.spare_count + drain_count * scenario.group_count
         scenario = replace(scenario, spare_count=spare_count)
     return replace(scenario, faults=scenario.faults + operations)
+
+
+def _add_partial_faults(scenario):
+    generator = random.Random(f"partial faults {scenario.seed}")
+    choose, run_seconds = generator.choice, scenario.step_count * scenario.step_seconds
+    scenario = replace(scenario, cache_bundle_count=3 * scenario.settings["replica_count"])
+    if scenario.forbidden_counts:
+        return scenario
+    faults = [
+        Fault(
+            generator.uniform(0, run_seconds),
+            choose(PARTIAL_FAULT_KINDS),
+            choose((*SELECTORS, "node_and_replica")),
+            duration=choose([5.0, 30.0, 120.0]),
+        )
+        for _ in range(choose([1, 1, 2]))
+    ]
+    if generator.random() < 0.5:
+        kind, selector = choose(["kill", "reclaim", "stop"]), choose(SELECTORS + WIDE_SELECTORS)
+        faults.append(Fault(0, kind, selector, 2.0, "final_output", generator.uniform(0, 3)))
+        scenario = replace(scenario, is_open_ended=False)  # All of its steps may be repeated.
+    return replace(scenario, faults=(*scenario.faults[:3], *faults), has_output_files=True)
 
 
 def _generate_operations(generator, scenario):

@@ -70,12 +70,13 @@ class Store:
         world, random = self._world, self._world.random
 
         def arrive():
-            if self.is_reachable(host) and not (self.flaky_count and random.random() < 0.5):
+            is_accepted = self.is_reachable(host) and not (may_land_late and host.read_only_count)
+            if is_accepted and not (self.flaky_count and random.random() < 0.5):
                 result = apply()
                 if reply:
                     host.call_later(self._draw_latency(), reply, result)
                 return
-            if may_land_late and random.random() < 0.15:
+            if may_land_late and not host.read_only_count and random.random() < 0.15:
                 world.call_later(random.choice([0, 1, 10]) * random.random(), apply)
             if is_retried:
                 host.run(host.report_store_error)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.run import run_scenario
-from tests.simulation.scenarios import generate_scenario
+from tests.simulation.scenarios import FIRST_PARTIAL_FAULT_SEED, generate_scenario
 
 BATCH_SIZE = 20
 # Every seed that has failed, because of the protocol, the checker or the simulator.
@@ -23,7 +23,14 @@ FAILED_SEEDS = (
 )  # fmt: skip
 
 
-@pytest.mark.parametrize("first_seed", range(0, 8 * BATCH_SIZE, BATCH_SIZE))
+@pytest.mark.parametrize(
+    "first_seed",
+    [
+        *range(0, 8 * BATCH_SIZE, BATCH_SIZE),
+        FIRST_PARTIAL_FAULT_SEED,
+        FIRST_PARTIAL_FAULT_SEED + BATCH_SIZE,
+    ],
+)
 def test_batch_of_seeds(first_seed):
     for seed in range(first_seed, first_seed + BATCH_SIZE):
         print(f"seed {seed}")

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tideover.errors import ConfigurationError, ProgramError, TideoverError
 from tideover.listener import create_listener
 from tideover.node import supervisor_messages
-from tideover.node.cache.buffers import BufferPool
+from tideover.node.cache.buffers import BufferPool, CacheError
 from tideover.node.cache.bundles import BundleCache
 from tideover.node.cache.capacity import get_free_memory, get_initial_budget
 from tideover.node.cache.cores import RankCores
@@ -27,6 +27,7 @@ from tideover.node.connections.control import ControlConnections
 from tideover.node.connections.handshake import Credentials
 from tideover.node.connections.network import Network
 from tideover.node.context import NodeContext
+from tideover.node.local_faults import DISK_ERRNOS
 from tideover.node.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.node.output_files import Publications
 from tideover.node.progress import ProgressClock
@@ -38,7 +39,14 @@ from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.protocol import events, history, instructions
 from tideover.protocol.idleness import IdleDetector
-from tideover.protocol.messages import Measurements, NodeDescription, Ping, Report, StoreHeartbeat
+from tideover.protocol.messages import (
+    Measurements,
+    NodeDescription,
+    NodeFault,
+    Ping,
+    Report,
+    StoreHeartbeat,
+)
 from tideover.protocol.node import Node
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.protocol.status import JobStatus
@@ -100,7 +108,7 @@ class Agent:
             store=network.partition.wrap_store(store),
             network=network,
             cache=BundleCache(pool, self._submit, RankCores(rank_count, machine_rank_count)),
-            tasks=Tasks(self._handle_error),
+            tasks=Tasks(self._handle_task_error),
             ticker=self._ticker,
             submit=self._submit,
             record=self._record,
@@ -153,6 +161,8 @@ class Agent:
             return "the coordinator is unreachable"
         if state.notice_seconds is not None:
             return "the node has a reclaim notice"
+        if state.fault is not None:
+            return f"the coordinator evicted the node: {state.fault.message}"
         return "the node was drained" if state.is_draining else "the coordinator evicted the node"
 
     async def run(self) -> Outcome | None:
@@ -337,8 +347,12 @@ class Agent:
                 log_share=self._ranks.log_share,
                 checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
                 flush_share=self._ranks.slowdown.flush_share,
+                longest_step_seconds=max(
+                    (item.longest_step_seconds for item in instances), default=0.0
+                ),
             )
-            self._submit(events.Sampled(self._ranks.sample(), measurements))
+            failure_count = max(self._context.store_failure_counts.values(), default=None)
+            self._submit(events.Sampled(self._ranks.sample(), measurements, failure_count))
             sample_count = 8 if self._node.coordinator else member_sample_count
             await self._ticker.wait(parameters.heartbeat_seconds / sample_count)
 
@@ -416,6 +430,15 @@ class Agent:
 
     def _handle_fork_server_exit(self) -> None:
         self._handle_error(ChildProcessError("the fork server of this node's ranks has exited"))
+
+    def _handle_task_error(self, error: BaseException) -> None:
+        """A node without disk or memory stays until its bundles are saved elsewhere."""
+        is_disk_error = isinstance(error, OSError) and error.errno in DISK_ERRNOS
+        if is_disk_error or isinstance(error, CacheError):
+            message = f"{self._settings.node_id} cannot work: {error}"
+            self._submit(events.NodeFaulted(NodeFault(message)))
+        else:
+            self._handle_error(error)
 
     def _handle_error(self, error: BaseException) -> None:
         """An error in the program or its data stops the job. Any other one ends only this node."""

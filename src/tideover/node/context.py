@@ -35,6 +35,7 @@ class NodeContext:
         save_events: Returns when the entries so far would outlast the loss of this node.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
         received_bytes: About how many bytes of pieces have arrived from peers.
+        store_failure_counts: The failures in a row of each store request that is under way.
     """
 
     settings: NodeSettings
@@ -50,11 +51,14 @@ class NodeContext:
     outbound: TokenBucket
     inbound: TokenBucket
     received_bytes: int = field(default=0, init=False)
+    store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
     _store_problem_at: float = field(default=-math.inf, init=False)
 
     async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call a blocking function until it raises no `StoreError`. Nodes retry at random times."""
+        call_id, failure_count = object(), 0
         while True:
+            self.store_failure_counts[call_id] = failure_count
             try:
                 return await run_in_thread(function, *arguments)
             except KeyTooLongError as error:
@@ -63,6 +67,9 @@ class NodeContext:
                 self.report_store_error(error)
                 mean_seconds = self.settings.parameters.heartbeat_seconds
                 await asyncio.sleep(mean_seconds * random.uniform(0.5, 1.5))
+                failure_count += 1
+            finally:
+                del self.store_failure_counts[call_id]
 
     def report_store_error(self, error: StoreError) -> None:
         """Tell the user, but not about every retry."""

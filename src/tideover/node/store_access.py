@@ -26,6 +26,7 @@ class StoreAccess:
         self.log = CommitLog(context.store)
         self._context = context
         self._identity = identity
+        self._is_leading = False
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._next_writes: dict[str, Callable[[], None] | None] = {}
         self._seen_heartbeats: dict[str, tuple[int, float]] = {}
@@ -54,6 +55,9 @@ class StoreAccess:
     def write_heartbeat(self, heartbeat: StoreHeartbeat | None) -> None:
         """Write or delete this node's heartbeat."""
         store, node_id = self._context.store, self._context.settings.node_id
+        self._is_leading = heartbeat is not None and heartbeat.member_count is not None
+        if not self._is_leading:
+            self._context.store_failure_counts.pop("heartbeat", None)
         if heartbeat is None:
             self._overwrite("heartbeat", lambda: heartbeats.delete_heartbeat(store, node_id))
         else:
@@ -109,10 +113,15 @@ class StoreAccess:
             self._context.tasks.start(self._run_writes(kind))
 
     async def _run_writes(self, kind: str) -> None:
+        """A coordinator's heartbeats show whether it can write to the store."""
+        counts = self._context.store_failure_counts
         while write := self._next_writes[kind]:
             self._next_writes[kind] = None
             try:
                 await run_in_thread(write)
+                counts.pop(kind, None)
             except StoreError as error:
+                if kind == "heartbeat" and self._is_leading:
+                    counts[kind] = counts.get(kind, 0) + 1
                 self._context.report_store_error(error)
         del self._next_writes[kind]

@@ -12,6 +12,7 @@ from tideover.protocol.messages import (
     Directive,
     LinkFailure,
     Measurements,
+    NodeFault,
     NodeState,
     Plan,
     PlanHeader,
@@ -47,6 +48,7 @@ class AgentState:
         self._is_stop_requested = self._is_draining = False
         self._error: JobFailure | None = None
         self._digest_mismatch: DigestMismatch | None = None
+        self._fault: NodeFault | None = None
         self._interrupted_step = 0
         self._contingency_id: str | None = None
         self._stopped_run_index: int | None = None
@@ -59,6 +61,8 @@ class AgentState:
                 instance.handle(event)
                 self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
                 self._track_divergence(event, instance)
+            case events.NodeFaulted():
+                self._fault = self._fault or event.fault
             case events.DigestDiffered():
                 self._digest_mismatch = self._digest_mismatch or event.mismatch
             case events.BundleEvent():
@@ -124,7 +128,12 @@ class AgentState:
             if now > self.deadline + grace_seconds:
                 self._end_notice()
         self._reconcile(now)
-        self.store_probe.poll(now, is_writing=self.cache.is_writing_to_store)
+        is_transferring = self.cache.is_writing_to_store or any(
+            order.sources == (None,) for order in self.directive.fetches
+        )
+        self.store_probe.poll(
+            now, self._sample.store_failure_count, is_transferring=is_transferring
+        )
 
     def get_state(self) -> NodeState:
         """Return the part of the report that changes only on an event."""
@@ -147,6 +156,8 @@ class AgentState:
             quarantined_ids=self.directive.quarantined_ids,
             failure=self.directive.failure,
             digest_mismatch=self._digest_mismatch,
+            refusals=self.cache.list_refusals(),
+            fault=self._fault,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.instructions import Output
-from tideover.protocol.messages import Directive, FetchOrder, LinkFailure, Source
+from tideover.protocol.messages import Directive, FetchOrder, LinkFailure, Refusal, Source
 
 
 class CacheState:
@@ -29,11 +29,17 @@ class CacheState:
         self._spilled: set[BundleKey] = set()
         self._upload_rate: float | None = None
         self._published_early: set[BundleKey] = set()
+        self._refusals: dict[BundleKey, tuple[float, Refusal]] = {}  # With the first one's time.
 
     @property
     def is_writing_to_store(self) -> bool:
         """Whether an upload or a publication is under way."""
         return bool(self.uploading or self.publishing)
+
+    def list_refusals(self) -> tuple[Refusal, ...]:
+        """Omit those that a retry has not confirmed, since a release may have been under way."""
+        refusals = (refusal for _, refusal in self._refusals.values())
+        return tuple(item for item in refusals if item.seconds >= self._retry_seconds)
 
     def expect(self, key: BundleKey) -> None:
         """Note that this node's ranks are about to produce the bundle."""
@@ -45,6 +51,7 @@ class CacheState:
         self._cancel_fetch(key)
         self._cancel_upload(key)
         self._spilled.discard(key)
+        self._refusals.pop(key, None)
         if key in self.digests:
             if self.digests.pop(key) is not None:
                 self._output.append(
@@ -75,8 +82,12 @@ class CacheState:
                     if source is None:
                         self.corrupt_in_store.add(key)
                         self._output.append(history.BundleUnusable(*key, cause="store"))
+                elif event.cause == "cache":
+                    self._note_refusal(key, event.message, now)
                 elif event.cause == "unreachable" and source is not None:
                     return LinkFailure(source.node_id)
+            case events.AllocationFailed() if key in self.digests:
+                self._note_refusal(key, event.message, now)
             case events.UploadDone() if key in self.uploading:
                 self.uploading.remove(key)
                 self.stored.add(key)
@@ -97,6 +108,7 @@ class CacheState:
             self.release(key)
         for keys in (self.stored, self.corrupt_in_store, self.published, self._published_early):
             keys -= {key for key in keys if key[0] not in retained}
+        self._refusals = {key: item for key, item in self._refusals.items() if key[0] in retained}
         self._failed_at = {
             attempt: time for attempt, time in self._failed_at.items() if attempt[0][0] in retained
         }
@@ -134,7 +146,15 @@ class CacheState:
             for group in owned_groups:
                 self._publish((directive.committed_id, group), is_final=False)
 
+    def _note_refusal(self, key: BundleKey, message: str, now: float) -> None:
+        start_time = self._refusals[key][0] if key in self._refusals else now
+        had_refusals = bool(self.list_refusals())
+        self._refusals[key] = (start_time, Refusal(key, now - start_time, message))
+        if self.list_refusals() and not had_refusals:
+            self._report_problem(f"no room for {_describe(key)}: {message}")
+
     def _add_bundle(self, key: BundleKey, digest: str) -> None:
+        self._refusals.pop(key, None)
         if key in self._fetching:
             source = self._fetching.pop(key)
             source_name = source.node_id if source else "store"

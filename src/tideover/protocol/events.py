@@ -12,6 +12,7 @@ from tideover.protocol.messages import (
     Failure,
     LinkFailure,
     Measurements,
+    NodeFault,
     Progress,
     ShadowState,
     StoreHeartbeat,
@@ -84,11 +85,23 @@ class DigestDiffered(Event, frozen=True):
     mismatch: DigestMismatch
 
 
+class NodeFaulted(Event, frozen=True):
+    """This node's disk or memory keeps it from running ranks. It can still serve its bundles."""
+
+    fault: NodeFault
+
+
 class Sampled(Event, frozen=True):
-    """Periodic readings."""
+    """Periodic readings.
+
+    Attributes:
+        store_failure_count: The most failures in a row of a store request that is under way, or
+            None if none is.
+    """
 
     progress: tuple[Progress, ...]
     measurements: Measurements
+    store_failure_count: int | None = None
 
 
 class LinkFailed(Event, frozen=True):
@@ -172,7 +185,13 @@ class BundleCorrupt(BundleEvent, frozen=True):
 class FetchFailed(BundleEvent, frozen=True):
     """A bundle that the store lacks is "corrupt"; one that a node lacks is "missing"."""
 
-    cause: Literal["unreachable", "missing", "corrupt"]
+    cause: Literal["unreachable", "missing", "corrupt", "cache"]
+    message: str
+
+
+class AllocationFailed(BundleEvent, frozen=True):
+    """A capture has got no buffer. The driver keeps trying."""
+
     message: str
 
 

@@ -258,6 +258,16 @@ class InstanceReport(Value, frozen=True):
     shadow: ShadowReport | None = None
 
 
+class Traffic(Value, frozen=True):
+    """The kernel's byte counts of an instance's connections to `peer_group`."""
+
+    peer_group: int
+    connection_count: int
+    sent_bytes: int
+    received_bytes: int
+    unread_bytes: int
+
+
 class Progress(Value, frozen=True):
     """A sample of the ranks of one instance.
 
@@ -269,6 +279,7 @@ class Progress(Value, frozen=True):
         has_missed_cut: A rank has begun the step of the requested cut without a capture.
         step_stride: The steps between two boundaries of a compiled model. `Measurements` has the
             time between boundaries as the step time, since a cut waits for one.
+        traffic: Given only after all ranks have been blocked for a while.
     """
 
     instance_id: str
@@ -278,6 +289,7 @@ class Progress(Value, frozen=True):
     in_flight_balance: int = 0
     has_missed_cut: bool = False
     step_stride: int = 1
+    traffic: tuple[Traffic, ...] = ()
 
 
 class Measurements(Value, frozen=True):
@@ -287,6 +299,7 @@ class Measurements(Value, frozen=True):
         log_share: The size of one step's receive logs over that of the group's bundle.
         checkpoint_seconds: The time that a checkpoint adds to the steps; None until it is known.
         flush_share: The share of a flush's duration that the steps lose; likewise.
+        longest_step_seconds: Of the recent steps, whose mean is `step_seconds`.
     """
 
     step_seconds: float = 0.0
@@ -297,6 +310,22 @@ class Measurements(Value, frozen=True):
     log_share: float = 0.0
     checkpoint_seconds: float | None = None
     flush_share: float | None = None
+    longest_step_seconds: float = 0.0
+
+
+class Refusal(Value, frozen=True):
+    """The cache has failed to take the bundle `key` repeatedly, over a time of `seconds`."""
+
+    key: BundleKey
+    seconds: float
+    message: str
+
+
+class NodeFault(Value, frozen=True):
+    """Why a node cannot run ranks. Without `is_certain`, the cause may be outside the node."""
+
+    message: str
+    is_certain: bool = True
 
 
 class NodeState(Value, frozen=True):
@@ -310,7 +339,7 @@ class NodeState(Value, frozen=True):
         notice_seconds: The length of the notice that this node received.
         is_stop_requested: This node took a stop request that no directive has confirmed yet.
         error: A failure on this node that must stop the job.
-        is_store_unreachable: Another holder should do this node's uploads and publications.
+        is_store_unreachable: This node's store requests keep failing, or get no answer.
         is_draining: The user asked this node to leave as soon as the job can do without it.
         interrupted_step: The highest step at which a rollback interrupted a rank of any node.
             Every node repeats it, so that it outlives takeovers and coordinators.
@@ -319,6 +348,7 @@ class NodeState(Value, frozen=True):
         quarantined_ids: Those of the last directive, for the next coordinator.
         failure: That of the last directive, likewise, since the store may be unreachable.
         digest_mismatch: One that no load has explained yet. It outlives its instance.
+        refusals: Each lasts until the node holds its bundle, or the checkpoint is retired.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -338,6 +368,8 @@ class NodeState(Value, frozen=True):
     quarantined_ids: tuple[str, ...] = ()
     failure: tuple[int, JobFailure] | None = None
     digest_mismatch: DigestMismatch | None = None
+    refusals: tuple[Refusal, ...] = ()
+    fault: NodeFault | None = None
 
 
 class Report(Message, frozen=True):

@@ -121,6 +121,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             here so that the next coordinator can finish its flush.
         output: The output directories as they were when every rank had exited.
         observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
+        upload_seconds: The last measured time to upload a whole checkpoint; 0 if unknown.
         run_index: How often the job was resumed after an outcome.
         identity: Replaces that of record 0, if the program was corrected before it saved a step.
         stop_request_index: The record of a request to stop that has no outcome yet.
@@ -141,6 +142,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     outcome: Outcome | None = None
     observed_seconds: float = 0.0
     sudden_loss_count: int = 0
+    upload_seconds: float = 0.0
     run_index: int = 0
     identity: dict[str, str] | None = None
     stop_request_index: int | None = None

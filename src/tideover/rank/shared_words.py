@@ -25,6 +25,11 @@ STEP_STRIDE = 7  # The steps between the last two boundaries of a compiled model
 TIMED_STEP = 8  # `STEP` as of `STEP_END_NANOSECONDS`, a monotonic time.
 STEP_END_NANOSECONDS = 9
 PROCESS_ID = 10
+LONGEST_STEP_NANOSECONDS = 11
+LONG_STEP_END_NANOSECONDS = 12  # When the last step of at least half that duration ended.
+
+# The longest step is forgotten if no similar one has followed for this long.
+LONG_STEP_MEMORY_NANOSECONDS = 6 * 3600 * 10**9
 
 _WORDS_PER_LINE = 16
 
@@ -63,6 +68,11 @@ def record_step_time(words: memoryview, start_ns: int) -> None:
     words[TIMED_STEP] = words[STEP]
     mean, duration = words[STEP_NANOSECONDS], end_ns - start_ns
     words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
+    is_outdated = end_ns - words[LONG_STEP_END_NANOSECONDS] > LONG_STEP_MEMORY_NANOSECONDS
+    longest = 0 if is_outdated else words[LONGEST_STEP_NANOSECONDS]
+    if mean and 2 * duration >= longest:  # The first step may include a compilation.
+        words[LONGEST_STEP_NANOSECONDS] = max(longest, duration)
+        words[LONG_STEP_END_NANOSECONDS] = end_ns
 
 
 def _get_byte_count(group_size: int) -> int:

@@ -1,12 +1,13 @@
 """Pre-faulted buffers for pieces, in memory up to a budget and on disk beyond it."""
 
+import contextlib
 import errno
 import itertools
 import mmap
 import os
 import tempfile
 import threading
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Iterator
 
 from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
@@ -21,6 +22,10 @@ SLACK_BYTES = 64 << 10
 SLACK_SHARE = 128
 
 _buffer_ids = itertools.count()
+
+
+class CacheError(ConfigurationError):
+    """A buffer could not be allocated or written. The bundles that the node holds are intact."""
 
 
 class CacheTruncatedError(Exception):
@@ -50,18 +55,18 @@ class Buffer:
 
     def write_to_disk(self, offset: int, source: memoryview) -> None:
         """Write past the page cache. `offset` and the address and size of `source` are aligned."""
-        try:
+        with _convert_write_errors():
             try:
                 _write_all(self.descriptor, offset, source, os.O_DIRECT)
             except OSError as error:
                 if error.errno != errno.EINVAL:  # The file system has no direct I/O.
                     raise
                 _write_all(self.descriptor, offset, source, 0)
-        except OSError as error:
-            raise ConfigurationError(
-                f"the piece cache could not write to its disk: {error.strerror}; see "
-                "--cache-directory"
-            ) from error
+
+    def sync_to_disk(self) -> None:
+        """Raise the error of any write that the kernel has deferred."""
+        with _convert_write_errors():
+            os.fdatasync(self.descriptor)
 
     def check_size(self) -> None:
         """End this node if the file has shrunk. A rank's SIGBUS would be blamed on the program."""
@@ -80,7 +85,14 @@ class BufferPool:
         self.spill_directory = spill_directory
         self.memory_bytes = 0
         self._free: list[Buffer] = []
+        self._disk_capacities: dict[int, int] = {}  # By buffer id.
         self._lock = threading.Lock()
+
+    @property
+    def disk_bytes(self) -> int:
+        """The size of the buffers that this pool has allocated on disk."""
+        with self._lock:
+            return sum(self._disk_capacities.values())
 
     def take_free(
         self, byte_count: int, user: Hashable, *, may_use_memory: bool = True
@@ -110,7 +122,14 @@ class BufferPool:
 
     def acquire(self, byte_count: int, user: Hashable = None) -> Buffer:
         """Return a buffer of at least `byte_count` bytes. Blocks while it allocates one."""
-        buffer = self.take_free(byte_count, user) or self._allocate(byte_count)
+        try:
+            buffer = self.take_free(byte_count, user) or self._allocate(byte_count)
+        except CacheError:  # Free buffers of other sizes may take the room.
+            with self._lock:
+                unused, self._free = self._free, []
+            for item in unused:
+                self.destroy(item)
+            buffer = self._allocate(byte_count)
         buffer.user = user
         return buffer
 
@@ -123,7 +142,7 @@ class BufferPool:
         """Like `acquire_on_disk`, but use what is left of the memory budget if the disk is full."""
         try:
             return self.acquire_on_disk(byte_count)
-        except ConfigurationError:
+        except CacheError:
             return self.acquire(byte_count)
 
     def retain(self, buffer: Buffer) -> None:
@@ -152,9 +171,10 @@ class BufferPool:
         return missing
 
     def add_free(self, byte_counts: Iterable[int]) -> None:
-        """Allocate a free buffer for each size. Blocks."""
-        for byte_count in byte_counts:
-            self.release(self._allocate(byte_count))
+        """Allocate a free buffer for each size, as far as there is room. Blocks."""
+        with contextlib.suppress(CacheError):
+            for byte_count in byte_counts:
+                self.release(self._allocate(byte_count))
 
     def free_idle_buffers(self) -> None:
         """Count one capture, and free the buffers that have been idle for too many. Blocks."""
@@ -173,6 +193,7 @@ class BufferPool:
         os.close(buffer.descriptor)
         with self._lock:
             self.memory_bytes -= buffer.capacity * buffer.is_in_memory
+            self._disk_capacities.pop(buffer.buffer_id, None)
 
     def create_file(self) -> int:
         """Return the descriptor of an empty, unnamed file in the spill directory."""
@@ -201,35 +222,52 @@ class BufferPool:
             if smaller := self._find_smaller(byte_count, is_in_memory=is_in_memory):
                 self._free.remove(smaller)
                 self.memory_bytes -= smaller.capacity * is_in_memory
-        if smaller:
-            descriptor = smaller.descriptor
-            del smaller.view
-        else:
-            descriptor = (
-                create_memory_file("tideover-piece") if is_in_memory else self.create_file()
-            )
+                self._disk_capacities.pop(smaller.buffer_id, None)
+        descriptor = None
         try:
+            if smaller:
+                descriptor = smaller.descriptor
+                del smaller.view
+            elif is_in_memory:
+                descriptor = create_memory_file("tideover-piece")
+            else:
+                descriptor = self.create_file()
             has_huge_pages = is_in_memory and allocate_huge_pages(descriptor, capacity)
             # Allocating now turns a full disk into an error here instead of a SIGBUS in a rank.
             os.posix_fallocate(descriptor, 0, capacity)
+            buffer = Buffer(
+                descriptor, capacity, is_in_memory=is_in_memory, has_huge_pages=has_huge_pages
+            )
         except OSError as error:
-            os.close(descriptor)
+            if descriptor is not None:
+                os.close(descriptor)
             with self._lock:
                 self.memory_bytes -= capacity * is_in_memory
             location = "memory" if is_in_memory else self.spill_directory
-            raise ConfigurationError(
+            raise CacheError(
                 f"the piece cache could not allocate {format_size(capacity)} in {location}: "
                 f"{error.strerror}; see --cache-memory and --cache-directory"
             ) from error
-        return Buffer(
-            descriptor, capacity, is_in_memory=is_in_memory, has_huge_pages=has_huge_pages
-        )
+        if not is_in_memory:
+            with self._lock:
+                self._disk_capacities[buffer.buffer_id] = capacity
+        return buffer
 
 
 def get_capacity(byte_count: int) -> int:
     """Return the size of a new buffer for a piece of `byte_count` bytes."""
     padded = byte_count + byte_count // SLACK_SHARE + SLACK_BYTES
     return round_up(padded, mmap.PAGESIZE)
+
+
+@contextlib.contextmanager
+def _convert_write_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise CacheError(
+            f"the piece cache could not write to its disk: {error.strerror}; see --cache-directory"
+        ) from error
 
 
 def _write_all(descriptor: int, offset: int, source: memoryview, flags: int) -> None:

@@ -76,6 +76,7 @@ class BundleCache:
 
     Attributes:
         local_groups: The groups that have an instance on this node.
+        incoming_bytes: The capacity that each running fetch of another node's bundle takes.
     """
 
     def __init__(
@@ -88,6 +89,7 @@ class BundleCache:
         self.cores = cores or RankCores()
         self.bundles: dict[BundleKey, Bundle] = {}
         self.local_groups: set[int] = set()
+        self.incoming_bytes: dict[object, int] = {}
         self._submit = submit
 
     async def reserve_buffers(self, byte_counts: Sequence[int]) -> None:

@@ -3,7 +3,7 @@
 import shutil
 from collections.abc import Sequence
 
-from tideover.node.cache.buffers import get_capacity
+from tideover.node.cache.buffers import CacheError, get_capacity
 from tideover.node.context import NodeContext
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.file_systems import is_in_memory
@@ -63,6 +63,37 @@ def belongs_on_disk(context: NodeContext, group: int, byte_counts: Sequence[int]
     return copy_count * sum(map(get_capacity, byte_counts)) > cache.pool.memory_budget_bytes
 
 
+def check_replica_room(context: NodeContext, bundle_bytes: int) -> None:
+    """Raise `CacheError` if another node's bundle would take the room of this node's captures."""
+    cache = context.cache
+    required_bytes = bundle_bytes + sum(cache.incoming_bytes.values())
+    own_bytes = dict.fromkeys(cache.local_groups, 0)
+    for (_, group), bundle in cache.bundles.items():
+        capacity = sum(map(get_capacity, bundle.byte_counts))
+        if group in own_bytes:
+            own_bytes[group] = max(own_bytes[group], capacity)
+        else:
+            required_bytes += capacity
+    required_bytes += OWN_BUNDLE_COUNT * (sum(own_bytes.values()) if own_bytes else bundle_bytes)
+    excess_bytes = required_bytes - cache.pool.memory_budget_bytes
+    if excess_bytes > 0 and excess_bytes > _measure_disk_budget(context):
+        raise CacheError(
+            f"a copy of {format_size(bundle_bytes)} would leave the piece cache no room for this "
+            "node's own checkpoints; see --cache-memory and --cache-directory"
+        )
+
+
+def _measure_disk_budget(context: NodeContext) -> int:
+    pool = context.cache.pool
+    try:
+        if is_in_memory(pool.spill_directory):
+            return 0  # It is part of the memory that the budget counts.
+        free_bytes = shutil.disk_usage(pool.spill_directory).free
+    except OSError:
+        return 0
+    return pool.disk_bytes + int(free_bytes * context.settings.memory_share)
+
+
 def compute_default_budget(cached_bytes: int, free_bytes: int, bundle_bytes: int) -> int:
     """Return the budget of a cache that has `cached_bytes`, with `free_bytes` left beside it."""
     usual_bytes, max_bytes = (
@@ -83,9 +114,7 @@ def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int])
     state_bytes = sum(piece_byte_counts)
     replica_count = settings.parameters.replica_count
     copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
-    disk_bytes = int(shutil.disk_usage(pool.spill_directory).free * settings.memory_share)
-    if is_in_memory(pool.spill_directory):
-        disk_bytes = 0  # It is part of the memory that the budget counts.
+    disk_bytes = _measure_disk_budget(context)
     if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
         return None
     return (

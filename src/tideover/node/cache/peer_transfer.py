@@ -21,9 +21,9 @@ import msgspec
 
 from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
-from tideover.node.cache.buffers import Buffer, CacheTruncatedError
+from tideover.node.cache.buffers import Buffer, CacheTruncatedError, get_capacity
 from tideover.node.cache.bundles import Bundle, Part, create_entries, split_parts
-from tideover.node.cache.capacity import belongs_on_disk
+from tideover.node.cache.capacity import belongs_on_disk, check_replica_room
 from tideover.node.cache.cores import MIN_SHARE_COUNT
 from tideover.node.connections.framing import (
     encode_frame,
@@ -159,6 +159,10 @@ class PeerFetch:
     ) -> list[PieceEntry]:
         try:
             first, (byte_counts, stream_count) = await self._open_stream(0)
+            if self._key[1] not in self._context.cache.local_groups:
+                bundle_bytes = sum(map(get_capacity, byte_counts))
+                check_replica_room(self._context, bundle_bytes)
+                self._context.cache.incoming_bytes[self] = bundle_bytes
             shares = split_parts(byte_counts, stream_count)
             locks = [threading.Lock() for _ in byte_counts]
             pool = self._context.cache.pool
@@ -191,6 +195,7 @@ class PeerFetch:
             verify_entries(entries)
             return entries
         finally:
+            self._context.cache.incoming_bytes.pop(self, None)
             while self._connections:
                 self._connections.pop().close()
 

@@ -4,10 +4,12 @@ import time
 from collections import defaultdict, deque
 
 from tideover.errors import CorruptDataError, StoreError
+from tideover.node.cache.buffers import CacheError
 from tideover.node.cache.bundles import Bundle
 from tideover.node.cache.peer_transfer import BundleMissingError, PeerFetch
 from tideover.node.cache.store_transfer import StoreFetch, TransferCancelledError, Upload
 from tideover.node.context import NodeContext
+from tideover.node.tasks import run_in_thread
 from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
@@ -82,6 +84,11 @@ class Transfers:
         failure = None
         try:
             entries = await fetch.run(verify_entries)
+            for buffer in fetch.buffers.values():
+                if not buffer.is_in_memory:
+                    await run_in_thread(buffer.sync_to_disk)
+        except CacheError as error:
+            failure = events.FetchFailed(key, "cache", str(error))
         except BundleMissingError as error:
             failure = events.FetchFailed(key, "missing", str(error))
         except CorruptDataError as error:

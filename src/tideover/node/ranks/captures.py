@@ -1,10 +1,11 @@
 """Agrees on a step with the ranks of one instance, and collects their pieces."""
 
+import asyncio
 import math
 import time
 from collections.abc import Callable, Iterable
 
-from tideover.node.cache.buffers import Buffer
+from tideover.node.cache.buffers import Buffer, CacheError
 from tideover.node.cache.bundles import Bundle
 from tideover.node.context import NodeContext
 from tideover.node.ranks.rank_process import RankProcess
@@ -169,7 +170,14 @@ class Captures:
             rank.send(message, [buffer.descriptor])
 
         async def allocate() -> None:
-            send_request(await run_in_thread(pool.acquire, rank.piece_bytes, user))
+            key = (request.checkpoint_id, self._group)
+            while self._request is request:
+                try:
+                    send_request(await run_in_thread(pool.acquire, rank.piece_bytes, user))
+                    return
+                except CacheError as error:
+                    self._context.submit(events.AllocationFailed(key, str(error)))
+                await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
 
         if free_buffer := pool.take_free(rank.piece_bytes, user):
             send_request(free_buffer)

@@ -14,6 +14,7 @@ from tideover.node.cache.buffers import Buffer
 from tideover.node.cache.bundles import Bundle
 from tideover.node.cache.capacity import check_cache_capacity, count_initial_bundles
 from tideover.node.context import NodeContext
+from tideover.node.local_faults import find_local_fault
 from tideover.node.output_files import prefetch_for_rank, read_section, stage_for_rank
 from tideover.node.ranks.captures import Captures
 from tideover.node.ranks.fork_server import ForkServer
@@ -32,7 +33,7 @@ from tideover.output.manifest import ChunkReference, Manifest, OutputSection
 from tideover.output.scanner import list_tree
 from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress, Route
+from tideover.protocol.messages import CaptureSummary, Failure, NodeFault, Plan, Progress, Route
 from tideover.rank import messages
 from tideover.rank.failures import describe_exit
 from tideover.rank.output_path import get_directory_name
@@ -40,6 +41,7 @@ from tideover.rank.piece import PieceLabel, PieceWriter
 from tideover.rank.shared_words import (
     IN_FLIGHT_BALANCE,
     LOG_BYTES,
+    LONGEST_STEP_NANOSECONDS,
     NO_LIMIT,
     STEP,
     STEP_NANOSECONDS,
@@ -70,7 +72,8 @@ class Instance:
         self._print_error_text = fork_server.print_error_text
         self._launch_id = start.launch_id
         self._is_replay = start.generation is None
-        self._started_at = time.monotonic()
+        self._started_at = self._unblocked_at = time.monotonic()
+        self._sampled_step = 0
         self._directory = Path(context.settings.work_directory, start.instance_id)
         self._staging_directory = self._directory / "staging"
         self._restart_directory = Path(
@@ -112,6 +115,11 @@ class Instance:
     def step_seconds(self) -> float:
         """The recent duration of a step."""
         return max(words[STEP_NANOSECONDS] for words in self._words.ranks) / 1e9
+
+    @property
+    def longest_step_seconds(self) -> float:
+        """The duration of the longest recent step."""
+        return max(words[LONGEST_STEP_NANOSECONDS] for words in self._words.ranks) / 1e9
 
     @property
     def log_share(self) -> float:
@@ -168,9 +176,13 @@ class Instance:
             f"rank {rank.rank}: {rank.blocked_call}" for rank in self.ranks if rank.blocked_call
         ]
         can_run = not (self.world and self.world.has_ended)
+        now, step = time.monotonic(), min(rank.words[STEP] for rank in self.ranks)
+        if step != self._sampled_step or any(rank.is_busy for rank in self.ranks):
+            self._unblocked_at, self._sampled_step = now, step
+        is_stalled = now - self._unblocked_at > self._context.network.timeout_seconds / 2
         return Progress(
             instance_id=self.instance_id,
-            step=min(rank.words[STEP] for rank in self.ranks),
+            step=step,
             busy_ranks=tuple(
                 rank.rank
                 for rank in self.ranks
@@ -181,6 +193,7 @@ class Instance:
             # A compiled model may count in strides, and captures at its first step from the cut on.
             has_missed_cut=not self._model and any(map(self.captures.has_missed, self.ranks)),
             step_stride=max(1, self.ranks[0].words[STEP_STRIDE]),
+            traffic=self.links.measure_traffic() if is_stalled else (),
         )
 
     def flush_lines(self) -> None:
@@ -424,6 +437,10 @@ class Instance:
             if failure.kind == "mismatch":
                 message = f"could not replay earlier communication calls: {failure.message}"
                 self._context.record(history.Problem(message=message))
+            settings = self._context.settings
+            directories = filter(None, (settings.work_directory, settings.restart_directory))
+            if fault := find_local_fault(failure.message, directories):
+                self._context.submit(events.NodeFaulted(fault))
             self._submit(events.InstanceFailed(self.instance_id, failure))
 
     async def _finish_setup(self) -> None:
@@ -431,6 +448,7 @@ class Instance:
         self.flush_lines()
         self._unpin()
         if error := check_cache_capacity(context, [rank.piece_bytes for rank in self.ranks]):
+            context.submit(events.NodeFaulted(NodeFault(error)))
             self._fail(Failure("error", error))
             return
         if not self._is_replay:

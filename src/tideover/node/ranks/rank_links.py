@@ -5,7 +5,10 @@ peers' connections, and only the loss of a node or of the network does.
 """
 
 import asyncio
+import fcntl
 import socket
+import struct
+import termios
 from collections import defaultdict
 
 from tideover.node.connections.requests import RankRequest
@@ -13,8 +16,11 @@ from tideover.node.context import NodeContext
 from tideover.node.ranks.rank_process import RankProcess
 from tideover.protocol import events
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import LinkFailure, Plan, Route
+from tideover.protocol.messages import LinkFailure, Plan, Route, Traffic
 from tideover.rank import messages
+
+# tcpi_bytes_acked and tcpi_bytes_received in `struct tcp_info` of linux/tcp.h.
+_TCP_INFO = struct.Struct("120xQQ")
 
 
 class RankLinks:
@@ -108,6 +114,18 @@ class RankLinks:
         if route is not None and message.route_change_count == self._route_change_count:
             self._report_failure(route)
 
+    def measure_traffic(self) -> tuple[Traffic, ...]:
+        """Return the byte counts per peer group, or none if the kernel does not have them."""
+        try:
+            return tuple(
+                Traffic(
+                    group, len(sockets), *map(sum, zip(*map(_count_bytes, sockets), strict=True))
+                )
+                for group, sockets in sorted(self._sockets.items())
+            )
+        except (OSError, struct.error):
+            return ()
+
     async def _connect(self, rank: RankProcess, route: Route, request: RankRequest) -> None:
         def is_current() -> bool:
             is_routed = self._get_route(request.target_rank) == route
@@ -148,3 +166,14 @@ class RankLinks:
         self._route_change_count += 1
         for rank in self._ranks:
             rank.send(message, descriptors)
+
+
+def _count_bytes(connection: socket.socket) -> tuple[int, int, int]:
+    """Return how many bytes were written to the socket, have arrived, and are unread."""
+    data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    acknowledged_bytes, received_bytes = _TCP_INFO.unpack(data)
+    queued_bytes, unread_bytes = (
+        struct.unpack("i", fcntl.ioctl(connection, request, bytes(4)))[0]
+        for request in (termios.TIOCOUTQ, termios.FIONREAD)
+    )
+    return acknowledged_bytes + queued_bytes, received_bytes, unread_bytes

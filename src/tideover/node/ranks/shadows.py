@@ -13,7 +13,7 @@ import time
 from dataclasses import dataclass
 
 from tideover.errors import CorruptDataError
-from tideover.node.cache.buffers import Buffer
+from tideover.node.cache.buffers import Buffer, CacheError
 from tideover.node.cache.peer_transfer import BundleMissingError, PeerFetch
 from tideover.node.connections.framing import receive_exactly
 from tideover.node.connections.requests import WaveRequest
@@ -128,7 +128,7 @@ class Shadows:
             if wave := [item for item in waiting if item.remaining_waves]:
                 try:
                     await self._run_wave(wave if self._is_finishing else wave[: self._wave_size])
-                except (OSError, BundleMissingError, CorruptDataError) as error:
+                except (OSError, BundleMissingError, CacheError, CorruptDataError) as error:
                     self._fail(str(error) or "the source does not answer")
                 continue
             if waiting and self._is_finishing:

@@ -3,7 +3,7 @@
 import contextlib
 import socket
 
-from tideover.node.cache.buffers import Buffer
+from tideover.node.cache.buffers import Buffer, CacheError
 from tideover.node.cache.bundles import Bundle
 from tideover.node.cache.peer_transfer import lower_priority
 from tideover.node.context import NodeContext
@@ -31,9 +31,13 @@ class Waves:
         # With the ranks' priority, a log that fills the link would starve the transfers.
         lower_priority(connection)
         self._latest[rank.index] = latest = ((wave_id, self._group), connection)
-        buffer = pool.take_free(rank.piece_bytes, user) or await run_in_thread(
-            pool.acquire, rank.piece_bytes, user
-        )
+        try:
+            buffer = pool.take_free(rank.piece_bytes, user) or await run_in_thread(
+                pool.acquire, rank.piece_bytes, user
+            )
+        except CacheError:  # The group falls back to stop-and-copy.
+            close_stream(connection)
+            return
         if self._latest.get(rank.index) is not latest:
             pool.release(buffer)
             return

@@ -232,7 +232,7 @@ class Checkpoints:
         )
         self.attempt = None
         if commit.level == "store" and attempt.captured_at is not None:
-            self._costs.note_upload(self._environment.now - attempt.captured_at)
+            self._log.note_upload(self._environment.now - attempt.captured_at)
         if attempt.is_output:
             self._log.append(self._log.tail.with_output(commit))
         else:

@@ -15,6 +15,7 @@ the number of rounds. A round has this order:
 
 from tideover.protocol import events, history
 from tideover.protocol.coordinator.adoption import Adoption
+from tideover.protocol.coordinator.cache_room import CacheRoom
 from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.connections import Connections
@@ -23,6 +24,7 @@ from tideover.protocol.coordinator.cut_schedule import CutSchedule
 from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.directives import Directives
 from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.evacuation import Evacuation
 from tideover.protocol.coordinator.failures import Failures
 from tideover.protocol.coordinator.finish import Finish
 from tideover.protocol.coordinator.flush import Flush
@@ -31,6 +33,7 @@ from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
+from tideover.protocol.coordinator.node_faults import NodeFaults
 from tideover.protocol.coordinator.pacing import RoundPacer
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.probes import Probes
@@ -82,7 +85,7 @@ class Coordinator:
         self.successor: Leader | None = None
         self._previous_plan = previous_plan
         self._pacer = RoundPacer(parameters.heartbeat_seconds, now)
-        self._log_idle_at = now
+        self._store_usable_at = now
         self._has_ended = False
 
         # What the coordinator knows.
@@ -130,14 +133,18 @@ class Coordinator:
             environment, members, log, costs, rank_map, hosts, departures, checkpoints, takeovers,
             recovery, termination,
         )  # fmt: skip
+        self._flush = flush = Flush(environment, members, log, inventory, reader)
+        room = CacheRoom(environment, members, log, rank_map, checkpoints, flush)
+        self._node_faults = NodeFaults(
+            environment, members, log, rank_map, hosts, room, self._failures, termination
+        )
         self._save_requests = requests = SaveRequests(
             environment, log, rank_map, checkpoints, recovery
         )
         self._cut_schedule = CutSchedule(
-            environment, log, costs, rank_map, checkpoints, takeovers, requests, termination
+            environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush
         )
         self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
-        self._flush = flush = Flush(environment, members, log, inventory, reader)
         self._retention = retention = Retention(environment, log, inventory, rank_map, checkpoints)
 
         # What it orders and shows.
@@ -149,6 +156,7 @@ class Coordinator:
             takeovers, flush, transfers, Hedges(environment, members, costs, transfers),
             termination,
         )  # fmt: skip
+        self._evacuation = Evacuation(environment, members, log, inventory, checkpoints)
         self._finish = Finish(
             environment, members, log, rank_map, checkpoints, takeovers, recovery, requests,
             transfers, termination,
@@ -267,7 +275,9 @@ class Coordinator:
         self._costs.update_estimates()
         self._flush.note_lost_share(self._costs.highest.flush_share)
         if log.pending is None:
-            self._log_idle_at = self._environment.now
+            own = self._members.by_node.get(self.leader.node_id)
+            if own is None or not own.state.is_store_unreachable:
+                self._store_usable_at = self._environment.now
             if log.tail.leader != self.leader and log.tail.outcome is None:
                 log.append(log.tail.with_leader(self.leader))
         if log.tail.outcome is not None:
@@ -312,7 +322,9 @@ class Coordinator:
         environment, members, log = self._environment, self._members, self._log
         own = members.by_node.get(self.leader.node_id)
         timeout = STORE_TIMEOUTS * environment.parameters.failure_timeout_seconds
-        is_stuck = environment.now - self._log_idle_at > timeout and not self._takeovers.by_group
+        # A takeover is not disturbed, unless it may be waiting for the store itself.
+        timeout *= 3 if self._takeovers.by_group else 1
+        is_stuck = environment.now - self._store_usable_at > timeout
         if own is None or (own.is_safe and not is_stuck):
             return False
         candidates = [
@@ -353,6 +365,8 @@ class Coordinator:
             checkpoints.cancel_output()
             self._recovery.remove_ranks()
         if termination.outcome is None and output_commit is None:
+            self._node_faults.replace_faulty_nodes()
+        if termination.outcome is None and output_commit is None:
             self._failures.detect_failures(is_sampling=self._pacer.is_sampling)
         if termination.outcome is None and output_commit is None:
             self._move_ranks()
@@ -389,6 +403,7 @@ class Coordinator:
         environment, checkpoints = self._environment, self._checkpoints
         self._redundancy.refresh_members()
         self._transfers.start_round()
+        self._transfers.restrict_uploads(self._evacuation.choose_checkpoint())
         self._replication.order_loads()
         self._replication.order_protection()
         self._replication.order_attempt_copies()

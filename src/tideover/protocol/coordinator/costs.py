@@ -31,8 +31,7 @@ class Costs:
     _log: Log
     highest: Measurements = field(default_factory=Measurements)
     first_copy_rounds: int = 1
-    _has_safe_member: bool = True
-    _upload_seconds: float = 0.0
+    has_safe_member: bool = True
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
     _slow_ids: set[str] = field(default_factory=set)
@@ -58,7 +57,7 @@ class Costs:
         max_seconds = SLOW_TRANSFER_FACTOR * self._median_transfer_seconds
         targets = [seconds for seconds in target_times if seconds <= max_seconds] or target_times
         warned_count = sum(len(member.instances) for member in members if member.departure)
-        self._has_safe_member = bool(targets)
+        self.has_safe_member = bool(targets)
         self.first_copy_rounds = max(1, math.ceil(warned_count / len(targets))) if targets else 1
         self._target_transfer_seconds = max([self._median_transfer_seconds, *targets])
 
@@ -72,10 +71,6 @@ class Costs:
     def note_slow_nodes(self, node_ids: set[str]) -> None:
         """These nodes lost to a hedge in the last checkpoint, so they have measured no time."""
         self._slow_ids = node_ids
-
-    def note_upload(self, upload_seconds: float) -> None:
-        """A checkpoint was saved in the store, `upload_seconds` after its capture."""
-        self._upload_seconds = upload_seconds
 
     def get_node_costs(self, member: Member) -> Measurements:
         """Return `highest`, with the transfer time that the holders of its bundles measured.
@@ -104,10 +99,13 @@ class Costs:
     def compute_margin(self, member: Member) -> float:
         """Return the time from the member's last safe moment to its deadline."""
         latency_seconds = compute_commit_latency(self.get_node_costs(member))
-        if not self._has_safe_member:  # Only the store can save a checkpoint.
-            latency_seconds += self._upload_seconds
         notice_seconds = member.state.notice_seconds or 0.0
-        return compute_safety_margin(
+        if not self.has_safe_member:
+            # Only the store can save a checkpoint. An unmeasured upload may take all of the notice.
+            latency_seconds += self._log.upload_seconds or notice_seconds
+        # The cut may have to wait for a long step, such as one that writes a periodic output.
+        excess_seconds = self.highest.longest_step_seconds - 2 * self.highest.step_seconds
+        return max(0.0, excess_seconds) + compute_safety_margin(
             latency_seconds,
             self.first_copy_rounds,
             notice_seconds,

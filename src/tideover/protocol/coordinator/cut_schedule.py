@@ -6,6 +6,7 @@ from tideover.protocol import intervals
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.save_requests import SaveRequests
@@ -26,6 +27,7 @@ class CutSchedule:
     _takeovers: Takeovers
     _save_requests: SaveRequests
     _termination: Termination
+    _flush: Flush
     _has_warned: bool = False
 
     def schedule_cut(self) -> None:
@@ -63,6 +65,8 @@ class CutSchedule:
         if attempt is None or attempt.is_saved or not attempt.is_captured:
             return False
         # A hold that starts now can still leave a node that is about to go.
+        if not costs.has_safe_member and (owners := self._takeovers.list_warned_owners()):
+            return now + costs.latency_seconds + self._log.upload_seconds >= owners[0][1].deadline
         for owner in self._takeovers.list_urgent_owners():
             copy_seconds = costs.first_copy_rounds * costs.compute_first_copy_latency(owner)
             if now + copy_seconds < owner.deadline:
@@ -80,11 +84,15 @@ class CutSchedule:
         )
 
     def _is_periodic_cut_due(self) -> bool:
-        """A periodic checkpoint may wait for the hold of a takeover."""
+        """A periodic checkpoint may wait for the hold of a takeover, or for room in the caches."""
         environment = self._environment
         age_seconds = environment.now - self._checkpoints.started_at
         if age_seconds < self._checkpoints.get_interval():
             return False
+        if self._flush.delays_cuts and self._log.flush is not None:
+            return age_seconds >= intervals.compute_max_checkpoint_interval(
+                environment.parameters, self._costs.latency_seconds
+            )
         is_hold_near = any(
             item.shadow_id or item.needs_hold for item in self._takeovers.by_group.values()
         )

@@ -167,11 +167,15 @@ class Directives:
             directive,
             cut=None,
             contingency=contingency,
-            is_dismissed=not (
-                member.is_safe or is_needed or node_id == self._environment.leader.node_id
-            ),
+            is_dismissed=not (member.is_safe or is_needed or self._must_coordinate(member)),
             spare_group_bytes=group_bytes if member.is_safe and not is_needed else 0,
         )
+
+    def _must_coordinate(self, member: Member) -> bool:
+        """An evicted coordinator without a successor is replaced only after it has exited."""
+        is_idle = not (self._transfers.needed_ids or self._log.pending or self._termination.outcome)
+        is_leader = member.node_id == self._environment.leader.node_id
+        return is_leader and not (member.is_quarantined and is_idle)
 
     def _get_background_work(self) -> BackgroundWork | None:
         attempt = self._checkpoints.attempt

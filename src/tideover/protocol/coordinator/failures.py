@@ -12,6 +12,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap, is_restorable
 from tideover.protocol.coordinator.recovery import Recovery
+from tideover.protocol.coordinator.stalled_links import find_stalled_groups
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
@@ -64,6 +65,7 @@ class Failures:
     _stall: tuple[object, float] | None = None
     _broken_links: dict[LinkFailure, float] = field(default_factory=dict)
     _link_failed_at: dict[frozenset[str], float] = field(default_factory=dict)
+    _stalled_links: set[frozenset[str]] = field(default_factory=set)
 
     def note_pause(self) -> None:
         """Restart the timers after the coordinator's own process was suspended."""
@@ -126,15 +128,22 @@ class Failures:
         first_failed_at = self._link_failed_at.setdefault(link, now)
         if now - first_failed_at < timeout or peer.heard_at <= first_failed_at + timeout / 2:
             return
-        counts = Counter(node_id for link in self._link_failed_at for node_id in link)
+        self._evict_one_end(member, peer)
+
+    def _evict_one_end(self, member: Member, peer: Member) -> None:
+        """Links to nodes that are evicted already count too, in case that was the wrong end."""
+        links = self._stalled_links.union(self._link_failed_at)
+        counts = Counter(node_id for link in links for node_id in link)
         leader_id = self._environment.leader.node_id
         evicted = max(
             (peer, member), key=lambda item: (counts[item.node_id], item.node_id != leader_id)
         )
-        del self._link_failed_at[link]
-        self._evict(evicted, f"the link between {member.node_id} and {peer.node_id} keeps failing")
+        self.evict_node(
+            evicted, f"the link between {member.node_id} and {peer.node_id} keeps failing"
+        )
 
-    def _evict(self, member: Member, reason: str) -> None:
+    def evict_node(self, member: Member, reason: str) -> None:
+        """Replace the member's instances, and dismiss it once its bundles are saved."""
         self._departures.quarantine_nodes((member.node_id,))
         self._environment.report_problem(f"evicting {member.node_id}: {reason}")
         if self._termination.outcome is None:
@@ -143,7 +152,8 @@ class Failures:
     def _check_failures(self) -> None:
         crashes: dict[int, str] = {}
         for group, instance in enumerate(self._map.list_instances()):
-            if instance is None:
+            owner = self._map.get_owner(group) if instance and instance.failure else None
+            if instance is None or (owner and owner.state.fault):  # `NodeFaults` acts on that.
                 continue
             failure = instance.failure
             if failure is None:
@@ -175,7 +185,7 @@ class Failures:
             is_replay = instance.phase == "starting" and instance.generation is None
             if is_replay and self._is_replay_overdue(self._environment.now - since):
                 self._slow_replay_count += 1
-                self._evict(
+                self.evict_node(
                     self._members.by_node[route.node_id],
                     f"its ranks have not finished set-up in {self._environment.now - since:.0f} s",
                 )
@@ -226,6 +236,9 @@ class Failures:
         ):
             return
         self._stall = None
+        if pairs := find_stalled_groups(samples):
+            self._handle_stalled_links(pairs)
+            return
         description = "; ".join(calls[:8]) + ("; ..." if calls[8:] else "")
         if sum(sample.in_flight_balance for sample in samples):
             self._retry(f"messages between ranks do not arrive: {description}", ())
@@ -238,6 +251,22 @@ class Failures:
                 "in which it is sent, and end at the same step",
             )
         )
+
+    def _handle_stalled_links(self, pairs: list[tuple[int, int]]) -> None:
+        """Roll back, which opens new connections. Evict one end of a link that stalls again."""
+        ends = {
+            frozenset((sender.node_id, receiver.node_id)): (sender, receiver)
+            for pair in pairs
+            if (sender := self._map.get_owner(pair[0]))
+            and (receiver := self._map.get_owner(pair[1]))
+        }
+        repeated = [link for link in ends if link in self._stalled_links]
+        self._stalled_links.update(ends)
+        if repeated:
+            self._evict_one_end(*ends[repeated[0]])
+        else:
+            node_ids = " and ".join(sorted(next(iter(ends))))
+            self._recovery.roll_back(f"data between {node_ids} does not arrive")
 
     def _is_in_failed_attempt(self, group: int) -> bool:
         """Return whether the group's instance predates the last failure, and has not run since."""

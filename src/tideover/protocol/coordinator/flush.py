@@ -1,5 +1,7 @@
 """The store level: uploads a committed checkpoint in the background and records it again."""
 
+import math
+
 from msgspec.structs import replace
 
 from tideover.protocol import history, intervals
@@ -22,6 +24,7 @@ class Flush:
     Attributes:
         remaining: The digests of the flush's bundles that the store lacks. They stay pinned in the
             caches, even after a newer commit has retired their checkpoint.
+        delays_cuts: Periodic checkpoints wait for the flush, since the caches cannot hold both.
     """
 
     def __init__(
@@ -33,6 +36,7 @@ class Flush:
         reader: StoreReader,
     ) -> None:
         self.remaining: dict[BundleKey, str] = {}
+        self.delays_cuts = False
         self._environment = environment
         self._members = members
         self._log = log
@@ -42,7 +46,7 @@ class Flush:
         self._measured_seconds: float | None = None
         self._lost_share: float | None = None
         self._is_first_round = True
-        self._is_timed = False
+        self._is_timed = self._is_whole = False
         self._missing_since: float | None = None
 
     def get_interval(self) -> float:
@@ -102,18 +106,26 @@ class Flush:
             if (is_due or is_begun) and self.is_behind():
                 self._set_commit(newest)
                 self._started_at, self._is_timed = self._environment.now, not is_begun
+                self._is_whole = len(self.remaining) == len(newest.digests)
                 self._environment.output.append(history.PhaseStarted(phase="store_flush"))
         commit = log.flush
         if commit is not None and not self.remaining and not log.pending:
             if self._is_timed:
                 self._measured_seconds = self._environment.now - self._started_at
+                if self._is_whole:
+                    log.note_upload(self._measured_seconds)
             self._set_commit(None)
+            self.delays_cuts = False
             keep = self._environment.parameters.keep
             self._log.append(log.tail.with_commit(replace(commit, level="store"), keep))
 
     def cancel_flush(self) -> None:
         """Abandon the flush, if there is one."""
         self._set_commit(None)
+
+    def restart_exclusively(self) -> None:
+        """Start the next flush at once, and have periodic checkpoints wait for it."""
+        self._started_at, self.delays_cuts = -math.inf, True
 
     def _set_commit(self, commit: Commit | None) -> None:
         self._log.set_flush(commit)

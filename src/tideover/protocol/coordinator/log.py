@@ -24,6 +24,7 @@ class Log:
         self.pending: Record | None = None
         self.flush = tail.flush
         self.sudden_loss_count = tail.sudden_loss_count
+        self.upload_seconds = tail.upload_seconds
         self._environment = environment
         self._output = environment.output
         self._time_origin = environment.now - tail.observed_seconds
@@ -37,6 +38,10 @@ class Log:
         """Add a rollback to the failure statistics of the next record."""
         self.sudden_loss_count += 1
 
+    def note_upload(self, upload_seconds: float) -> None:
+        """Put the duration of a whole checkpoint's upload into the next records."""
+        self.upload_seconds = max(0.001, round(upload_seconds, 3))
+
     def set_flush(self, commit: Commit | None) -> None:
         """Name the flush in the next records."""
         self.flush = commit
@@ -48,6 +53,7 @@ class Log:
                 record.with_flush(self.flush),
                 observed_seconds=round(self.observed_seconds, 3),
                 sudden_loss_count=self.sudden_loss_count,
+                upload_seconds=self.upload_seconds,
             )
         )
 

@@ -105,6 +105,10 @@ class Member:
         """Whether its agent is known to be gone."""
         return self.is_refused or (self.is_closed and self.is_exiting)
 
+    def lacks_room(self, key: BundleKey) -> bool:
+        """Return whether the node's cache has failed to take the bundle."""
+        return any(refusal.key == key for refusal in self.state.refusals)
+
 
 class Members:
     """An index of the members by node, connection and bundle.
@@ -212,6 +216,7 @@ class Members:
             transfer_seconds=max([sample.transfer_seconds for sample in samples]),
             checkpoint_seconds=max(costs, default=None),
             flush_share=max(shares, default=None),
+            longest_step_seconds=max([sample.longest_step_seconds for sample in samples]),
         )
 
     def _set_state(self, member: Member, state: NodeState) -> None:

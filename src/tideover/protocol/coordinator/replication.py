@@ -36,6 +36,7 @@ class Replication:
     _transfers: Transfers
     _hedges: Hedges
     _termination: Termination
+    _spread_version: object = None  # Of the last state in which no bundle had to change pools.
 
     def order_loads(self) -> None:
         """Have each node fetch what its instances still have to replay or load."""
@@ -64,6 +65,8 @@ class Replication:
             for group in self._redundancy.list_unsaved_groups(commit.checkpoint_id, commit.digests):
                 key = (commit.checkpoint_id, group)
                 self._transfers.protect(key, commit.digests[group], is_lazy=is_lazy)
+        if not is_lazy:
+            self._spread_newest_commit()
 
     def order_attempt_copies(self) -> None:
         """Copy the attempt. While ranks wait for a standby, its load has the links to itself."""
@@ -95,6 +98,18 @@ class Replication:
         if self._log.get_pinned_id() is not None:
             self._transfers.pin(self._flush.remaining, is_lazy=self._are_links_needed())
         self._transfers.upload_in_background(bundles)
+
+    def _spread_newest_commit(self) -> None:
+        """A replacement may be in the pool of the holder from which it has loaded."""
+        header, newest = self._map.header, self._log.tail.newest_commit
+        if newest is None or header.position != newest.checkpoint_id or header.state != "running":
+            return
+        if (version := (header.epoch, self._members.state_version)) != self._spread_version:
+            orders = [
+                self._transfers.spread((newest.checkpoint_id, group), digest)
+                for group, digest in enumerate(newest.digests)
+            ]
+            self._spread_version = None if any(orders) else version
 
     def _order_load(self, group: int, route: Route) -> None:
         header, newest = self._map.header, self._log.tail.newest_commit

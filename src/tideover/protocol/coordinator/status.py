@@ -64,7 +64,7 @@ class StatusView:
             flush_slowdown=self._costs.highest.flush_share,
             store_interval_seconds=self._flush.get_interval(),
             sudden_loss_count=self._log.sudden_loss_count,
-            message=outcome.message if outcome else self._describe_shortage(state),
+            message=(outcome and outcome.message) or self._describe_wait(state),
             nodes=self._list_nodes(now),
         )
 
@@ -83,11 +83,17 @@ class StatusView:
         may_have_ranks = self._adoption.expected_hosts and not self._adoption.is_finished
         return "starting" if self._recovery.is_first_start and not may_have_ranks else "recovering"
 
-    def _describe_shortage(self, state: JobState) -> str:
+    def _describe_wait(self, state: JobState) -> str:
         usable_count = len(self._members.list_safe())
         required_count = self._environment.parameters.group_count
         if state in ("starting", "paused") and usable_count < required_count:
             return f"waiting for capacity: {usable_count} of {required_count} nodes are usable"
+        members = self._members.ordered if self._log.tail.outcome is None else []
+        if node_ids := [item.node_id for item in members if item.state.is_store_unreachable]:
+            others = f" and {len(node_ids) - 1} more" if node_ids[1:] else ""
+            return f"the store requests of {node_ids[0]}{others} keep failing"
+        if member := next((item for item in members if item.state.refusals), None):
+            return f"{member.node_id} lacks room: {member.state.refusals[0].message}"
         return ""
 
     def _list_nodes(self, now: float) -> tuple[NodeStatus, ...]:

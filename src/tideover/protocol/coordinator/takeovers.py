@@ -159,7 +159,7 @@ class Takeovers:
             failure = standby.failure if standby else None
             if member is None or not member.is_safe:
                 # A rehearsal may be what killed the node, so it is not repeated.
-                self._is_rehearsal_due &= member is not None
+                self._is_rehearsal_due &= member is not None and member.state.fault is None
                 del self.by_group[group]
             elif takeover.is_speculative:
                 continue

@@ -10,6 +10,7 @@ from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.redundancy import Redundancy
+from tideover.protocol.coordinator.store_workers import StoreWorkers
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import FetchOrder, Source
@@ -62,6 +63,10 @@ class Transfers:
     _first_copy_counts: Counter[str] = field(default_factory=Counter)
     _deferrable: set[tuple[str, BundleKey]] = field(default_factory=set)
     _load_source_ids: set[str] = field(default_factory=set)
+    _sole_upload_id: str | None = None
+
+    def __post_init__(self) -> None:
+        self._store_workers = StoreWorkers(self._environment)
 
     def start_round(self) -> None:
         """Forget the orders, and remember who carried them out."""
@@ -78,10 +83,15 @@ class Transfers:
         times, now = self._copy_started_at, self._environment.now
         self._copy_started_at = {key: times.get(key, now) for key in self._previous_targets}
         self._previous_workers, self._workers = self._workers, {}
+        self._store_workers.start_round()
         self._is_placement_current = self._has_urgent_upload = False
         self._first_copy_counts = Counter(
             node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
         )
+
+    def restrict_uploads(self, checkpoint_id: str | None) -> None:
+        """Upload no checkpoint but `checkpoint_id`; None lifts that."""
+        self._sole_upload_id = checkpoint_id
 
     def finish_round(self) -> None:
         """Withdraw the copies that would share a link with a first copy."""
@@ -135,10 +145,11 @@ class Transfers:
         self.keep_holders(key)
         if is_lazy and safe_count and self._may_postpone(key, holders, max(2, target_count)):
             return
-        if holders and (target_count < 2 or all(member.is_quarantined for member in holders)):
+        targets = self._targets[key] = self._choose_targets(key, digest, target_count)
+        lacks_nodes = target_count < 2 or any(self._lacks_room(item, key) for item in targets)
+        if holders and (lacks_nodes or all(member.is_quarantined for member in holders)):
             self._has_urgent_upload = True
             self._assign_worker("upload", key, holders, self.uploads)
-        targets = self._targets[key] = self._choose_targets(key, digest, target_count)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
         if targets and self._lacks_safe_copy(key):
             if target_id := self._choose_first_target(key, targets):
@@ -148,6 +159,21 @@ class Transfers:
             if key not in self.fetches[node_id] and key[0] != self._map.header.launch_id:
                 self._deferrable.add((node_id, key))
             self.fetch(node_id, key, digest)
+
+    def spread(self, key: BundleKey, digest: str) -> bool:
+        """Copy a bundle whose holders share a pool to a partner in another. Return whether so."""
+        holders = [item for item in self._members.list_holders(key, digest) if item.is_safe]
+        domains = {member.node.failure_domain for member in holders}
+        if len(holders) < 2 or len(domains) > 1 or self._inventory.is_stored(key):
+            return False
+        owner = self._map.get_owner(key[1])
+        for node_id in self._get_partners().get(owner.node_id, ()) if owner else ():
+            partner = self._members.by_node[node_id]
+            if partner.node.failure_domain not in domains and not partner.state.refusals:
+                self._deferrable.add((node_id, key))
+                self.fetch(node_id, key, digest)
+                return True
+        return False
 
     def pin(self, bundles: dict[BundleKey, str], *, is_lazy: bool) -> None:
         """Protect the bundles of a retired checkpoint, after the first copies of all others."""
@@ -211,22 +237,24 @@ class Transfers:
     def _assign_worker(
         self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
     ) -> None:
-        if (task, key) in self._workers:
+        is_allowed = self._sole_upload_id in (None, key[0]) or key[0] == self._map.header.launch_id
+        if (task, key) in self._workers or not is_allowed:
             return
-        previous_id, owner = self._previous_workers.get((task, key)), self._map.get_owner(key[1])
-        worker = min(
-            holders,
-            key=lambda member: (
-                member.state.is_store_unreachable,
-                member.node_id != previous_id,
-                key not in member.uploading,
-                not member.is_safe,
-                member is not owner,
-            ),
-        )
+        owner = self._map.get_owner(key[1])
+        worker = self._store_workers.choose_worker((task, key), holders, owner)
         self._workers[task, key] = worker.node_id
         self.needed_ids.add(worker.node_id)
         orders[worker.node_id].append(key)
+        own = self._members.by_node.get(self._environment.leader.node_id)
+        can_help = own is not None and not (own.state.is_store_unreachable or own.state.refusals)
+        if own and can_help and self._store_workers.have_all_failed((task, key)):
+            self.fetch(own.node_id, key, self._members.get_copies(key)[worker])
+
+    def _lacks_room(self, node_id: str, key: BundleKey) -> bool:
+        return self._members.by_node[node_id].lacks_room(key)
+
+    def _is_full(self, node_id: str) -> bool:
+        return bool(self._members.by_node[node_id].state.refusals)
 
     def _list_sources(self, key: BundleKey, digest: str | None) -> list[Member]:
         copies = self._members.get_copies(key).items()
@@ -261,13 +289,18 @@ class Transfers:
         task, counts = ("first copy", key), self._first_copy_counts
         node_id = self._workers.get(task) or self._previous_workers.get(task)
         member = self._members.by_node.get(node_id or "")
-        if node_id is None or member is None or not member.is_safe:
+        if node_id is None or member is None or not member.is_safe or member.lacks_room(key):
             safe_members = self._redundancy.safe_members
             slow_ids = {item.node_id for item in safe_members if self._costs.is_slow(item)}
             standby_ids = {item.target.node_id for item in self._takeovers.by_group.values()}
             node_id = min(
                 [*reversed(targets), *(item.node_id for item in safe_members)],
-                key=lambda item: (item in slow_ids, counts[item], item in standby_ids),
+                key=lambda item: (
+                    self._lacks_room(item, key),
+                    item in slow_ids,
+                    counts[item],
+                    item in standby_ids,
+                ),
             )
             is_bootstrap = key[0] == self._map.header.launch_id
             if counts[node_id] >= MAX_FIRST_COPIES_PER_NODE and not is_bootstrap:
@@ -298,7 +331,16 @@ class Transfers:
                 targets.append(list(partners)[group % len(partners)])
             candidates = partners.get(targets[0]) or self._list_other_nodes(targets[0], group)
             targets += [node_id for node_id in candidates if node_id not in targets]
-        return targets[:count]
+        return self._replace_full_targets(key, targets[:count])
+
+    def _replace_full_targets(self, key: BundleKey, targets: list[str]) -> list[str]:
+        """A target without room stays, and keeps trying, if no other node may have any."""
+        kept = [node_id for node_id in targets if not self._lacks_room(node_id, key)]
+        if len(kept) == len(targets):
+            return targets
+        others = self._list_other_nodes((kept or targets)[0], key[1])
+        others.sort(key=lambda node_id: (self._lacks_room(node_id, key), self._is_full(node_id)))
+        return list(dict.fromkeys(kept + others))[: len(targets)]
 
     def _list_other_nodes(self, node_id: str, group: int) -> list[str]:
         """Return the partners for a holder outside the placement, best first."""

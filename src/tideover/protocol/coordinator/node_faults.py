@@ -1,0 +1,111 @@
+"""Replaces nodes that answer, but whose disk, memory or store access holds up the job."""
+
+from dataclasses import dataclass, field
+
+from tideover.protocol.coordinator.cache_room import CacheRoom
+from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.failures import MAX_ATTEMPTS, Failures
+from tideover.protocol.coordinator.hosts import Hosts
+from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.membership import Member, Members
+from tideover.protocol.coordinator.plan import RankMap
+from tideover.protocol.coordinator.termination import Termination
+from tideover.protocol.messages import NodeFault
+from tideover.protocol.records import Outcome
+
+# The failure timeouts for which the job waits for one node's store access, with and without a
+# spare. They double with each eviction, in case the store fails for the replacements too.
+STORE_WAIT_TIMEOUTS = 2
+STORE_WAIT_TIMEOUTS_WITHOUT_SPARE = 20
+
+
+@dataclass(eq=False)
+class NodeFaults:
+    """An evicted node stays until its bundles are saved elsewhere."""
+
+    _environment: Environment
+    _members: Members
+    _log: Log
+    _map: RankMap
+    _hosts: Hosts
+    _room: CacheRoom
+    _failures: Failures
+    _termination: Termination
+    _faulty_since: float | None = None
+    _committed_step: int | None = None
+    # Both count from the commit of `_committed_step`.
+    _attempt_count: int = 0
+    _store_eviction_count: int = 0
+    _blocking_since: dict[Member, float] = field(default_factory=dict)
+
+    def replace_faulty_nodes(self) -> None:
+        """Evict them, or fail the job if their replacements would have the same fault."""
+        newest = self._log.tail.newest_commit
+        if newest is not None and newest.step != self._committed_step:
+            self._committed_step = newest.step
+            self._attempt_count = self._store_eviction_count = 0
+        members = self._members.by_node.values()
+        faults = self._room.make_room()
+        faults |= {member: member.state.fault for member in members if member.state.fault}
+        self._handle_faults({key: item for key, item in faults.items() if not key.is_quarantined})
+        self._check_store_access()
+
+    def _handle_faults(self, faults: dict[Member, NodeFault]) -> None:
+        owners = set(map(self._map.get_owner, self._environment.groups if faults else ()))
+        for member in [member for member in faults if member not in owners]:
+            self._failures.evict_node(member, faults.pop(member).message)
+        if not faults:
+            self._faulty_since = None
+            return
+        now, parameters = self._environment.now, self._environment.parameters
+        if self._faulty_since is None:
+            self._faulty_since = now
+        # The other nodes may be about to report the same fault.
+        is_recent = now - self._faulty_since < parameters.failure_timeout_seconds
+        if is_recent and len(faults) < len(owners):
+            return
+        self._faulty_since = None
+        self._attempt_count += 1
+        is_local = (
+            2 * len(faults) <= len(owners)
+            and self._committed_step is not None
+            and all(fault.is_certain for fault in faults.values())
+        )
+        has_spares = len(self._hosts.list_spares()) >= len(faults)
+        if self._attempt_count < MAX_ATTEMPTS and (is_local or has_spares):
+            for member, fault in faults.items():
+                self._failures.evict_node(member, fault.message)
+        else:
+            self._termination.end_job(Outcome("failed", next(iter(faults.values())).message))
+
+    def _check_store_access(self) -> None:
+        """Nothing is evicted in an outage, in which the coordinator has no access either."""
+        environment = self._environment
+        members = [
+            item for item in self._members.by_node.values() if item.state.is_store_unreachable
+        ]
+        if self._log.pending or any(item.node_id == environment.leader.node_id for item in members):
+            members = []
+        self._blocking_since = {
+            member: self._blocking_since.get(member, environment.now)
+            for member in members
+            if not member.is_quarantined and self._is_blocking(member)
+        }
+        for member, since in self._blocking_since.items():
+            has_spare = any(item not in members for item in self._hosts.list_spares())
+            count = STORE_WAIT_TIMEOUTS if has_spare else STORE_WAIT_TIMEOUTS_WITHOUT_SPARE
+            timeout = count * environment.parameters.failure_timeout_seconds
+            if environment.now - since > timeout * 2**self._store_eviction_count:
+                self._store_eviction_count += 1
+                self._failures.evict_node(member, "it cannot use the store, and the job waits")
+
+    def _is_blocking(self, member: Member) -> bool:
+        """Return whether no rank of the job computes, and the node's ranks are not ready."""
+        orders = member.sent_directive.instances if member.sent_directive else ()
+        is_ready = all(
+            (instance := member.instances.get(order.instance_id)) is not None
+            and instance.phase == "held"
+            and (instance.capture is not None or order.position in (None, instance.position))
+            for order in orders
+        )
+        return not (is_ready or any(item and item.busy_ranks for item in self._map.list_samples()))

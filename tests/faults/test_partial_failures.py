@@ -1,0 +1,125 @@
+"""Nodes that answer the coordinator, but have a failing link to the store or to a peer."""
+
+import signal
+import subprocess
+from textwrap import dedent
+
+import pytest
+
+from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, send_signal, wait_until
+from tests.sandbox.jobs import UNBOUNDED_STEP_COUNT, describe_job, start_file_server, with_control
+from tests.sandbox.mounts import UNSHARE, require_mount_namespaces
+from tests.sandbox.proxy import TcpProxy, start_agent_behind_proxy, start_agent_with_store_proxy
+
+
+@with_control
+def test_spare_without_store_access_does_not_stall_recovery(sandbox, has_fault):
+    """One of two spares cannot reach the store when a node is lost."""
+    sandbox.write_program(
+        step='if step == 3: (output_directory / f"frame_{comm.rank}").write_text(str(comm.rank))',
+        step_count=UNBOUNDED_STEP_COUNT,
+    )
+    proxy = TcpProxy(start_file_server(sandbox))
+    options = ("--failure-timeout", "2s", "--checkpoint-interval", "1s")
+    for _ in range(2):
+        sandbox.start_agent(*options)
+    require_precondition(sandbox.wait_for_step(10), "the job runs")
+    start_agent_with_store_proxy(sandbox, proxy, *options)
+    sandbox.start_agent(*options)
+    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 4 and item["step"] > 150)
+    require_precondition(status, "both spares join")
+    if has_fault:
+        proxy.close()
+    node = next(item for item in status["nodes"] if item["ranks"] and not item["is_coordinator"])
+    send_signal(sandbox.list_node_processes(node), signal.SIGKILL)
+    has_progress = sandbox.wait_for_status(
+        lambda item: item.get("step", 0) > status["step"] + 100, 2 * TIMEOUT_SECONDS
+    )
+    assert has_progress, f"no progress for {2 * TIMEOUT_SECONDS:g} s: {describe_job(sandbox)}"
+
+
+@with_control
+def test_node_without_store_access_does_not_prevent_finish(sandbox, has_fault):
+    """One node that runs ranks loses its access to the store. There is no other fault."""
+    sandbox.write_program(step_count=300)
+    proxy = TcpProxy(start_file_server(sandbox))
+    options = ("--nodes", 3, "--failure-timeout", "2s")
+    agent = sandbox.start_agent(*options)
+    sandbox.start_agent(*options)
+    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
+    start_agent_with_store_proxy(sandbox, proxy, *options)
+    require_precondition(sandbox.wait_for_step(10), "the job runs")
+    sandbox.start_agent(*options)
+    if has_fault:
+        proxy.close()
+    has_exited = wait_until(agent.has_exited, 2.5 * TIMEOUT_SECONDS)
+    assert has_exited, f"the job does not finish: {describe_job(sandbox)}"
+    assert agent.returncode == 0, agent.describe_result()
+
+
+@with_control
+def test_link_that_drops_large_packets_does_not_fail_job(sandbox, has_fault):
+    """A link stalls at more than 1,400 bytes, as with a wrong MTU. The control's is reset."""
+    source = """
+    import time
+    import numpy as np
+    import tideover
+
+    job = tideover.init()
+
+    def advance(state, step):
+        time.sleep(0.04)
+        if job.comm.rank == 0:
+            for rank in (1, 2):
+                job.comm.Send(state["u"], rank)
+        else:
+            job.comm.Recv(state["u"], 0)
+        job.comm.Barrier()
+
+    job.run(advance, {"u": np.zeros(2000)}, step_count=10**7)
+    """
+    (sandbox.current_directory / "model.py").write_text(dedent(source))
+    options = ("--nodes=3", "--failure-timeout=2s", "--checkpoint-interval=2m", "--takeover=copy")
+    agent = sandbox.start_agent(*options)
+    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
+    sandbox.start_agent(*options)
+    warned_agent = sandbox.start_agent(*options)
+    require_precondition(sandbox.wait_for_step(20), "the job runs")
+    # The survivors open the connections to a replacement, so those pass through its proxy.
+    proxy = start_agent_behind_proxy(sandbox, *options)
+    warned_agent.terminate()
+    require_precondition(wait_until(warned_agent.has_exited), "the replacement takes over")
+    sandbox.start_agent(*options)
+    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 4)
+    require_precondition(status, "a spare joins")
+    if has_fault:
+        proxy.max_read_bytes = 1400
+    else:
+        proxy.close()
+    has_progress = sandbox.wait_for_status(
+        lambda item: item.get("step", 0) > status["step"] + 100, 2 * TIMEOUT_SECONDS
+    )
+    assert has_progress, agent.describe_result()
+
+
+@pytest.mark.parametrize("is_read_only", [True, False], ids=["fault", "control"])
+def test_flush_completes_if_one_node_cannot_write_to_store(sandbox, is_read_only):
+    """One node's mount of the store becomes read-only. The holder of its copies can write."""
+    require_mount_namespaces()
+    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    sandbox.store.mkdir()
+    script = 'mount --bind "$1" "$1" && shift && exec "$@"'
+    prefix = (*UNSHARE, "sh", "-c", script, "sh", sandbox.store)
+    options = ("--nodes", 3, "--failure-timeout", "2s", "--checkpoint-interval", "1s")
+    for _ in range(4):
+        sandbox.start_agent(*options, prefix=prefix)
+    status = require_precondition(sandbox.wait_for_step(50), "the job runs")
+    node = next(node for node in status["nodes"] if node["ranks"] and not node["is_coordinator"])
+    remount = (
+        *("nsenter", "--user", "--mount", "--preserve-credentials", f"--target={node['pid']}"),
+        *("mount", "-o", f"remount,bind,{'ro' if is_read_only else 'rw'}", sandbox.store),
+    )
+    is_remounted = wait_until(lambda: not subprocess.run(remount, check=False).returncode)
+    require_precondition(is_remounted, "the remount succeeds")
+    checkpoint = sandbox.run_tideover("checkpoint", "--timeout", f"{0.8 * TIMEOUT_SECONDS}s")
+    assert checkpoint.returncode == 0, checkpoint.describe_result()
