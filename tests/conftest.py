@@ -13,10 +13,31 @@ from tests.end_to_end.harness import RANK_VARIABLES, JobDriver
 from tests.sandbox.harness import Sandbox
 from tests.sandbox.loopback_s3 import S3Endpoint
 
+# No installation can remove these causes.
+HARDWARE_SKIP_REASONS = (
+    "needs x86-64-v3",
+    "without huge pages every capture is a copy",
+    "a binding is visible only with two CPUs",
+)
+
 
 def pytest_xdist_auto_num_workers():
     """By default pytest-xdist also counts the cores that this process may not use."""
     return len(os.sched_getaffinity(0))
+
+
+def pytest_addoption(parser):
+    parser.addoption("--fail-on-skip", action="store_true", help="a skipped test fails the run")
+
+
+def pytest_sessionfinish(session):
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    if not session.config.getoption("--fail-on-skip") or hasattr(session.config, "workerinput"):
+        return
+    for report in reporter.stats.get("skipped", []):
+        if not report.longrepr[2].endswith(HARDWARE_SKIP_REASONS):
+            reporter.write_line(f"\nunexpected skip of {report.nodeid}: {report.longrepr[2]}")
+            session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
 def pytest_configure(config):
@@ -45,6 +66,7 @@ def set_rank_variables():
 def job(tmp_path):
     with contextlib.closing(JobDriver(tmp_path)) as driver:
         yield driver
+        driver.print_status()
     driver.print_errors()
 
 

@@ -128,7 +128,7 @@ def test_copy_of_request_waits_for_send(sandbox):
             SendRequest(comm.Isend(field, dest=1)).Wait()
             field[:] = -1
         else:
-            comm.Recv(field, source=0)
+            MPI.Request(comm.Irecv(field, source=0)).Wait()
             state["u"] += field[-1]
         """,
         step_count=10,

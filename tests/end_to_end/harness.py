@@ -1,5 +1,6 @@
 """Runs `tideover` commands as a user would, and observes the job through its store."""
 
+import contextlib
 import json
 import os
 import signal
@@ -195,6 +196,14 @@ class JobDriver:
     def close(self):
         for command in self.commands:
             command.kill()
+
+    def print_status(self):
+        """Print the stored status and the newest events, which pytest shows after a failure."""
+        directory = self.store_path / JOB_NAME
+        with contextlib.suppress(OSError):  # A running job replaces these files.
+            event_paths = sorted(directory.glob("events/*/*"), key=os.path.getmtime)[-8:]
+            for path in [directory / "status.json", *event_paths]:
+                print(path, path.read_text(errors="replace")[-4000:], sep="\n")
 
     def print_errors(self):
         """Print each command's standard error, which pytest shows if the test has failed."""

@@ -31,6 +31,8 @@ _COMMAND_LINE_OPTIONS = {
 # Schedulers and users' scripts set other variables with the prefix, so only near misses are errors.
 _MIN_VARIABLE_SIMILARITY = 0.8
 
+_option_variables: set[str] = set()
+
 
 @dataclass(frozen=True)
 class _Binding:
@@ -51,6 +53,12 @@ def bind_variables(group: TyperGroup) -> None:
         binding.option.envvar = binding.variable
         binding.option.show_envvar = False
         _extend_conversion(binding)
+        _option_variables.add(binding.variable)
+
+
+def list_option_variables() -> frozenset[str]:
+    """Return the variables that `bind_variables` has given to options."""
+    return frozenset(_option_variables)
 
 
 def read_defaults(group: TyperGroup, path: Path = CONFIGURATION_FILE) -> dict[str, Any]:

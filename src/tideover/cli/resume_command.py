@@ -5,10 +5,10 @@ import re
 import shlex
 import sys
 
-from tideover.job_token import TOKEN_VARIABLE
+from tideover.cli.configuration import list_option_variables
 
-# A notification command may hold a secret URL. Like the token, it stays out of the store.
-_SECRET_VARIABLES = (TOKEN_VARIABLE, "TIDEOVER_NOTIFY_COMMAND")
+# Stands for the text of each `--...-command`, which may hold any secret.
+COMMAND_PLACEHOLDER = "COMMAND"
 
 
 def format_resume_command(program_word_count: int, run_id: str | None = None) -> str:
@@ -23,16 +23,18 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     kept = ["--run-id", _get_next_run_id(run_id)] if run_id else []
     for word in options:
         option = word.partition("=")[0]
-        if option in ("--run-id", "--notify-command") and word == option:
+        is_command = re.fullmatch(r"--[a-z-]+-command", option)
+        if (is_command or option == "--run-id") and word == option:
             next(options, None)
-        if option == "--notify-command":
-            kept += [option, "COMMAND"]
+        if is_command:
+            kept += [option, COMMAND_PLACEHOLDER]
         elif option not in ("--run-id", "--fresh"):
             kept.append(word)
+    option_variables = list_option_variables() if name == "run" else ()
     variables = [
         f"{key}={shlex.quote(value)} "
         for key, value in sorted(os.environ.items())
-        if name == "run" and re.fullmatch(r"TIDEOVER_\w+", key) and key not in _SECRET_VARIABLES
+        if key in option_variables and not key.endswith("_COMMAND")
     ]
     command = shlex.join(["tideover", name, *kept, *words[program_index:]])
     text = f"cd {shlex.quote(os.getcwd())} && {''.join(variables)}{command}"

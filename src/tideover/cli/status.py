@@ -1,5 +1,6 @@
 """`tideover status`."""
 
+import re
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -10,6 +11,7 @@ import typer
 from tideover.cli.console import format_table
 from tideover.cli.job_lookup import open_job
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
+from tideover.cli.resume_command import COMMAND_PLACEHOLDER
 from tideover.errors import StoreError
 from tideover.units import format_duration, format_size
 
@@ -114,7 +116,8 @@ def _describe_resume(job_status: "JobStatus") -> str:
             f"{condition}, repeat its command without --fresh, and for agents with a new --run-id."
         )
     command = job_status.resume_command
-    note = " and your --notify-command" * ("--notify-command COMMAND" in command)
+    masked_options = re.findall(rf"(--[a-z-]+) {COMMAND_PLACEHOLDER}\b", command)
+    note = "".join(f" and your {option}" for option in masked_options)
     return f"{condition}, run this where it ran, with the same variables{note}:\n  {command}"
 
 

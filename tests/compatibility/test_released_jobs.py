@@ -1,0 +1,82 @@
+"""A job that a release has stopped resumes with the same final bits, in every mode."""
+
+import pytest
+
+from tests.compiled import builds
+from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
+from tests.compiled.test_image_faults import FORCING, IGNORED_TRACES
+from tests.end_to_end import gated_jobs as gated
+from tests.end_to_end.harness import read_files, wait_until
+from tests.sandbox.releases import RELEASES, install_release
+
+
+def run_and_stop_release(sandbox, release, store, arguments, is_ready):
+    """Run a job with `release` until `is_ready()`, and stop it."""
+    executable, location = install_release(release), ("--store", store, "--job", "job")
+    launcher = sandbox.start_command(executable, "run", *location, *arguments)
+    wait_until(lambda: is_ready() or launcher.has_exited(), "steps of the release")
+    assert sandbox.start_command(executable, "stop", *location).wait_for_exit() == 0
+    assert launcher.wait_for_exit() == 130, launcher.describe_result()
+
+
+def stop_and_resume_model(job, sandbox, release, arguments):
+    """Return after this version has resumed the job, survived a loss and finished it."""
+    sandbox.environment, sandbox.current_directory = job.environment, job.directory
+    arguments = ["--nodes", 2, "--ranks-per-node", 2, *prepare_job(job), *arguments]
+    run_and_stop_release(
+        sandbox, release, job.store_path, arguments, lambda: len(read_steps(job, 0)) > 20
+    )
+    step_count = len(read_steps(job, 0))
+    job.start(*arguments)
+    wait_until(lambda: len(read_steps(job, 0)) > step_count + 3, "steps after the resume")
+    assert read_steps(job, 0)[step_count][1] > 10
+    gated.kill(gated.find_node(job.wait_for_status(lambda status: status.state == "running"), 2))
+    gated.open_gate(job)
+    job.finish()
+
+
+@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("has_client", [True, False], ids=["client", "marker"])
+def test_model_with_restart_files_resumes(job, sandbox, release, has_client):
+    arguments = builds.C_MODEL.build(job.directory, has_client=has_client)
+    stop_and_resume_model(job, sandbox, release, [*arguments, 3])
+    assert_reference_result(job, builds.C_MODEL, 4, 3)
+
+
+def test_process_images_resume(job, sandbox):
+    executable = builds.build_unmodified(job.directory, "process_state.c")
+    arguments = [*IGNORED_TRACES, *builds.write_inputs(job, FORCING), "--exec", executable, 0, 5000]
+    stop_and_resume_model(job, sandbox, "6543837", arguments)
+    files = read_files(job.output_path)
+    command = [executable, len(files["records.0"]) // 8]
+    assert files == builds.run_reference(job, builds.WHEEL_PROGRAMS, 4, command, FORCING)[0]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_python_program_resumes(sandbox, release):
+    sandbox.write_program(
+        setup="""
+        np.random.seed(comm.rank)
+        state["generator"] = np.random.default_rng(comm.rank)
+        log = open(output_directory / f"log_{comm.rank}.txt", "a")
+        """,
+        step="""
+        state["u"] += state["generator"].random(4) + np.random.random()
+        print(step, state["u"].sum().hex(), file=log)
+        print("step", step, flush=True)
+        """,
+        step_count=400,
+    )
+    expected = sandbox.run_reference()
+    arguments = ("model.py", sandbox.step_seconds)
+    run_and_stop_release(
+        sandbox,
+        release,
+        sandbox.store,
+        arguments,
+        lambda: "step 10" in sandbox.commands[1].stdout_path.read_text(),
+    )
+    launcher = sandbox.start_launcher()
+    sandbox.assert_output(launcher, expected)
+    assert "resumed from step" in launcher.stderr_path.read_text()
+    assert sandbox.run_tideover("check").returncode == 0
