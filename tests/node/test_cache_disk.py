@@ -3,13 +3,18 @@
 import asyncio
 import errno
 import os
+from unittest.mock import Mock
 
+import psutil
 import pytest
 
 from tests.node.test_peer_transfer import CHANGED_PIECE, PIECE, NodePair
 from tideover.errors import ConfigurationError
 from tideover.node.cache.buffers import BufferPool, get_capacity
 from tideover.node.cache.capacity import compute_default_budget
+from tideover.node.cache.transfers import Transfers
+from tideover.node.startup.file_systems import is_in_memory
+from tideover.protocol.instructions import StartFetch
 
 CAPACITY = get_capacity(len(PIECE))
 
@@ -110,3 +115,30 @@ def test_failing_disk_is_blamed_on_this_node_and_gives_no_copy(tmp_path, monkeyp
 )
 def test_reserve_shrinks_if_that_keeps_a_capture_in_memory(machine_bytes, expected_bytes):
     assert compute_default_budget(0, machine_bytes - 100, 100) == expected_bytes
+
+
+def test_reserve_shrinks_if_the_copies_fit_only_then():
+    assert compute_default_budget(0, 640, 100, required_bytes=600) == 608
+
+
+def test_disk_that_is_mounted_over_a_tmpfs_is_not_memory(tmp_path, monkeypatch):
+    mounts = [Mock(mountpoint=tmp_path, fstype=name) for name in ("tmpfs", "ext4")]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda **_: mounts)
+    assert not is_in_memory(tmp_path)
+
+
+def test_replica_with_a_deferred_write_error_is_not_reported_as_held(tmp_path, monkeypatch):
+    nodes = create_nodes(tmp_path, 0, {1})
+    nodes.target.settings.parameters.group_size = 1
+    monkeypatch.setattr(os, "fdatasync", raise_error(errno.EIO))
+
+    async def run():
+        bundle = await nodes.capture("a", PIECE)
+        order = StartFetch(bundle.key, Mock(), None)
+        Transfers(nodes.target).start_fetch(order, is_bootstrap=False)
+        await nodes.target.tasks.start.call_args.args[0]
+        await asyncio.gather(*nodes.senders)
+
+    asyncio.run(run())
+    assert nodes.target.submit.call_args.args[0].cause == "cache"
+    assert not nodes.target.cache.bundles

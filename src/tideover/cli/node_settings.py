@@ -20,7 +20,7 @@ from tideover.node.startup.preflight import (
     check_shared_memory,
 )
 from tideover.node.startup.program import Program, get_default_job_name
-from tideover.protocol.parameters import Parameters
+from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
 from tideover.rank.compiled.inputs import STORE_NAME
 from tideover.store.location import resolve_location
@@ -71,7 +71,8 @@ def create_parameters(
         max_loss_seconds=max_loss_seconds,
         failure_timeout_seconds=options.failure_timeout
         or max(_MIN_SCALED_SECONDS, 5.0 / time_scale, starved_seconds),
-        step_timeout_seconds=options.step_timeout,
+        step_timeout_seconds=options.step_timeout or DEFAULT_STEP_TIMEOUT_SECONDS,
+        is_step_timeout_fixed=options.step_timeout is not None,
         pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
         flush_bytes_per_second=options.flush_bandwidth
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),

@@ -236,14 +236,14 @@ class JobOptions:
         ),
     ] = None
     step_timeout: Annotated[
-        float,
+        float | None,
         create_option(
             "DURATION",
             parse_positive_duration,
             "The time without a finished step after which ranks count as hung.",
-            show_default="10m",
+            show_default="10m, doubled at each retry",
         ),
-    ] = 600.0
+    ] = None
     takeover: Annotated[
         TakeoverMethod,
         typer.Option(

@@ -8,6 +8,7 @@ from tideover.protocol.records import JobFailure, KeepPolicy
 
 TakeoverMethod = Literal["auto", "live", "copy"]
 
+DEFAULT_STEP_TIMEOUT_SECONDS = 600.0
 KEEPALIVE_SECONDS_PER_NODE = 0.001
 STORE_POLL_SECONDS_PER_NODE = 0.01
 
@@ -25,7 +26,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     store_interval_seconds: float | None = None
     max_loss_seconds: float = 600.0
     failure_timeout_seconds: float = 5.0
-    step_timeout_seconds: float = 600.0
+    step_timeout_seconds: float = DEFAULT_STEP_TIMEOUT_SECONDS
+    is_step_timeout_fixed: bool = True
     pack_delay_seconds: float | None = 30.0
     flush_bytes_per_second: float | None = None
     takeover_method: TakeoverMethod = "auto"

@@ -12,7 +12,7 @@ from tideover.units import format_size
 
 # Left to the operating system and to the growth of the ranks.
 MEMORY_RESERVE_SHARE = 0.15
-# The reserve shrinks to this if that keeps a capture off the disk.
+# The reserve shrinks to this if that keeps a capture off the disk, or if the disk is too small.
 MIN_MEMORY_RESERVE_SHARE = 0.05
 OWN_BUNDLE_COUNT = 2
 
@@ -94,27 +94,31 @@ def _measure_disk_budget(context: NodeContext) -> int:
     return pool.disk_bytes + int(free_bytes * context.settings.memory_share)
 
 
-def compute_default_budget(cached_bytes: int, free_bytes: int, bundle_bytes: int) -> int:
+def compute_default_budget(
+    cached_bytes: int, free_bytes: int, bundle_bytes: int, required_bytes: int = 0
+) -> int:
     """Return the budget of a cache that has `cached_bytes`, with `free_bytes` left beside it."""
     usual_bytes, max_bytes = (
         cached_bytes + int(free_bytes * (1 - share))
         for share in (MEMORY_RESERVE_SHARE, MIN_MEMORY_RESERVE_SHARE)
     )
     is_short = usual_bytes // bundle_bytes < min(OWN_BUNDLE_COUNT, max_bytes // bundle_bytes)
-    return max_bytes if is_short else usual_bytes
+    return max_bytes if is_short or usual_bytes < required_bytes else usual_bytes
 
 
 def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int]) -> str | None:
     """Fit the default budget to the memory that the ranks leave. Return why it is too small."""
     settings, pool = context.settings, context.cache.pool
-    if settings.cache_memory_bytes is None:
-        pool.memory_budget_bytes = compute_default_budget(
-            pool.memory_bytes, get_free_memory(settings), sum(map(get_capacity, piece_byte_counts))
-        )
     state_bytes = sum(piece_byte_counts)
     replica_count = settings.parameters.replica_count
     copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
     disk_bytes = _measure_disk_budget(context)
+    if settings.cache_memory_bytes is None:
+        bundle_bytes = sum(map(get_capacity, piece_byte_counts))
+        required_bytes = copy_count * bundle_bytes - disk_bytes
+        pool.memory_budget_bytes = compute_default_budget(
+            pool.memory_bytes, get_free_memory(settings), bundle_bytes, required_bytes
+        )
     if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
         return None
     return (

@@ -13,9 +13,11 @@ PERSISTENT_TEMPORARY_DIRECTORY = "/var/tmp"
 def is_in_memory(directory: str) -> bool:
     """Return whether files in `directory` take memory."""
     device = os.stat(directory).st_dev
+    # A later mount hides an earlier one at the same path.
+    mounts = {item.mountpoint: item for item in psutil.disk_partitions(all=True)}
     return any(
         os.path.exists(item.mountpoint) and os.stat(item.mountpoint).st_dev == device
-        for item in psutil.disk_partitions(all=True)
+        for item in mounts.values()
         if item.fstype in _MEMORY_FILE_SYSTEMS
     )
 

@@ -1,5 +1,6 @@
 """Turns failed ranks, hangs, deadlocks and broken links into a recovery or a diagnosis."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -190,7 +191,7 @@ class Failures:
                     f"its ranks have not finished set-up in {self._environment.now - since:.0f} s",
                 )
                 return
-            timeout = self._environment.parameters.step_timeout_seconds
+            timeout = self._compute_step_timeout()
             location = f"in step {progress.step}"
             if instance.phase in ("starting", "finishing"):
                 timeout *= OUTSIDE_STEP_TIMEOUTS
@@ -208,6 +209,14 @@ class Failures:
                 else:
                     self._retry(message, (group,))
                 return
+
+    def _compute_step_timeout(self) -> float:
+        """The default knows nothing of the program, so it adapts to steps that are merely slow."""
+        parameters = self._environment.parameters
+        if parameters.is_step_timeout_fixed:
+            return parameters.step_timeout_seconds
+        seconds = max(parameters.step_timeout_seconds, 2 * self._costs.highest.longest_step_seconds)
+        return math.ldexp(seconds, self._attempt_count)
 
     def _is_replay_overdue(self, elapsed_seconds: float) -> bool:
         """The timeout doubles with each eviction, in case set-up is now slow on every node."""
