@@ -199,7 +199,7 @@ class JobDriver:
 
     def print_status(self):
         """Print the stored status and the newest events, which pytest shows after a failure."""
-        directory = self.store_path / JOB_NAME
+        directory = Path(self.store_path, JOB_NAME)
         with contextlib.suppress(OSError):  # A running job replaces these files.
             event_paths = sorted(directory.glob("events/*/*"), key=os.path.getmtime)[-8:]
             for path in [directory / "status.json", *event_paths]:
