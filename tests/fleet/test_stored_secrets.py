@@ -1,8 +1,14 @@
 """The token and the text of commands never reach the store."""
 
+import json
+from contextlib import closing
+
 import pytest
 
-from tests.sandbox.harness import read_files
+from tests.sandbox.harness import PYTHON, read_files
+from tests.sandbox.jobs import start_file_server
+from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket
+from tideover.store.file_server.client import FileServerStore
 
 
 @pytest.mark.parametrize("option", ["--request-command", "--release-command", "--fallback-command"])
@@ -26,3 +32,37 @@ def test_variable_that_is_no_option_is_not_stored(sandbox):
     assert not [
         name for name, data in read_files(sandbox.store).items() if b"private-value" in data
     ]
+
+
+@pytest.mark.xfail(reason="K35: set-up's os.urandom derives from a seed in the store", strict=True)
+def test_random_bytes_of_setup_cannot_be_computed_from_store(sandbox):
+    sandbox.write_program(setup="print(os.urandom(16).hex())", step_count=2)
+    launcher = sandbox.start_launcher("--nodes", 1)
+    assert launcher.wait_for_exit() == 0
+    seed = json.loads((sandbox.store / "job" / "job.json").read_text())["job"]["secret_seed"]
+    script = (
+        "import os; from tideover.rank.global_generators import seed_default_generators; "
+        f"seed_default_generators({seed!r}, 0); print(os.urandom(16).hex())"
+    )
+    (sandbox.current_directory / "reader.py").write_text(script)
+    reader = sandbox.start_command(PYTHON, "reader.py")
+    assert reader.wait_for_exit() == 0
+    assert reader.stdout_path.read_text() != launcher.stdout_path.read_text()
+
+
+@pytest.mark.xfail(reason="K36: the file server executes a repeated request again", strict=True)
+def test_repeated_request_does_not_restore_old_content(sandbox):
+    server, requests = RemoteBucket(start_file_server(sandbox)), []
+
+    def handle_request(request):
+        requests.append(request)
+        return server.send_request(request)
+
+    with closing(LoopbackServer(handle_request)) as proxy:
+        store = FileServerStore(proxy.url, "job", sandbox.environment["TIDEOVER_TOKEN"])
+        store.create_root()
+        store.put_stream("file", [b"old"])
+        old_request = requests[-1]
+        store.put_stream("file", [b"new"])
+    server.send_request(old_request)
+    assert (sandbox.root / "store" / "job" / "file").read_bytes() == b"new"
