@@ -269,13 +269,24 @@ Resources:
                 exit_code=$?
                 trap - TERM
             }
+            # A job computes on while S3 refuses its writes, so an old status does not prove its end.
+            has_live_node() {
+                local status address
+                status=$(aws s3 cp "s3://$BUCKET/$1"status.json -) && [ -n "$status" ] || return 0
+                grep -o '"address":"[^"]*' <<<"$status" | cut -d '"' -f 4 | tr : / |
+                    while read -r address; do
+                        timeout 5 bash -c ": </dev/tcp/$(printf %q "$address") && echo live" 2>/dev/null &
+                    done | grep -q live
+            }
             # A coordinator rewrites its job's status every few seconds. An error counts as running.
             is_any_job_running() {
                 local list=(aws s3api list-objects-v2 --bucket "$BUCKET" --output text) prefixes written_at
                 prefixes=$("${!list[@]}" --prefix store/ --delimiter / --query 'CommonPrefixes[].Prefix') || return 0
                 for prefix in $prefixes; do
                     written_at=$("${!list[@]}" --prefix "$prefix"status.json --query 'Contents[0].LastModified') || return 0
-                    [ "$written_at" != None ] && (($(date +%s) - $(date -d "$written_at" +%s) < 600)) && return
+                    [ "$written_at" = None ] && continue
+                    (($(date +%s) - $(date -d "$written_at" +%s) < 600)) && return
+                    has_live_node "$prefix" && return
                 done
                 return 1
             }

@@ -1,6 +1,6 @@
-"""A small finished job in the current format version, which every later release must read.
+"""A small finished job in a released format version, which every later release must read.
 
-Until that version is released, regenerate it after a change of the format with
+When the current version is released, add its job with
 
     uv run python -m tests.compatibility.stored_job
 """
@@ -17,7 +17,7 @@ from tideover.protocol.records import FORMAT_VERSION
 
 MODEL = Path(__file__).with_name("model.py")
 STORE_PATH = Path(__file__).with_name("store")
-STORED_JOB_NAME = f"version-{FORMAT_VERSION}"
+STORED_JOB_NAME = "version-1"
 STORED_STEP_COUNT = 6
 RANK_COUNT = 4
 
@@ -46,19 +46,20 @@ def run_reference(directory, seed, step_count):
 
 
 def regenerate_job():
+    job_name = f"version-{FORMAT_VERSION}"
     with tempfile.TemporaryDirectory() as directory:
         options = ["--nodes", "2", "--ranks-per-node", "2", "--spares", "0"]
-        options += ["--job", STORED_JOB_NAME, "--checkpoint-interval", "0.1s"]
+        options += ["--job", job_name, "--checkpoint-interval", "0.1s"]
         subprocess.run(
             [sys.executable, "-m", "tideover", "run", *options, MODEL, str(STORED_STEP_COUNT)],
             cwd=directory,
             env={**os.environ, "TIDEOVER_TOKEN": "stored-job-token"},
             check=True,
         )
-        shutil.rmtree(STORE_PATH / STORED_JOB_NAME, ignore_errors=True)
+        shutil.rmtree(STORE_PATH / job_name, ignore_errors=True)
         shutil.copytree(
-            Path(directory, "tideover-store", STORED_JOB_NAME),
-            STORE_PATH / STORED_JOB_NAME,
+            Path(directory, "tideover-store", job_name),
+            STORE_PATH / job_name,
             ignore=shutil.ignore_patterns(".tideover-staging"),
         )
 

@@ -2,12 +2,13 @@
 
 import math
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from tideover import units
-from tideover.cli.job_lookup import open_job
+from tideover.cli.job_lookup import create_missing_job_error, find_only_job, open_job
 from tideover.cli.options import (
     DEFAULT_STORE,
     StoredJobOption,
@@ -46,12 +47,13 @@ def clean_job(
     from tideover.store.rank_logs import list_expired_directories
     from tideover.store.retention import list_final_checkpoints, list_obsolete_directories
 
-    job_name, client = open_job(store, job, token_file)
     verb = "would delete" if is_dry_run else "deleted"
     if deletes_job:
-        _delete_job(store, job_name, client, is_dry_run=is_dry_run)
+        job_name = find_only_job(store) if job is None else job
+        _delete_job(store, job_name, token_file, is_dry_run=is_dry_run)
         print(f"{verb} the job {job_name!r}, with its output")
         return
+    job_name, client = open_job(store, job, token_file)
     # A write that is listed before the log shows an outcome belongs to a run that has ended.
     incomplete_writes = client.store.list_incomplete_writes()
     tail, job_id = client.read_tail(), client.job.job_id
@@ -99,21 +101,29 @@ def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_
     digests = set().union(
         *(find_needed_chunks(client.store, client.job, item) for item in kept_ids)
     )
-    needed_keys = keys.intersection(map(get_chunk_key, digests))
+    needed_keys = set(map(get_chunk_key, digests))
     if needed_keys and not is_dry_run:
         run_in_threads(client.store.delete, keys - needed_keys)
     return len(needed_keys)
 
 
-def _delete_job(location: str, job_name: str, client: "JobClient", *, is_dry_run: bool) -> None:
+def _delete_job(location: str, job_name: str, token_file: Path | None, *, is_dry_run: bool) -> None:
+    from tideover.cluster.deletion import discard_job, get_deletion_silence
     from tideover.cluster.job_lock import lock_job
-    from tideover.cluster.preparation import discard_job
+    from tideover.job_token import load_token
+    from tideover.node.admin.liveness import is_job_running
+    from tideover.store.commit_log import CommitLog
+    from tideover.store.location import open_store
 
+    token = load_token(token_file)
+    store = open_store(location, job_name, token, has_long_timeouts=True)
+    log = CommitLog(store, accepts_deleted=True)
+    if (job := log.read_job()) is None:
+        raise create_missing_job_error(location, job_name)
     with lock_job(location, job_name) as lock:
-        if client.is_running():
+        if not job.is_deleted and is_job_running(store, token, get_deletion_silence(store, lock)):
             raise ConfigurationError(
                 f"the job {job_name!r} is running; nothing was changed. Run `tideover stop` first."
             )
         if not is_dry_run:
-            lock.take_lease(client.store)
-            discard_job(client.store)
+            discard_job(store, log, lock)

@@ -20,8 +20,13 @@ def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[
     job_name = find_only_job(location) if job is None else job
     store = open_store(location, job_name, token, has_long_timeouts=True)
     if CommitLog(store).read_job() is None:
-        raise ConfigurationError(f"the store {location} holds no job named {job_name!r}")
+        raise create_missing_job_error(location, job_name)
     return job_name, JobClient(store, token)
+
+
+def create_missing_job_error(location: str, job_name: str) -> ConfigurationError:
+    """Return the error for a `--job` that the store does not have."""
+    return ConfigurationError(f"the store {location} holds no job named {job_name!r}")
 
 
 def find_only_job(location: str) -> str:

@@ -90,9 +90,14 @@ def run_program(
         print_message(f"the job {node.job_name!r} finished; output: {output_location}")
     elif outcome.state == "stopped":
         reason = f" ({outcome.message})" if outcome.message else ""
-        print_message(f"the job {node.job_name!r} stopped{reason}; the same command resumes it")
+        advice = "the same command resumes it"
+        if settings.is_fresh:
+            advice = f"resume it without --fresh, which would discard it: {resume_command}"
+        print_message(f"the job {node.job_name!r} stopped{reason}; {advice}")
     else:
         print_message(f"the job {node.job_name!r} failed: {outcome.message}")
+        if settings.is_fresh:
+            print_message("to resume the job, omit --fresh, which would discard it")
     if node.notify_command and not result.was_finished:
         _notify_outcome(node, outcome)
     if options.summary:

@@ -27,10 +27,19 @@ LEASE_SECONDS = 10.0
 _RELEASED = b""
 
 
+class JobRunningError(ConfigurationError):
+    """Another process runs or deletes the job."""
+
+
 class JobLock:
-    """The lock on this machine, which its holder extends to the store once the job exists."""
+    """The lock on this machine, which its holder extends to the store once the job exists.
+
+    Attributes:
+        is_lost: Another process has taken the lease, or deleted the job, in the meantime.
+    """
 
     def __init__(self, scope: str, running_error: ConfigurationError) -> None:
+        self.is_lost = False
         self._scope = scope.encode()
         self._running_error = running_error
         self._is_ending = threading.Event()
@@ -42,10 +51,10 @@ class JobLock:
         Raises:
             ConfigurationError: Another launcher is alive.
         """
-        job = CommitLog(store).read_job()
+        job = CommitLog(store, accepts_deleted=True).read_job()
         if job is None:
             return None
-        prefix = f"launchers/{job.job_id}"
+        prefix = get_lease_prefix(job.job_id)
         index, holder = read_last_slot(store, prefix)
         deadline = time.monotonic() + LEASE_SECONDS
         # A holder with the same scope has lost the lock on this machine, so it has exited.
@@ -58,13 +67,20 @@ class JobLock:
             raise self._running_error
         return key
 
+    def has_killed_predecessor(self, store: Store) -> bool:
+        """Return whether the lease's last holder was on this machine and did not release it."""
+        job = CommitLog(store).read_job()
+        holder = read_last_slot(store, get_lease_prefix(job.job_id))[1] if job else _RELEASED
+        return holder.startswith(self._scope)
+
     def hold_lease(self, store: Store) -> None:
         """Take the lease, and renew it until `release_lease`."""
         if key := self.take_lease(store):
-            log = CommitLog(store)
+            log = CommitLog(store, accepts_deleted=True)
             log.read_job()
-            self._renewer = threading.Thread(target=self._renew, args=(store, log, key))
-            self._renewer.daemon = True
+            self.is_lost, self._is_ending = False, threading.Event()
+            arguments = (store, log, key, self._is_ending)
+            self._renewer = threading.Thread(target=self._renew, args=arguments, daemon=True)
             self._renewer.start()
 
     def release_lease(self) -> None:
@@ -73,16 +89,29 @@ class JobLock:
         if self._renewer:
             self._renewer.join(RENEWAL_SECONDS)
 
-    def _renew(self, store: Store, log: CommitLog, key: str) -> None:
+    def _renew(self, store: Store, log: CommitLog, key: str, end_event: threading.Event) -> None:
+        prefix, _, index = key.rpartition("/")
         is_ending = False
         while not is_ending:
-            is_ending = self._is_ending.wait(get_tick_delay(RENEWAL_SECONDS))
-            with contextlib.suppress(TideoverError):
+            is_ending = end_event.wait(get_tick_delay(RENEWAL_SECONDS))
+            try:
                 log.read_job()  # Raises if the job was deleted, whose prefix must stay empty.
+                if store.get_size(get_slot_key(prefix, int(index) + 1)) is not None:
+                    raise self._running_error
                 store.put_hint(key, _RELEASED if is_ending else self._create_value())
+            except ConfigurationError:
+                self.is_lost |= not end_event.is_set()
+                return
+            except TideoverError:
+                pass  # The next renewal may succeed.
 
     def _create_value(self) -> bytes:
         return self._scope + secrets.token_hex(8).encode()
+
+
+def get_lease_prefix(job_id: str) -> str:
+    """Return the directory of the slots with the job's leases."""
+    return f"launchers/{job_id}"
 
 
 @contextlib.contextmanager
@@ -110,7 +139,7 @@ def lock_job(store_location: str, job_name: str) -> Iterator[JobLock]:
 
 def create_running_error(store_location: str, job_name: str) -> ConfigurationError:
     """Return the error for a second launcher."""
-    return ConfigurationError(
+    return JobRunningError(
         f"the job {job_name!r} in {store_location} is already running; nothing was changed. "
         "Watch it with `tideover status`, or choose another --job."
     )

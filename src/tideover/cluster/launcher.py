@@ -20,7 +20,7 @@ from tideover.cluster.display import Display
 from tideover.cluster.event_recorder import EventRecorder
 from tideover.cluster.faults.injector import FaultInjector
 from tideover.cluster.fork_client import ForkClient
-from tideover.cluster.job_lock import lock_job
+from tideover.cluster.job_lock import RENEWAL_SECONDS, JobLock, JobRunningError, lock_job
 from tideover.cluster.log_observer import LogObserver
 from tideover.cluster.preparation import find_next_node_index, prepare_job
 from tideover.cluster.settings import ClusterSettings
@@ -37,6 +37,7 @@ from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.event_log import iterate_events
+from tideover.ticks import get_tick_delay
 
 EXIT_GRACE_SECONDS = 3.0
 
@@ -76,7 +77,9 @@ def run_job(
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         with contextlib.closing(Display(output_descriptor, describe_status)) as display:
-            outcome = uvloop.run(_run_cluster(settings, store, first_index, display, observers))
+            outcome = uvloop.run(
+                _run_cluster(settings, store, lock, first_index, display, observers)
+            )
         store.has_long_timeouts = True
         return RunResult(outcome, store, start_time)
 
@@ -84,6 +87,7 @@ def run_job(
 async def _run_cluster(
     settings: ClusterSettings,
     store: Store,
+    lock: JobLock,
     first_index: int,
     display: Display,
     observers: Sequence[Observer],
@@ -120,10 +124,16 @@ async def _run_cluster(
         stack.push_async_callback(cluster.close, EXIT_GRACE_SECONDS)
         _handle_signals(cluster, display)
         cluster.start()
+        stack.callback(asyncio.create_task(_watch_lease(lock, cluster)).cancel)
         try:
             outcome = await cluster.outcome
         except TideoverError as error:
             outcome = Outcome("failed", str(error))
+        if lock.is_lost:
+            raise JobRunningError(
+                f"another process has taken over or deleted the job {node.job_name!r} while this "
+                "launcher was suspended or cut off from the store"
+            )
         if not recorder.has_job_ended:
             # The finish record decides, even if the launcher gave up before it heard of it.
             recorded = await asyncio.to_thread(read_outcome)
@@ -131,6 +141,12 @@ async def _run_cluster(
                 outcome = recorded
             cluster.record(JobEnded(outcome=outcome))
         return outcome
+
+
+async def _watch_lease(lock: JobLock, cluster: Cluster) -> None:
+    while not lock.is_lost:
+        await asyncio.sleep(get_tick_delay(RENEWAL_SECONDS / 2))
+    cluster.kill_all()
 
 
 def _read_outcome(log: CommitLog, start_index: int) -> Outcome | None:

@@ -1,24 +1,23 @@
 """Brings a job's store into the state from which a new cluster can start."""
 
 import contextlib
-import re
-import shutil
+import time
 
-from tideover.cluster.job_lock import JobLock, create_running_error
+from tideover.cluster.deletion import LAUNCHED_NODE_ID, discard_job, get_deletion_silence
+from tideover.cluster.job_lock import JobLock, JobRunningError, create_running_error, lock_job
 from tideover.cluster.settings import ClusterSettings
 from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.node.admin.client import is_job_running
+from tideover.node.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
 from tideover.node.settings import NodeSettings
-from tideover.node.startup.registration import check_prefix, describe_job, register_job
+from tideover.node.startup.registration import describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
 from tideover.node.startup.runs import is_run_id_used
+from tideover.node.startup.upgrade import upgrade_job
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import JobDescription, Outcome, Record
-from tideover.rank.compiled.settings import get_shared_job_directory
 from tideover.store.base import Store
-from tideover.store.commit_log import JOB_KEY, LOG_PREFIX, CommitLog
+from tideover.store.commit_log import CommitLog, JobDeletedError
 from tideover.store.event_log import iterate_events
-from tideover.store.heartbeats import STATUS_KEY
 from tideover.store.location import open_store
 from tideover.store.output_access import share_output
 
@@ -33,13 +32,16 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     store = open_store(
         node.store_location, node.job_name, node.token, create=True, has_long_timeouts=True
     )
-    if is_job_running(store, node.token, node.parameters):
-        raise create_running_error(node.store_location, node.job_name)
+    previous_log = CommitLog(store, accepts_deleted=settings.is_fresh)
+    if (previous := previous_log.read_job()) and not previous.is_deleted:
+        seconds = get_deletion_silence(store, lock) if settings.is_fresh else RESUME_SILENCE_SECONDS
+        if is_job_running(store, node.token, seconds):
+            raise create_running_error(node.store_location, node.job_name)
     proposed = add_origin(proposed, node, store, is_fresh=settings.is_fresh)
     if settings.is_fresh:
-        if lock:
-            lock.take_lease(store)
-        discard_job(store)
+        if previous is None and previous_log.read_job():
+            raise create_running_error(node.store_location, node.job_name)
+        discard_job(store, previous_log, lock)
     job = register_job(store, proposed)
     if lock:
         lock.hold_lease(store)
@@ -55,6 +57,8 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         tail = log.append(stop)
         if tail.outcome is None:
             raise create_running_error(node.store_location, node.job_name)
+    if tail.kind != "finish":
+        upgrade_job(store, node.token)
     return store, tail
 
 
@@ -62,17 +66,37 @@ def discard_idle_job(settings: NodeSettings) -> None:
     """Apply an agent's `--fresh`. A job that other agents run, or are starting, is kept."""
     proposed = describe_job(settings)
     store = open_store(settings.store_location, settings.job_name, settings.token, create=True)
-    log = CommitLog(store)
-    job, tail = log.read_job(), log.read_tail()
-    if job is None or tail is None or is_job_running(store, settings.token, settings.parameters):
-        return
+    log = CommitLog(store, accepts_deleted=True)
+    job = log.read_job()
+    while job:
+        try:
+            if job.is_deleted or _is_discardable(settings, store, job, proposed):
+                with lock_job(settings.store_location, settings.job_name) as lock:
+                    discard_job(store, log, lock)
+            return
+        except ConfigurationError as error:
+            # Of the agents that start together, one deletes the job and the others wait for it.
+            job_id, job = job.job_id, CommitLog(store, accepts_deleted=True).read_job()
+            if job is None or job.job_id != job_id:
+                return
+            if not isinstance(error, JobRunningError | JobDeletedError):
+                raise
+            time.sleep(POLL_SECONDS)
+
+
+def _is_discardable(
+    settings: NodeSettings, store: Store, job: JobDescription, proposed: JobDescription
+) -> bool:
+    tail = CommitLog(store).read_tail()
+    if tail is None or is_job_running(store, settings.token, RESUME_SILENCE_SECONDS):
+        return False
     proposed = add_origin(proposed, settings, store, is_fresh=True)
     _check_not_replacement(settings, store, job, tail)
     if not tail.commits and not tail.outcome:
         with contextlib.suppress(ConfigurationError):
             if register_job(store, proposed).origin == proposed.origin:
-                return
-    discard_job(store)
+                return False
+    return not is_job_running(store, settings.token, get_deletion_silence(store, None))
 
 
 def _check_not_replacement(
@@ -93,28 +117,6 @@ def _check_not_replacement(
     )
 
 
-def discard_job(store: Store) -> None:
-    """Delete a job. An interrupted deletion can be repeated.
-
-    Record 0 outlives every object but the other records, which mean nothing without it.
-    """
-    check_prefix(store)
-    store.check_access()
-    job = CommitLog(store).read_job()
-    # The job_id comes from the store, and must not select another path.
-    if job and job.shared_directory and job.job_id.isalnum():
-        # This machine need not mount the directory.
-        path = get_shared_job_directory(job.shared_directory, job.job_id)
-        shutil.rmtree(path, ignore_errors=True)
-    for directory in store.list_directories(""):
-        if f"{directory}/" != LOG_PREFIX:
-            store.delete_prefix(directory)
-    store.delete_incomplete_writes(store.list_incomplete_writes())
-    store.delete(STATUS_KEY)
-    store.delete(JOB_KEY)
-    store.delete_prefix("")
-
-
 def find_next_node_index(store: Store, tail: Record) -> int:
     """Return a number above that of every `node-N` in the job's history."""
     node_ids = {tail.leader.node_id} if tail.leader else set()
@@ -122,5 +124,5 @@ def find_next_node_index(store: Store, tail: Record) -> int:
         node_ids.update(*commit.holders)
     for entry in iterate_events(store):
         node_ids.add(entry.member_id if isinstance(entry, NodeKilled) else entry.node_id)
-    matches = (re.fullmatch(r"node-([0-9]+)", node_id) for node_id in node_ids)
+    matches = (LAUNCHED_NODE_ID.fullmatch(node_id) for node_id in node_ids)
     return max((int(match[1]) + 1 for match in matches if match), default=0)

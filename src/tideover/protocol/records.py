@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tideover.protocol.identifiers import NO_BALLOT, Ballot, parse_epoch
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 STORE_COMMIT_COUNT = 2
 
 Level = Literal["memory", "store"]
@@ -43,6 +43,8 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     origin: Origin | None = None
     shared_directory: str | None = None  # As of the job's first start; used only for its deletion.
     secret_seed: str = ""  # Unlike job_id, it is in no path or handshake. Version 0.1.0 has none.
+    initial_format_version: int = 1  # Decides the keys of the job's receipts and claims.
+    is_deleted: bool = False  # Set before the first object is deleted.
 
     @property
     def seed(self) -> str:

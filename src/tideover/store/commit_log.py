@@ -1,7 +1,5 @@
 """The commit log: numbered, immutable JSON records, each written with create-if-absent."""
 
-import re
-
 import msgspec
 import xxhash
 
@@ -12,10 +10,13 @@ from tideover.store.verified_reads import encode_with_checksum, repeat_failed_re
 
 JOB_KEY = "job.json"
 LOG_PREFIX = "log/"
-RECORD_KEY_PATTERN = re.compile(rf"{LOG_PREFIX}[0-9a-f]{{32}}/[0-9]{{10}}\.json")
 
 _READ_ERRORS = (ConfigurationError, CorruptDataError)
 _decoder = msgspec.json.Decoder(Record)
+
+
+class JobDeletedError(ConfigurationError):
+    """The job's deletion has started, so any of its objects may be missing."""
 
 
 class _JobVersion(msgspec.Struct):
@@ -31,10 +32,12 @@ class CommitLog:
     """Reads and appends records. Slots are filled in order and never emptied.
 
     Record 0 is `job.json`. The others lie below the job id that it names, so a node that outlives
-    a discarded job cannot append to the next one.
+    a discarded job cannot append to the next one. Without `accepts_deleted`, reading record 0 of a
+    job whose deletion has started raises `JobDeletedError`.
     """
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, *, accepts_deleted: bool = False) -> None:
+        self._accepts_deleted = accepts_deleted
         self._store = store
         self._job_id: str | None = None
         self._known_tail: Record | None = None
@@ -65,6 +68,11 @@ class CommitLog:
         """Return the description in record 0, if the job exists."""
         record = self.read(0)
         return record.job if record else None
+
+    def replace_job(self, job: JobDescription) -> None:
+        """Rewrite record 0, to mark an upgrade of the format or the start of a deletion."""
+        self.read(0)
+        self._store.put(JOB_KEY, encode_with_checksum(Record(index=0, kind="job", job=job)))
 
     def read_tail(self) -> Record | None:
         """Return the last record, found by exponential search from the last one seen."""
@@ -122,14 +130,19 @@ class CommitLog:
         if record.index != index:
             raise CorruptDataError(f"{key} holds the record with index {record.index}")
         if index == 0 and record.job:
+            if record.job.is_deleted and not self._accepts_deleted:
+                raise JobDeletedError(
+                    "the job is being deleted, or its deletion was interrupted; complete that with "
+                    "`tideover clean --delete-job`, or start the job again with --fresh"
+                )
             self._job_id = record.job.job_id
         return record
 
     def _check_job(self, job: _JobVersion) -> None:
-        if job.format_version != FORMAT_VERSION:
+        if not 1 <= job.format_version <= FORMAT_VERSION:
             raise ConfigurationError(
                 f"the job is stored in format version {job.format_version}, but this tideover "
-                f"reads version {FORMAT_VERSION}; use the release that started the job"
+                f"reads versions 1 to {FORMAT_VERSION}; use the release that started the job"
             )
         if self._job_id not in (None, job.job_id):
             raise ConfigurationError("the job was discarded, and another was started in its place")

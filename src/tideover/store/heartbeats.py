@@ -12,6 +12,7 @@ from tideover.store.base import Store
 Hint = TypeVar("Hint")
 
 HEARTBEAT_PREFIX = "heartbeats/"
+IMPORT_LEASE_DIRECTORY = "imports"
 STATUS_KEY = "status.json"
 
 

@@ -28,6 +28,7 @@ from tideover.stored.chunk_import import copy_chunks
 from tideover.stored.leases import Leases
 from tideover.stored.reader import CheckpointReader
 
+MAX_RENEWAL_SECONDS = 2.0  # A renewal also shows `clean` that the job is running.
 STREAM_COUNT = 4
 # The new label can be longer than the one that it replaces in the buffer.
 MAX_LABEL_BYTES = 256
@@ -86,7 +87,7 @@ class CheckpointImport:
         self._leases.delete_all()
 
     def _copy_group(self, group: int) -> None:
-        renewal_seconds = self._lease_seconds / 3 or None
+        renewal_seconds = min(self._lease_seconds / 3, MAX_RENEWAL_SECONDS) or None
         with ThreadPoolExecutor(STREAM_COUNT, "import") as executor:
             futures = [
                 executor.submit(self._copy_piece, group, index)

@@ -5,9 +5,9 @@ import time
 from collections.abc import Callable, Iterable
 
 from tideover.store.base import Store
+from tideover.store.heartbeats import IMPORT_LEASE_DIRECTORY
 
 MAX_POLL_SECONDS = 1.0
-LEASE_DIRECTORY = "imports"
 
 
 class Leases:
@@ -17,7 +17,7 @@ class Leases:
         self, store: Store, name: str, lease_seconds: float, check_interruption: Callable[[], None]
     ) -> None:
         self._store = store
-        self._prefix = f"{LEASE_DIRECTORY}/{name}"
+        self._prefix = f"{IMPORT_LEASE_DIRECTORY}/{name}"
         self._lease_seconds = lease_seconds
         self._check_interruption = check_interruption
 
@@ -53,7 +53,7 @@ class Leases:
 
     def delete_all(self) -> None:
         """Also delete the leases of earlier attempts, which imported other checkpoints."""
-        self._store.delete_prefix(LEASE_DIRECTORY)
+        self._store.delete_prefix(IMPORT_LEASE_DIRECTORY)
 
     def _get_key(self, task: int | str) -> str:
         return f"{self._prefix}/{task}"

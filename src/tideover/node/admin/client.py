@@ -11,7 +11,6 @@ from tideover.errors import ConfigurationError
 from tideover.node.connections.handshake import Credentials
 from tideover.node.connections.network import Network
 from tideover.node.connections.requests import AnyRequest, StatusRequest
-from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import Record
 from tideover.protocol.status import JobStatus
 from tideover.store import heartbeats
@@ -23,9 +22,6 @@ Answer = TypeVar("Answer")
 QUERY_TIMEOUT_SECONDS = 2.0
 # A few times the longest period with which a coordinator writes its status.
 MAX_STATUS_AGE_SECONDS = 30.0
-# For a caller that does not know the job's parameters: any period, with time for a slow store.
-SLOW_HEARTBEAT_SECONDS = 4.5
-HEARTBEAT_WRITE_SECONDS = 0.5
 
 
 class JobClient:
@@ -47,6 +43,11 @@ class JobClient:
             raise ConfigurationError("the job was deleted from the store")
         return tail
 
+    def create_network(self) -> Network:
+        """Return a command's network, which also reaches the nodes of an earlier release."""
+        credentials = Credentials(self.job.job_id, self._token or "", oldest_server_version=1)
+        return Network(credentials, QUERY_TIMEOUT_SECONDS)
+
     def call_node(
         self, node_id: str, address: str, request: AnyRequest, answer_type: type[Answer]
     ) -> Answer | None:
@@ -55,11 +56,10 @@ class JobClient:
             raise ConfigurationError(
                 "an unfinished job answers only with its token: set TIDEOVER_TOKEN or --token-file"
             )
-        credentials = Credentials(self.job.job_id, self._token)
 
         async def call() -> Answer | None:
             decoder = msgspec.msgpack.Decoder(answer_type | None)
-            network = Network(credentials, QUERY_TIMEOUT_SECONDS)
+            network = self.create_network()
             answer: Answer | None = await network.call(node_id, address, request, decoder)
             return answer
 
@@ -79,25 +79,6 @@ class JobClient:
     def query_status(self, tail: Record) -> JobStatus | None:
         """Return the status from the coordinator that `tail` names, if it answers."""
         return self.call_leader(tail, StatusRequest(), JobStatus)
-
-    def is_running(self, heartbeat_seconds: float = SLOW_HEARTBEAT_SECONDS) -> bool:
-        """Return whether any node of the job is alive. May take a heartbeat period."""
-        store, tail = self.store, self.read_tail()
-        if tail.leader is None or tail.outcome is not None:
-            return False
-        try:
-            if self._token is not None:
-                self.call_node(tail.leader.node_id, tail.leader.address, StatusRequest(), JobStatus)
-                return True
-        except ConfigurationError:
-            return True  # It is alive, with another token.
-        except OSError:
-            pass
-        # A coordinator writes heartbeats, as do the nodes that have lost theirs.
-        before = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
-        time.sleep(heartbeat_seconds + HEARTBEAT_WRITE_SECONDS)
-        after = heartbeats.read_heartbeats(store, heartbeats.list_heartbeat_writers(store))
-        return not set(after) <= set(before) or self.read_tail() != tail
 
     def read_status(self) -> JobStatus:
         """Return the coordinator's status, or else the store's."""
@@ -163,10 +144,3 @@ def read_stored_status(store: Store) -> JobStatus:
     """Return the status by the store alone."""
     client = JobClient(store, None)
     return client.read_stored_status(client.read_tail())
-
-
-def is_job_running(store: Store, token: str, parameters: Parameters) -> bool:
-    """Return whether the job exists and any of its nodes is alive."""
-    if CommitLog(store).read_job() is None:
-        return False
-    return JobClient(store, token).is_running(parameters.idle_store_heartbeat_seconds)

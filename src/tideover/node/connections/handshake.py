@@ -13,6 +13,8 @@ import socket
 from tideover.errors import ConfigurationError
 from tideover.node.connections.framing import receive_exactly
 
+# Nodes connect only within one version. The requests of commands are the same in all versions.
+PROTOCOL_VERSION = 2
 _NONCE_BYTES = 16
 _DIGEST_BYTES = 32
 
@@ -20,7 +22,10 @@ _DIGEST_BYTES = 32
 class Credentials:
     """Proves and checks knowledge of one job's token."""
 
-    def __init__(self, job_id: str, token: str) -> None:
+    def __init__(
+        self, job_id: str, token: str, oldest_server_version: int = PROTOCOL_VERSION
+    ) -> None:
+        self._server_versions = range(oldest_server_version, PROTOCOL_VERSION + 1)
         self._job_id = job_id
         self._key = token.encode()
 
@@ -32,7 +37,8 @@ class Credentials:
             ConfigurationError: The agent has another token.
         """
         greeting = await receive_exactly(connection, _DIGEST_BYTES + _NONCE_BYTES)
-        if greeting[:_DIGEST_BYTES] != self._get_tag(node_id):
+        tags = [self._get_tag(node_id, version) for version in self._server_versions]
+        if greeting[:_DIGEST_BYTES] not in tags:
             raise ConnectionRefusedError(f"another process listens at the address of {node_id}")
         nonce = secrets.token_bytes(_NONCE_BYTES)
         proof = self._prove(b"client", greeting + nonce)
@@ -56,8 +62,8 @@ class Credentials:
             raise ConnectionAbortedError("the client has another token")
         await loop.sock_sendall(connection, self._prove(b"server", transcript))
 
-    def _get_tag(self, node_id: str) -> bytes:
-        return hashlib.sha256(f"tideover 1 {self._job_id} {node_id}".encode()).digest()
+    def _get_tag(self, node_id: str, version: int = PROTOCOL_VERSION) -> bytes:
+        return hashlib.sha256(f"tideover {version} {self._job_id} {node_id}".encode()).digest()
 
     def _prove(self, role: bytes, transcript: bytes) -> bytes:
         return hmac.digest(self._key, role + transcript, "sha256")

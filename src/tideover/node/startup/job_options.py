@@ -5,15 +5,14 @@ The store holds the values in force. They can be replaced only while no node run
 """
 
 import shlex
-import time
 from collections.abc import Callable
 
 import msgspec
 
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.node.admin.client import JobClient
+from tideover.node.admin.liveness import get_options_prefix, wait_for_activity
 from tideover.node.settings import NodeSettings
-from tideover.store import heartbeats
 from tideover.store.base import Store
 from tideover.store.slots import get_slot_key, read_last_slot
 
@@ -48,7 +47,7 @@ def check_job_options(
         ConfigurationError: They do.
     """
     client = JobClient(store, settings.token)
-    prefix, values = f"options/{client.job.job_id}", _list_options(settings)
+    prefix, values = get_options_prefix(client.job.job_id), _list_options(settings)
     while True:
         index, data = read_last_slot(store, prefix)
         tail = client.read_tail()
@@ -61,7 +60,9 @@ def check_job_options(
             ]
             if not differences:
                 return
-            if _has_live_node(client, recorded.failure_timeout_seconds, check_interruption):
+            # Nodes that are still starting, or whose coordinator is silent, show only later.
+            timeout_seconds = _ELECTION_TIMEOUTS * recorded.failure_timeout_seconds
+            if wait_for_activity(client, timeout_seconds, check_interruption):
                 raise ConfigurationError(
                     f"the running job has other options:\n{''.join(differences)}Give every agent "
                     "the same values. To change them, run `tideover stop` and resume the job."
@@ -100,26 +101,6 @@ def _format_parameter(field: str, value: object) -> object:
     if value is None:
         return "never" if field == "pack_delay_seconds" else "auto"
     return f"{value:g}s" if field.endswith("_seconds") else value
-
-
-def _has_live_node(
-    client: JobClient, failure_timeout_seconds: float, check_interruption: Callable[[], None]
-) -> bool:
-    """Nodes that are still starting, or whose coordinator is silent, show only after a delay."""
-
-    def read_activity() -> tuple[int, set[object]]:
-        writer_ids = heartbeats.list_heartbeat_writers(client.store)
-        return client.read_tail().index, set(heartbeats.read_heartbeats(client.store, writer_ids))
-
-    first_index, first_heartbeats = read_activity()
-    deadline = time.monotonic() + _ELECTION_TIMEOUTS * failure_timeout_seconds
-    while time.monotonic() < deadline:
-        time.sleep(min(0.25, failure_timeout_seconds))
-        check_interruption()
-        index, current_heartbeats = read_activity()
-        if index != first_index or not current_heartbeats <= first_heartbeats:
-            return True
-    return False
 
 
 def _decode(key: str, data: bytes) -> _Options:

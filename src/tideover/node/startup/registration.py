@@ -1,6 +1,7 @@
 """Creates a job in the store, or checks that a program may resume it."""
 
 import contextlib
+import re
 import secrets
 from pathlib import Path
 
@@ -15,7 +16,14 @@ from tideover.node.startup.rank_environment import NATIVE_LEVEL, list_supported_
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.rank.compiled.settings import IMAGE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
-from tideover.store.commit_log import RECORD_KEY_PATTERN, CommitLog
+from tideover.store.commit_log import CommitLog
+from tideover.store.heartbeats import STATUS_KEY, read_status
+
+# What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
+_LEFTOVER_KEY = re.compile(
+    r"(checkpoints|chunks|claims|digests|events|launchers|log|options|provisioning|rank-logs"
+    r"|receipts|runs)/([^/]+/)?[0-9a-f]{32}(/.+)?|heartbeats/[^/]+-[0-9a-f]+|imports/[0-9-]+/\w+"
+)
 
 
 def describe_job(settings: NodeSettings) -> JobDescription:
@@ -28,6 +36,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
     model = settings.program.model
     return JobDescription(
         format_version=FORMAT_VERSION,
+        initial_format_version=FORMAT_VERSION,
         job_id=secrets.token_hex(16),
         secret_seed=secrets.token_hex(32),
         group_count=settings.parameters.group_count,
@@ -52,7 +61,7 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
     log = CommitLog(store)
     job = log.read_job()
     if job is None:
-        check_prefix(store)
+        list_leftover_keys(store)
         store.check_access()
         job = log.append(Record(index=0, kind="job", job=proposed)).job
     else:
@@ -121,16 +130,25 @@ def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> Non
     )
 
 
-def check_prefix(store: Store) -> None:
-    """Refuse a prefix that holds other files, since discarding the job would delete them."""
-    log = CommitLog(store)
-    if log.read_job():
-        return
-    # An interrupted deletion of an earlier job can leave some of its records.
-    keys = [key for key in store.list_keys("") if not RECORD_KEY_PATTERN.fullmatch(key)]
+def list_leftover_keys(store: Store) -> list[str]:
+    """Return what deleted jobs have left in a prefix that has no job.
+
+    Raises:
+        ConfigurationError: The prefix holds other files, which discarding a job would delete.
+    """
+    log = CommitLog(store, accepts_deleted=True)
+    keys = [] if log.read_job() else store.list_keys("")
+    other_keys = [
+        key
+        for key in keys
+        if not (_LEFTOVER_KEY.fullmatch(key) or (key == STATUS_KEY and read_status(store)))
+    ]
     # Record 0 is a job's first object, so a concurrent start is visible on the second read.
-    if keys and not log.read_job():
+    if not keys or log.read_job():
+        return []
+    if other_keys:
         raise ConfigurationError(
             f"the job's directory in the store is not a tideover job, but holds other files such "
-            f"as {keys[0]!r}; nothing was changed. Choose another --store or --job."
+            f"as {other_keys[0]!r}; nothing was changed. Choose another --store or --job."
         )
+    return keys

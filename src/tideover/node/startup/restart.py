@@ -34,7 +34,7 @@ def add_origin(
         return proposed
     if name == settings.job_name:
         raise _create_same_job_error(name)
-    existing = CommitLog(store).read_job()
+    existing = CommitLog(store, accepts_deleted=is_fresh).read_job()
     origin = existing.origin if existing else None
     if origin and (origin.job_name, origin.step) == (name, step) and not is_fresh:
         return replace(proposed, origin=origin)

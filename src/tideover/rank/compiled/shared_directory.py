@@ -1,15 +1,32 @@
 """Rank 0's side of `--shared-directory`."""
 
 import contextlib
+import fcntl
 import secrets
 import shutil
 from pathlib import Path
+from typing import BinaryIO
 
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputDirectory
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.compiled.settings import get_shared_job_directory
 from tideover.rank.messages import RankSpecification
+
+_LOCK_NAME = "lock"
+
+
+def delete_unused_directory(root: str, job_id: str) -> None:
+    """Delete the job's copies below `root`, unless a rank runs in one from a copy of the store."""
+    parent = get_shared_job_directory(root, job_id)
+    try:
+        with open(parent / _LOCK_NAME, "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return
+    except OSError:
+        pass  # This machine need not mount the directory, and its file system need not have locks.
+    shutil.rmtree(parent, ignore_errors=True)
 
 
 class SharedDirectory:
@@ -26,6 +43,7 @@ class SharedDirectory:
         self.parent = get_shared_job_directory(root, specification.job_id)
         self._local_path = Path(specification.output_directory)
         self._link = link
+        self._lock_file: BinaryIO | None = None
 
     @property
     def exists(self) -> bool:
@@ -36,6 +54,10 @@ class SharedDirectory:
         """Make a new copy the output directory."""
         previous, path = self._link.output, self.parent / secrets.token_hex(8)
         self._link.output = OutputDirectory(path)
+        if self._lock_file is None:
+            self._lock_file = (self.parent / _LOCK_NAME).open("a+b")
+            with contextlib.suppress(OSError):
+                fcntl.flock(self._lock_file, fcntl.LOCK_SH)
         # The restore verifies the copy, and fetches what it lacks.
         with contextlib.suppress(OSError):
             shutil.copytree(previous.path, path, symlinks=True, dirs_exist_ok=True)
@@ -45,7 +67,8 @@ class SharedDirectory:
 
     def list_stale_copies(self) -> list[Path]:
         """Delete them only once all ranks have joined this one, later than this call."""
-        return [item for item in self.parent.iterdir() if item != self._link.output.path]
+        kept_paths = (self._link.output.path, self.parent / _LOCK_NAME)
+        return [item for item in self.parent.iterdir() if item not in kept_paths]
 
     def locate_copy(self, name: str) -> Path:
         """Return the path of rank 0's directory, on any rank."""
@@ -61,5 +84,8 @@ class SharedDirectory:
         """Move the files to the node, where the agent publishes them."""
         self._local_path.unlink()
         shutil.move(self._link.output.path, self._local_path)
+        if self._lock_file:
+            self._lock_file.close()
         with contextlib.suppress(OSError):
+            (self.parent / _LOCK_NAME).unlink()
             self.parent.rmdir()
