@@ -140,7 +140,7 @@ def time_growing_file(directory, step_count, append_bytes):
     arguments = ["--steps", step_count, "--append-bytes", append_bytes, "--step-seconds", 0.05]
     name = f"job with {step_count} appends of {append_bytes} bytes"
     compare_output(directory, name, arguments, ["--checkpoint-interval", "0.1s"])
-    receipts = [json.loads(path.read_text()) for path in directory.glob("store/job/receipts/0/*")]
+    receipts = [json.loads(path.read_text()) for path in directory.glob("store/job/receipts/*/0/*")]
     print(f"  published versions of one file: {sum(item['is_complete'] for item in receipts)}")
 
 

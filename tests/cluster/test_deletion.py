@@ -58,7 +58,9 @@ def test_running_job_is_not_deleted(sandbox, is_paused, command_name):
         sandbox.start_agent(*options)
     status = require_step(sandbox, 20, "store_step")
     status_path = sandbox.store / "job" / "status.json"
-    has_nodes = wait_until(lambda: status_path.exists() and status_path.read_text().count("address") == 3)
+    has_nodes = wait_until(
+        lambda: status_path.exists() and status_path.read_text().count("address") == 3
+    )
     require_precondition(has_nodes, "the stored status has all nodes")
     record_path = sandbox.store / "job" / "job.json"
     expected_record = record_path.read_bytes()

@@ -68,7 +68,7 @@ class MemoryStore(Store):
         self._record("put", key)
         self._write(key, b"".join(parts))
 
-    def put_guarded(self, key, parts, guard):
+    def put_guarded(self, key, parts, guard, *, output_id="", byte_count=0):
         self._record("put", key)
         data = b"".join(parts)
         if not guard():
@@ -79,7 +79,7 @@ class MemoryStore(Store):
         self._write(key, data)
         return True
 
-    def fence_guarded_writes(self):
+    def fence_guarded_writes(self, output_id=""):
         self.suspended_writes.clear()
 
     def list_keys(self, prefix):

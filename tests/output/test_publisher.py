@@ -12,19 +12,23 @@ from tests.output.support import (
     get_file_contents,
     read_tree,
 )
-from tideover.errors import ProgramError, StoreError
+from tideover.errors import CorruptDataError, ProgramError, StoreError
 from tideover.output.claims import MIN_LISTED_CLAIM_COUNT
+from tideover.output.copies import MAX_UNMATCHED_COUNT
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import Transfers
-from tideover.output.publisher import MAX_UNMATCHED_COUNT, Publisher
+from tideover.output.publisher import Publisher, SupersededError
+from tideover.output.receipts import SUMMARY_INTERVAL_RECORD_COUNT
 from tideover.store.directory import DirectoryStore
 
 
-def publish(store, section, rank=0, is_final=False):
-    """Publish with a new publisher, as a new process does."""
+def publish(store, section, rank=0, is_final=False, ranks=(0,)):
+    """Publish with a new publisher, as a new process does. Each of `ranks` is a group."""
     if is_final:
-        store.fence_guarded_writes()
-    Publisher(store).publish(rank, section, lambda: not is_final, is_final)
+        key = ("final", ranks.index(rank))
+        Publisher(store).publish_final({rank: section}, key, len(ranks), lambda: True)
+    else:
+        Publisher(store).publish(rank, section, lambda: True)
 
 
 def write_files(directory, files):
@@ -37,11 +41,11 @@ def write_files(directory, files):
     return capture_section(directory)
 
 
-def test_empty_manifest_costs_one_request_in_total(directory, store):
+def test_empty_manifest_costs_one_request_per_rank_and_four_per_job(directory, store):
     publish(store, capture_section(directory))
     assert store.requests == []
     publish(store, capture_section(directory), is_final=True)
-    assert len(store.requests) == 1
+    assert [method for method, _ in store.requests] == ["get", "put", "list", "get", "list"]
 
 
 def test_file_with_one_version_is_written_once_and_never_read(directory, store):
@@ -66,7 +70,11 @@ def test_large_file_is_published_again_after_enough_change_or_time(directory, st
     def append_and_publish(byte_count, is_final=False):
         with path.open("ab") as file:
             file.write(random.Random(byte_count).randbytes(byte_count))
-        publisher.publish(0, commit_section(directory, store), lambda: True, is_final)
+        section = commit_section(directory, store)
+        if is_final:
+            publisher.publish_final({0: section}, ("final", 0), 1, lambda: True)
+        else:
+            publisher.publish(0, section, lambda: True)
         return store.read_output() == {"log": path.read_bytes()}
 
     assert append_and_publish(3 << 20)
@@ -89,7 +97,7 @@ def test_file_beyond_the_limit_of_a_guarded_write_waits_for_the_final_publicatio
 
 
 def test_false_guard_writes_no_file(directory, store):
-    Publisher(store).publish(0, write_files(directory, {"a": b"1"}), lambda: False, False)
+    Publisher(store).publish(0, write_files(directory, {"a": b"1"}), lambda: False)
     assert store.read_output() == {}
 
 
@@ -120,7 +128,7 @@ def test_publication_continues_after_failure_at_every_request(directory, is_fina
     first = write_files(directory, {"changed": b"1", "removed": b"2"})
     expected = {"changed": b"3", "data/a": b"4", "data/b": b"5"}
     second = write_files(directory, expected)
-    for request_count in range(28):
+    for request_count in range(36):
         store = MemoryStore()
         publish(store, first)
         store.remaining_request_count = request_count
@@ -145,17 +153,24 @@ def test_file_and_directory_of_one_name_are_an_error(directory, store, first, se
     publish(store, write_files(directory, {first: b"1"}), rank=3)
     for is_final in (False, True):
         with pytest.raises(ProgramError, match=message):
-            publish(store, write_files(directory, {second: b"2"}), rank=5, is_final=is_final)
+            publish(
+                store, write_files(directory, {second: b"2"}), rank=5, is_final=is_final, ranks=(5,)
+            )
     assert store.read_output() == {first: b"1"}
 
 
 def test_different_contents_of_two_ranks_are_an_error_within_a_few_publications(directory, store):
-    publish(store, write_files(directory, {"d/a": b"1"}), rank=3)
-    publisher, section = Publisher(store), write_files(directory, {"d/a": b"2"})
-    for _ in range(MAX_UNMATCHED_COUNT - 1):
-        publisher.publish(5, section, lambda: True, False)
+    sections = {3: write_files(directory, {"d/a": b"1"}), 5: write_files(directory, {"d/a": b"2"})}
+    publishers = {rank: Publisher(store) for rank in sections}
+
+    def publish_checkpoint(index):
+        for rank, section in sections.items():
+            publishers[rank].publish(rank, section, lambda: True, str(index))
+
+    for index in range(MAX_UNMATCHED_COUNT):
+        publish_checkpoint(index)
     with pytest.raises(ProgramError, match="'d/a' is written by rank 3 and rank 5"):
-        publisher.publish(5, section, lambda: True, False)
+        publish_checkpoint(MAX_UNMATCHED_COUNT)
     assert store.read_output() == {"d/a": b"1"}
 
 
@@ -174,18 +189,16 @@ def test_final_contents_of_two_ranks_must_be_equal(
     error = pytest.raises(ProgramError, match="'a' is written by rank 3 and rank 5")
     with nullcontext() if last_contents == b"2" else error:
         for rank in order:
-            publish(store, sections[rank], rank=rank, is_final=True)
+            publish(store, sections[rank], rank=rank, is_final=True, ranks=order)
         assert store.read_output() == {"a": b"2"}
 
 
 def test_equal_files_are_accepted_if_a_rank_skips_a_publication(directory, store):
     publisher = Publisher(store)
-    publisher.publish(3, write_files(directory, {"a": b"first"}), lambda: True, False)
+    publisher.publish(3, write_files(directory, {"a": b"first"}), lambda: True)
     for index in range(2 * MAX_UNMATCHED_COUNT):
         for rank in (5, 3):
-            publisher.publish(
-                rank, write_files(directory, {"a": b"%d" % index}), lambda: True, False
-            )
+            publisher.publish(rank, write_files(directory, {"a": b"%d" % index}), lambda: True)
         assert store.read_output() == {"a": b"%d" % index}
 
 
@@ -198,14 +211,14 @@ def test_equal_lines_that_two_ranks_append_are_an_error(directory, store):
 
 
 @pytest.mark.parametrize("first_order", [(), (0, 1), (1, 0)])
-@pytest.mark.parametrize("final_order", [(0, 1), (1, 0)])
-def test_empty_file_yields_to_the_rank_that_fills_it(directory, store, first_order, final_order):
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_empty_file_yields_to_the_rank_that_fills_it(directory, store, first_order, order):
     empty = write_files(directory, {"log": b""})
     for rank in first_order:
         publish(store, empty, rank=rank)
     sections = [write_files(directory, {"log": b"line"}), empty]
-    for rank in final_order:
-        publish(store, sections[rank], rank=rank, is_final=True)
+    for rank in order:
+        publish(store, sections[rank], rank=rank, is_final=True, ranks=order)
     assert store.read_output() == {"log": b"line"}
 
 
@@ -217,7 +230,7 @@ def test_rank_that_acquired_a_path_writes_or_deletes_it(directory, store, order)
     directory.transfers = Transfers(ceded_paths=("changed", "removed"))
     sections.append(write_files(directory, {}))
     for rank in order:
-        publish(store, sections[rank], rank=rank, is_final=True)
+        publish(store, sections[rank], rank=rank, is_final=True, ranks=order)
     assert store.read_output() == {"changed": b"3"}
 
 
@@ -232,7 +245,7 @@ def test_clash_with_a_directory_is_found_among_many_files(directory, store):
 def test_consume_receives_moved_bytes(directory, store):
     byte_counts = []
     section = write_files(directory, {"a": bytes(1000)})
-    Publisher(store, byte_counts.append).publish(0, section, lambda: True, False)
+    Publisher(store, byte_counts.append).publish(0, section, lambda: True)
     assert sum(byte_counts) == 2000  # The chunk and the published file.
 
 
@@ -246,8 +259,65 @@ def test_directory_store_ends_with_exactly_the_final_files(tmp_path, directory):
     section = write_files(directory, expected)
     publish(store, section)
     for _ in range(2):
-        publish(store, section, is_final=True)
-        publish(store, other, rank=1, is_final=True)
+        publish(store, section, is_final=True, ranks=(0, 1))
+        publish(store, other, rank=1, is_final=True, ranks=(0, 1))
         tree = read_tree(tmp_path / "store/output")
         assert get_file_contents(tree) == {**expected, "shared/1": b""}
         assert {path for path, (_, data) in tree.items() if data is None} == {"a", "shared"}
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+@pytest.mark.parametrize("contents", [b"", b"1"])
+def test_removed_placeholder_does_not_delete_later_file_of_other_rank(
+    directory, store, order, contents
+):
+    publish(store, write_files(directory, {"a": b""}))
+    sections = [write_files(directory, {})]
+    directory.transfers = Transfers(created_paths=("a",))
+    sections.append(write_files(directory, {"a": contents}))
+    for rank in order:
+        publish(store, sections[rank], rank=rank, is_final=True, ranks=order)
+    assert not store.count_requests("delete", "")
+    assert store.read_output() == {"a": contents}
+
+
+def test_last_group_finds_a_missing_file_of_another_group(directory, store):
+    publish(store, write_files(directory, {"a": b"1"}), is_final=True, ranks=(0, 1))
+    del store.objects["output/a"]
+    with pytest.raises(CorruptDataError, match="output/a was published, but is missing"):
+        publish(store, write_files(directory, {}), rank=1, is_final=True, ranks=(0, 1))
+
+
+def test_superseded_final_publication_changes_no_file(directory, store):
+    publish(store, write_files(directory, {"a": b"1", "b": b"1"}))
+    section, results = write_files(directory, {"a": b"2"}), iter([True])
+    with pytest.raises(SupersededError):
+        Publisher(store).publish_final({0: section}, ("final", 0), 1, lambda: next(results, False))
+    assert store.read_output() == {"a": b"1", "b": b"1"}
+
+
+def test_equal_files_are_accepted_if_their_owner_lags_by_many_checkpoints(directory, store):
+    publisher = Publisher(store)
+    sections = [write_files(directory, {"a": b"%d" % index}) for index in range(20)]
+    for rank, index in [(3, 0), *((5, index) for index in range(1, 19)), (3, 18), (5, 19)]:
+        publisher.publish(rank, sections[index], lambda: True, str(index))
+    assert store.read_output() == {"a": b"18"}
+
+
+@pytest.mark.parametrize("is_summary_corrupt", [False, True])
+def test_finish_after_takeover_does_not_wait_for_reads_of_all_earlier_receipts(
+    directory, store, is_summary_corrupt
+):
+    publisher = Publisher(store)
+    for index in range(50):
+        files = {"a": b"%02d" % index} | ({} if index != 5 else {"removed": b"1"})
+        publisher.publish(0, write_files(directory, files), lambda: True)
+    if is_summary_corrupt:
+        store.objects["receipts/0.summary"] = store.objects["receipts/0.summary"].replace(
+            b"rem", b"ram"
+        )
+    store.requests.clear()
+    publish(store, write_files(directory, {"a": b"00"}), is_final=True)
+    assert store.read_output() == {"a": b"00"}
+    read_count = store.count_requests("get", "receipts/").total()
+    assert is_summary_corrupt or read_count <= SUMMARY_INTERVAL_RECORD_COUNT + 3

@@ -112,7 +112,7 @@ class OutputMachine(RuleBasedStateMachine):
         self.store.remaining_request_count = request_count
         self.store.suspends_guarded_writes = is_suspended
         try:
-            self.publishers[node].publish(0, self.get_checkpoint(index)[0], lambda: True, False)
+            self.publishers[node].publish(0, self.get_checkpoint(index)[0], lambda: True)
         except StoreError:
             self.publishers[node] = Publisher(self.store)
         self.store.remaining_request_count = None
@@ -125,13 +125,12 @@ class OutputMachine(RuleBasedStateMachine):
     @rule(index=INDICES, node=st.integers(0, 1), request_count=st.integers(0, 15))
     def publish_final_output(self, index, node, request_count):
         section, expected = self.get_checkpoint(index)
-        self.store.fence_guarded_writes()
         self.store.remaining_request_count = request_count
         with suppress(StoreError):
-            Publisher(self.store).publish(0, section, lambda: False, True)
+            Publisher(self.store).publish_final({0: section}, ("final", 0), 1, lambda: True)
         self.store.remaining_request_count = None
-        self.publishers[node].publish(0, section, lambda: False, True)
-        self.publishers[1 - node].publish(0, self.get_checkpoint(1)[0], lambda: False, False)
+        self.publishers[node].publish_final({0: section}, ("final", 0), 1, lambda: True)
+        self.publishers[1 - node].publish(0, self.get_checkpoint(1)[0], lambda: False)
         assert self.store.read_output() == get_file_contents(expected)
 
     def teardown(self):

@@ -2,21 +2,23 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
 
-from tideover.errors import CorruptDataError
+from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.node.cache.bundles import Bundle
 from tideover.node.connections.requests import ChunkRequest, ManifestRequest
 from tideover.node.context import NodeContext
 from tideover.node.tasks import run_in_thread
 from tideover.output.chunks import run_in_threads, stage_chunks, write_staged_chunk
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection
-from tideover.output.publisher import Publisher
+from tideover.output.publisher import Publisher, SupersededError
+from tideover.output.receipts import get_key_scope
 from tideover.protocol import events
-from tideover.protocol.identifiers import Ballot
+from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition, Route
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.store.commit_log import CommitLog
@@ -50,8 +52,16 @@ class Publications:
         self._flush_bucket = flush_bucket
         self._final_bucket: TokenBucket | None = None
         self._mark_stored = mark_stored
-        self._publisher = Publisher(
-            context.store, self._pace, allows_copies=context.settings.program.model is None
+
+    @functools.cached_property
+    def _publisher(self) -> Publisher:
+        """Blocks at the first access."""
+        context, job = self._context, self._log.read_job()
+        if job is None or job.job_id != context.job_id:
+            raise ConfigurationError("the job was deleted from the store")
+        allows_copies = context.settings.program.model is None
+        return Publisher(
+            context.store, self._pace, allows_copies=allows_copies, scope=get_key_scope(job)
         )
 
     async def publish(self, bundle: Bundle, is_final: bool, ballot: Ballot) -> None:
@@ -65,15 +75,31 @@ class Publications:
             tail = self._log.read_tail()
             return tail is not None and tail.output is None and tail.ballot <= ballot
 
+        def is_output_current() -> bool:
+            """Only a later record supersedes the output commit. An old tail does not."""
+            tail = self._log.read_tail()
+            if tail is None or tail.kind == "finish":
+                return False
+            newest_id = tail.output.checkpoint_id if tail.output else bundle.key[0]
+            return parse_epoch(newest_id) <= parse_epoch(bundle.key[0])
+
         def publish_pieces() -> list[Manifest]:
+            sections = {
+                first_rank + index: read_section(context, bundle, index)
+                for index in range(len(bundle.buffers))
+            }
             if is_final:
-                context.store.fence_guarded_writes()
-            sections = [
-                read_section(context, bundle, index) for index in range(len(bundle.buffers))
-            ]
-            for rank, section in enumerate(sections, start=first_rank):
-                self._publisher.publish(rank, section, is_current, is_final, bundle.key[0])
-            return [section.manifest for section in sections]
+                group_count = context.settings.parameters.group_count
+                try:
+                    self._publisher.publish_final(
+                        sections, bundle.key, group_count, is_output_current
+                    )
+                except SupersededError:
+                    return []  # Its chunks may not be in the store.
+            else:
+                for rank, section in sections.items():
+                    self._publisher.publish(rank, section, is_current, bundle.key[0])
+            return [section.manifest for section in sections.values()]
 
         if is_final and self._final_bucket is None:
             self._final_bucket = TokenBucket(None)

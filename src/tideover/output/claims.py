@@ -42,7 +42,9 @@ def get_parent_paths(paths: Iterable[str]) -> set[str]:
     return parents
 
 
-def claim_files(store: Store, rank: int, versions: Mapping[str, str]) -> dict[str, Claim]:
+def claim_files(
+    store: Store, scope: str, rank: int, versions: Mapping[str, str]
+) -> dict[str, Claim]:
     """Reserve the paths as files of `rank`, and return the claims that other ranks made first.
 
     An empty file, such as a log that only another rank writes to, yields to any contents.
@@ -55,9 +57,9 @@ def claim_files(store: Store, rank: int, versions: Mapping[str, str]) -> dict[st
     def claim_file(name: str) -> None:
         path = paths_by_name[name]
         data = f"{rank} {versions[path]}".encode()
-        claim = _parse_claim(batch.create(f"claims/files/{name}", data))
+        claim = _parse_claim(batch.create(f"claims/{scope}files/{name}", data))
         if claim.version == EMPTY_VERSION != versions[path]:
-            claim = _parse_claim(batch.create(f"claims/contents/{name}", data))
+            claim = _parse_claim(batch.create(f"claims/{scope}contents/{name}", data))
         if claim.rank != rank:
             foreign_claims[path] = claim
 
@@ -65,19 +67,14 @@ def claim_files(store: Store, rank: int, versions: Mapping[str, str]) -> dict[st
         run_in_threads(claim_file, paths_by_name)
     names = set(paths_by_name)
     if len(names) >= MIN_LISTED_CLAIM_COUNT:
-        names.intersection_update(store.list_directories("claims/directories"))
+        names.intersection_update(store.list_directories(f"claims/{scope}directories"))
 
     def check_directory_claims(name: str) -> None:
-        for key in store.list_keys(f"claims/directories/{name}"):
+        for key in store.list_keys(f"claims/{scope}directories/{name}"):
             _check_same_rank(paths_by_name[name], rank, int(key.rpartition("/")[2]))
 
     run_in_threads(check_directory_claims, names)
     return foreign_claims
-
-
-def has_claimed_contents(store: Store, path: str) -> bool:
-    """Return whether a rank has filled a file that was first claimed as an empty one."""
-    return store.get(f"claims/contents/{compute_digest(path.encode())}") is not None
 
 
 def create_conflict_error(path: str, *ranks: int) -> ProgramError:
@@ -88,11 +85,11 @@ def create_conflict_error(path: str, *ranks: int) -> ProgramError:
     )
 
 
-def claim_directory(store: Store, rank: int, path: str) -> None:
+def claim_directory(store: Store, scope: str, rank: int, path: str) -> None:
     """Record that `rank` has files below `path`. Any number of ranks may share a directory."""
     name = compute_digest(path.encode())
-    store.put(f"claims/directories/{name}/{rank}", b"")
-    if (owner := store.get(f"claims/files/{name}")) is not None:
+    store.put(f"claims/{scope}directories/{name}/{rank}", b"")
+    if (owner := store.get(f"claims/{scope}files/{name}")) is not None:
         _check_same_rank(path, _parse_claim(owner).rank, rank)
 
 

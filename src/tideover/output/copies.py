@@ -1,25 +1,19 @@
-"""Verifies, in the final publication, that all ranks that wrote a file wrote the same bytes.
+"""Finds out, while the job runs, whether a rank's file equals the one that another rank publishes.
 
-Only the rank with the claim publishes the file. Each side records its part before it reads the
-other's, so at least one of them compares.
+Publishers lag by any number of checkpoints, so only contents of the same checkpoint can differ. The
+rank asks for the owner's through the owner's receipt log.
 """
 
 from collections.abc import Iterable
 
-import msgspec
 import xxhash
 
-from tideover.output.claims import create_conflict_error
-from tideover.store.base import Bytes, Store
+from tideover.output.claims import Claim, create_conflict_error
+from tideover.output.receipts import ReceiptLog
+from tideover.store.base import Bytes
 
-
-class Copy(msgspec.Struct, frozen=True):
-    """What `rank` has under `key`. `digest` is None if it has removed the file."""
-
-    rank: int
-    path: str
-    key: str
-    digest: str | None
+# Ranks may write the same contents in different steps, but not differ in this many checkpoints.
+MAX_UNMATCHED_COUNT = 4
 
 
 def compute_contents_digest(parts: Iterable[Bytes]) -> str:
@@ -30,29 +24,30 @@ def compute_contents_digest(parts: Iterable[Bytes]) -> str:
     return hasher.hexdigest()
 
 
-class CopyCheck:
-    """One comparison of the final output of the checkpoint `checkpoint_id`."""
+class CopyComparison:
+    """The contents that `rank` and the rank of `claim` have had at `path`."""
 
-    def __init__(self, store: Store, checkpoint_id: str) -> None:
-        self._store = store
-        self._prefix = f"claims/copies/{checkpoint_id}"
+    def __init__(self, path: str, rank: int, claim: Claim) -> None:
+        self._path = path
+        self._rank = rank
+        self._claim = claim
+        self._versions: set[str] = set()
+        # By checkpoint id.
+        self._digests: dict[str, str] = {}
+        self._owner_digests: dict[str, str] = {}
 
-    def add_copy(self, owner: int, copy: Copy) -> None:
-        """Raise `ProgramError` if `owner` has published something else."""
-        name = xxhash.xxh3_128_hexdigest(f"{copy.path} {copy.digest}".encode())
-        self._store.create(f"{self._prefix}/{owner}/{name}", msgspec.json.encode(copy))
-        if self._store.get(f"{self._prefix}/published/{owner}") is not None:
-            self._compare(owner, copy)
+    def has_common_version(self, version: str, owner_log: ReceiptLog) -> bool:
+        """Add a version of the rank. Return whether the owner has announced one of them."""
+        self._versions.add(version)
+        owner_versions = {self._claim.version, *owner_log.announced_versions.get(self._path, ())}
+        return not self._versions.isdisjoint(owner_versions)
 
-    def finish_owner(self, owner: int) -> None:
-        """Call after the files of `owner` are published. Raise `ProgramError` if a copy differs."""
-        self._store.put(f"{self._prefix}/published/{owner}", b"")
-        for key in self._store.list_keys(f"{self._prefix}/{owner}"):
-            self._compare(owner, msgspec.json.decode(self._store.get(key) or b"", type=Copy))
-
-    def _compare(self, owner: int, copy: Copy) -> None:
-        digest = None
-        if self._store.get_size(copy.key) is not None:
-            digest = compute_contents_digest(self._store.get_stream(copy.key))
-        if digest != copy.digest:
-            raise create_conflict_error(copy.path, owner, copy.rank)
+    def has_common_digest(self, checkpoint_id: str, digest: str, owner_log: ReceiptLog) -> bool:
+        """Like `has_common_version`, for the owner's answers. A conflict is a `ProgramError`."""
+        self._digests[checkpoint_id] = digest
+        self._owner_digests |= owner_log.answers.get(self._path, {})
+        if not set(self._digests.values()).isdisjoint(self._owner_digests.values()):
+            return True
+        if len(self._digests.keys() & self._owner_digests.keys()) >= MAX_UNMATCHED_COUNT:
+            raise create_conflict_error(self._path, self._rank, self._claim.rank)
+        return False

@@ -90,10 +90,15 @@ class SymbolicLinkEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Transfers(msgspec.Struct, frozen=True, array_like=True):
-    """The paths that changed their rank after `job.run`. The last rank writes or deletes each."""
+    """The paths that changed their rank after `job.run`. The last rank writes or deletes each.
+
+    Attributes:
+        created_paths: The files that the rank wrote after `job.run`, and no other rank had.
+    """
 
     acquired_paths: tuple[str, ...] = ()
     ceded_paths: tuple[str, ...] = ()
+    created_paths: tuple[str, ...] = ()
 
 
 class SetupPaths(msgspec.Struct, frozen=True, array_like=True):

@@ -64,16 +64,25 @@ class Store(ABC):
         """
 
     @abstractmethod
-    def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
+    def put_guarded(
+        self,
+        key: str,
+        parts: Iterable[Bytes],
+        guard: Callable[[], bool],
+        *,
+        output_id: str = "",
+        byte_count: int = 0,
+    ) -> bool:
         """Like `put_stream`, for a writer that may be stale. Return whether it surely wrote.
 
         Nothing is written if `guard` returns False. A writer that is suspended after `guard`
         returned True cannot replace what another writes to `key` after `fence_guarded_writes`.
+        A final publication passes the `output_id` of its output commit, and has no size limit.
         """
 
     @abstractmethod
-    def fence_guarded_writes(self) -> None:
-        """Invalidate every `put_guarded` whose guard has already been evaluated."""
+    def fence_guarded_writes(self, output_id: str = "") -> None:
+        """Invalidate every `put_guarded` whose guard has passed, except those of `output_id`."""
 
     @abstractmethod
     def list_keys(self, prefix: str) -> list[str]:

@@ -33,6 +33,7 @@ from tideover.store.staging import (
     StagedFile,
     StagingDirectory,
     create_directory,
+    create_guarded_name,
     sync_path,
     translate_os_errors,
 )
@@ -124,8 +125,16 @@ class DirectoryStore(Store):
             staged_file.close()
             _BatchStore(self).rename_staged_file(staged_file.path, key)
 
-    def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
-        return self._put(key, parts, guard)
+    def put_guarded(
+        self,
+        key: str,
+        parts: Iterable[Bytes],
+        guard: Callable[[], bool],
+        *,
+        output_id: str = "",
+        byte_count: int = 0,
+    ) -> bool:
+        return self._put(key, parts, guard, create_guarded_name(output_id))
 
     @contextmanager
     def batch_writes(self) -> Iterator[Store]:
@@ -144,9 +153,9 @@ class DirectoryStore(Store):
                 if error.errno not in _READ_ONLY_ERRNOS:
                     raise
 
-    def fence_guarded_writes(self) -> None:
+    def fence_guarded_writes(self, output_id: str = "") -> None:
         with translate_os_errors("fence the writes in", self.root):
-            self.staging_directory.remove_guarded_files()
+            self.staging_directory.remove_guarded_files(output_id)
         self.check_root()
 
     def list_keys(self, prefix: str) -> list[str]:
@@ -222,10 +231,10 @@ class DirectoryStore(Store):
         self.check_root()
         return [], []
 
-    def create_staged_file(self, *, is_guarded: bool = False) -> StagedFile:
+    def create_staged_file(self, *, name: str = "") -> StagedFile:
         """Return an empty file for `link_staged_file` or `rename_staged_file`."""
         self.check_root()
-        return self.staging_directory.create_file(is_guarded=is_guarded)
+        return self.staging_directory.create_file(name)
 
     def link_staged_file(self, staged_path: Path, key: str) -> bool:
         """Install a synced file if `key` is absent. Either way, `key` is durable afterwards.
@@ -278,10 +287,16 @@ class DirectoryStore(Store):
             return umask
         return None
 
-    def _put(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool] | None) -> bool:
+    def _put(
+        self,
+        key: str,
+        parts: Iterable[Bytes],
+        guard: Callable[[], bool] | None,
+        staged_name: str = "",
+    ) -> bool:
         validate_key(key)
         # The staged file exists before the guard runs, so any later fence finds it.
-        with self.create_staged_file(is_guarded=guard is not None) as staged_file:
+        with self.create_staged_file(name=staged_name) as staged_file:
             for part in parts:
                 staged_file.write(part)
             staged_file.sync_and_close()

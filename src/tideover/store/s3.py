@@ -25,7 +25,7 @@ from tideover.store.s3_settings import (
     SMALL_OBJECT_SIZE,
     S3Settings,
 )
-from tideover.store.staging import GUARDED_PREFIX, view_bytes
+from tideover.store.staging import is_fenced, view_bytes
 
 _DOWNLOAD_CHUNK_SIZE = 1 << 20
 _CONFLICT_DELAYS_SECONDS = [0, 0.02, 0.05, 0.1, 0.2, 0.4, 0.8]
@@ -109,9 +109,9 @@ class S3Store(Store):
                 return existing_data
         raise StoreError(f"cannot create {key!r} in {self.name}: concurrent writes conflict")
 
-    def fence_guarded_writes(self) -> None:
+    def fence_guarded_writes(self, output_id: str = "") -> None:
         names = self.list_incomplete_writes()
-        self.delete_incomplete_writes(name for name in names if name.startswith(GUARDED_PREFIX))
+        self.delete_incomplete_writes(name for name in names if is_fenced(name, output_id))
 
     def list_incomplete_writes(self) -> list[str]:
         directory = f"{self._prefix}{STAGING_DIRECTORY_NAME}/"

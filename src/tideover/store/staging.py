@@ -10,6 +10,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
+import xxhash
+
 from tideover.errors import StoreError
 from tideover.store.base import Bytes, RejectedRequestError
 from tideover.store.keys import STAGING_DIRECTORY_NAME
@@ -30,6 +32,21 @@ def translate_os_errors(action: str, path: Path) -> Iterator[None]:
     except OSError as error:
         error_type = RejectedRequestError if error.errno in _REJECTION_ERRNOS else StoreError
         raise error_type(f"cannot {action} {path}: {error.strerror or error}") from error
+
+
+def create_guarded_name(output_id: str) -> str:
+    """Return a unique name for the staged data of `Store.put_guarded`."""
+    return _get_guarded_prefix(output_id) + os.urandom(10).hex()
+
+
+def is_fenced(name: str, output_id: str) -> bool:
+    """Return whether `Store.fence_guarded_writes(output_id)` removes the staged data `name`."""
+    is_exempt = output_id and name.startswith(_get_guarded_prefix(output_id))
+    return name.startswith(GUARDED_PREFIX) and not is_exempt
+
+
+def _get_guarded_prefix(output_id: str) -> str:
+    return GUARDED_PREFIX + xxhash.xxh3_64_hexdigest(output_id.encode())[:12]
 
 
 def view_bytes(data: Bytes) -> memoryview:
@@ -117,9 +134,9 @@ class StagingDirectory:
         self.path = root / STAGING_DIRECTORY_NAME
         self._next_cleanup_time = 0.0
 
-    def create_file(self, *, is_guarded: bool = False) -> StagedFile:
+    def create_file(self, name: str = "") -> StagedFile:
         """Return a new empty file. Now and then, also remove what killed writers left."""
-        name = (GUARDED_PREFIX if is_guarded else "") + uuid.uuid4().hex
+        name = name or uuid.uuid4().hex
         with translate_os_errors("create a file in", self.path):
             self.path.mkdir(DIRECTORY_MODE, exist_ok=True)
             staged_file = StagedFile(self.path / name)
@@ -133,11 +150,11 @@ class StagingDirectory:
                 )
         return staged_file
 
-    def remove_guarded_files(self) -> None:
-        """Remove the files of all guarded writes, so that their renames fail."""
+    def remove_guarded_files(self, output_id: str) -> None:
+        """Remove the files that `is_fenced` selects, so that their renames fail."""
         with suppress(FileNotFoundError):
             for name in os.listdir(self.path):
-                if name.startswith(GUARDED_PREFIX):
+                if is_fenced(name, output_id):
                     (self.path / name).unlink(missing_ok=True)
 
     def _remove_older_entries(self, timestamp: float) -> None:

@@ -54,3 +54,16 @@ def verify_checksum(key: str, data: bytes) -> None:
         digest = xxhash.xxh3_128_hexdigest(data[: match.start()])
         if digest.encode() != match[1]:
             raise CorruptDataError(f"{key} has the digest {digest}, which is not its checksum")
+
+
+def decode_object(key: str, data: bytes | None, result_type: type[Result]) -> Result:
+    """Invert `encode_with_checksum`. Raise `CorruptDataError` if `data` is None or invalid."""
+    if data is None:
+        raise CorruptDataError(f"{key} is missing from the store")
+    verify_checksum(key, data)
+    try:
+        return msgspec.json.decode(data, type=result_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CorruptDataError(
+            f"{key} cannot be decoded: {error} (its digest is {xxhash.xxh3_128_hexdigest(data)})"
+        ) from error

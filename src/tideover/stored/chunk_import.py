@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 from tideover.errors import CorruptDataError
 from tideover.output.chunks import get_chunk_key, run_in_threads
+from tideover.output.final_listings import get_output_key
 from tideover.output.manifest import ChunkReference, FileEntry, OutputSection, compute_digest
-from tideover.output.publisher import get_output_key
 from tideover.store.base import Store
 from tideover.stored.reader import CheckpointReader
 

@@ -9,7 +9,7 @@ import numpy as np
 from tideover.output.chunks import run_in_threads
 from tideover.output.claims import compute_version
 from tideover.output.manifest import OutputSection
-from tideover.output.receipts import ReceiptLog
+from tideover.output.receipts import ReceiptLog, get_key_scope
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import JobDescription
 from tideover.rank.piece import PieceLabel, PieceReader
@@ -36,7 +36,7 @@ def find_needed_chunks(store: Store, job: JobDescription, checkpoint_id: str) ->
             _read_end(checkpoints, key, index, buffer, header_bytes + 2 * _SIZE_BYTES)
             piece = PieceReader(buffer, PieceLabel(job.job_id, checkpoint_id, rank))
             _read_end(checkpoints, key, index, buffer, len(buffer) - piece.header.state_bytes)
-            receipts = ReceiptLog(store, rank)
+            receipts = ReceiptLog(store, rank, get_key_scope(job))
             receipts.refresh()
             for file in OutputSection(piece.output).manifest.files:
                 if receipts.completed_versions.get(file.path) != compute_version(file):

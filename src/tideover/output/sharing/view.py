@@ -209,7 +209,10 @@ class OutputView:
             tree = list_tree(self.root) if self._placeholders else {}
             files = [self.root / path for path in tree if self.find_source(self.root / path)]
             acquired_paths = sorted(self._transferred_paths & self.acquired_paths)
-            return files, Transfers(tuple(acquired_paths), tuple(sorted(self._ceded)))
+            created_paths = sorted(self.acquired_paths - self._transferred_paths)
+            return files, Transfers(
+                tuple(acquired_paths), tuple(sorted(self._ceded)), tuple(created_paths)
+            )
 
     def _get_current_version(self, path: str) -> Version | None:
         status = _get_status(self.root / path)

@@ -24,7 +24,7 @@ from tideover.store.bucket.versions import VersionPruner
 from tideover.store.keys import STAGING_DIRECTORY_NAME, KeyTooLongError
 from tideover.store.s3 import LONG_LIMITS, SMALL_LIMITS, S3Store, split_into_chunks
 from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
-from tideover.store.staging import GUARDED_PREFIX
+from tideover.store.staging import create_guarded_name
 
 MAX_PART_COUNT = 10_000
 MAX_PATH_BYTES = 1024
@@ -98,7 +98,7 @@ class BucketStore(S3Store):
 
     def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
         path = self._get_path(key)
-        part_size = PART_SIZE * max(1, math.ceil(byte_count / (MAX_PART_COUNT * PART_SIZE)))
+        part_size = _select_part_size(byte_count)
         chunks = split_into_chunks(parts, part_size)
         first_chunk = next(chunks, b"")
         previous_version = self._pruner.take_written_version(path)
@@ -112,34 +112,54 @@ class BucketStore(S3Store):
         else:
             chunks = itertools.chain([first_chunk], chunks)
             del first_chunk
-            with self._open_upload(key, "") as upload:
+            with self._open_upload(key, uuid.uuid4().hex) as upload:
                 sent_parts = upload.send_parts(self._upload_client, chunks)
                 version = upload.complete(self._upload_client, sent_parts).get("VersionId")
         self._pruner.prune_replaced(path, previous_version, version)
 
-    def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
+    def put_guarded(
+        self,
+        key: str,
+        parts: Iterable[Bytes],
+        guard: Callable[[], bool],
+        *,
+        output_id: str = "",
+        byte_count: int = 0,
+    ) -> bool:
         """Upload parts to `key`, evaluate `guard`, and complete the upload, which a fence aborts.
 
         In case an abort does not stop a completion that the service has started, the completion
-        requires the ETag that `key` had before the guard. `put_stream` never restores the ETag
-        of a guarded write, even with equal contents, since its parts have other sizes.
+        requires the ETag that `key` had before the guard. No other write restores the ETag of
+        one without `output_id`, even with equal contents, since its parts have other sizes.
         """
-        chunks = split_into_chunks(parts, GUARDED_PART_SIZE)
-        with suppress(_RefusedError), self._open_upload(key, GUARDED_PREFIX) as upload:
-            try:
-                chunks = itertools.chain([next(chunks, b"")], chunks)
-                sent_parts = upload.send_parts(self._upload_client, chunks)
-                condition = self._read_condition(key)
-                if not guard():
-                    raise _RefusedError
-                reply = upload.complete(self._upload_client, sent_parts, **condition)
-            except RequestFailure as failure:
-                if failure.status in (409, 412) or failure.code in ("NoSuchUpload", "NoSuchKey"):
-                    raise _RefusedError from None
-                raise
-            self._pruner.prune_replaced(upload.path, None, reply.get("VersionId"))
+        part_size = _select_part_size(byte_count) if output_id else GUARDED_PART_SIZE
+        chunks = split_into_chunks(parts, part_size)
+        first_chunk = next(chunks, b"")
+        with suppress(_RefusedError), self._translate_failure("write", key):
+            is_single_part = bool(output_id) and len(first_chunk) < part_size
+            if is_single_part and "IfMatch" in (condition := self._read_condition(key)):
+                # A multipart upload could restore the ETag that a stale completion requires.
+                with _run_guarded(guard):
+                    reply = self._upload_client.call(
+                        "put_object", Key=self._get_path(key), Body=first_chunk, **condition
+                    )
+            else:
+                chunks = itertools.chain([first_chunk], chunks)
+                del first_chunk
+                reply = self._upload_guarded(key, chunks, guard, create_guarded_name(output_id))
+            self._pruner.prune_replaced(self._get_path(key), None, reply.get("VersionId"))
             return True
         return False
+
+    def _upload_guarded(
+        self, key: str, chunks: Iterable[Bytes], guard: Callable[[], bool], stem: str
+    ) -> Any:
+        with self._open_upload(key, stem) as upload:
+            with _run_guarded(lambda: True):
+                sent_parts = upload.send_parts(self._upload_client, chunks)
+            condition = self._read_condition(key)
+            with _run_guarded(guard):
+                return upload.complete(self._upload_client, sent_parts, **condition)
 
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         for name in names:
@@ -194,9 +214,9 @@ class BucketStore(S3Store):
                 self.check_access()
 
     @contextmanager
-    def _open_upload(self, key: str, name_prefix: str) -> Iterator[MultipartUpload]:
+    def _open_upload(self, key: str, stem: str) -> Iterator[MultipartUpload]:
         """Yield a new upload with its marker, and abort it after an exception."""
-        path, name = self._get_path(key), f"{name_prefix}{uuid.uuid4().hex}{_MARKER_SUFFIX}"
+        path, name = self._get_path(key), f"{stem}{_MARKER_SUFFIX}"
         marker_path = f"{self._prefix}{STAGING_DIRECTORY_NAME}/{name}"
         client = self._upload_client
         with self._translate_failure("write", key):
@@ -268,3 +288,20 @@ class BucketStore(S3Store):
 
 class _RefusedError(Exception):
     """The guard, a fence or a newer write has stopped a guarded write."""
+
+
+@contextmanager
+def _run_guarded(guard: Callable[[], bool]) -> Iterator[None]:
+    """Raise `_RefusedError` if `guard` returns False, or if a request is fenced."""
+    if not guard():
+        raise _RefusedError
+    try:
+        yield
+    except RequestFailure as failure:
+        if failure.status in (409, 412) or failure.code in ("NoSuchUpload", "NoSuchKey"):
+            raise _RefusedError from None
+        raise
+
+
+def _select_part_size(byte_count: int) -> int:
+    return PART_SIZE * max(1, math.ceil(byte_count / (MAX_PART_COUNT * PART_SIZE)))

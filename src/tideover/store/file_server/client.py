@@ -1,6 +1,5 @@
 """The S3 client configured for the file server, where each job is a bucket."""
 
-import uuid
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -18,7 +17,7 @@ from tideover.store.s3_settings import (
     SMALL_OBJECT_SIZE,
     S3Settings,
 )
-from tideover.store.staging import GUARDED_PREFIX
+from tideover.store.staging import create_guarded_name
 
 # The server's throttle makes slow parts normal.
 UPLOAD_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=3, retry_window_seconds=30)
@@ -65,13 +64,21 @@ class FileServerStore(S3Store):
     def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
         self._upload(key, self._get_path(key), parts)
 
-    def put_guarded(self, key: str, parts: Iterable[Bytes], guard: Callable[[], bool]) -> bool:
+    def put_guarded(
+        self,
+        key: str,
+        parts: Iterable[Bytes],
+        guard: Callable[[], bool],
+        *,
+        output_id: str = "",
+        byte_count: int = 0,
+    ) -> bool:
         """Upload to a staged object, evaluate `guard`, and copy the object to `key`.
 
         The server's copy is a rename, and so is atomic with respect to the fence's delete.
         """
         path = self._get_path(key)
-        staged_path = f"{STAGING_DIRECTORY_NAME}/{GUARDED_PREFIX}{uuid.uuid4().hex}"
+        staged_path = f"{STAGING_DIRECTORY_NAME}/{create_guarded_name(output_id)}"
         self._upload(key, staged_path, parts)
         try:
             return guard() and self._move_staged_object(key, staged_path, path)

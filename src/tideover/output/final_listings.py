@@ -1,0 +1,118 @@
+"""Completes `output/` from the listings of all groups, which each writes after its files.
+
+A group reads the others' listings after it has written its own, so at least one group has them all.
+Only such a group deletes files, writes empty ones and compares copies. Its decisions depend only on
+the output commit, so they can be repeated at any time, and never remove what a rank has published.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import cache, partial
+
+import msgspec
+
+from tideover.errors import CorruptDataError, ProgramError
+from tideover.output.chunks import run_in_threads
+from tideover.output.claims import create_conflict_error
+from tideover.output.copies import compute_contents_digest
+from tideover.output.receipts import DELETED
+from tideover.store.base import Store
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
+from tideover.store.verified_reads import decode_object, encode_with_checksum, repeat_failed_read
+
+
+class Copy(msgspec.Struct, frozen=True, array_like=True):
+    """What `rank` has at a path that `owner` publishes. A removed file has `DELETED`."""
+
+    path: str
+    rank: int
+    owner: int
+    digest: str
+
+
+class FinalListing(msgspec.Struct):
+    """The paths of some ranks after their exit.
+
+    Attributes:
+        published_paths: The files that these ranks have written to `output/`.
+        empty_paths: Empty files, which yield to another rank's contents or removal.
+        created_paths: Those of `empty_paths` that were created after `job.run`, and so after any
+            removal in a step.
+        removed_paths: Files that the ranks no longer have, and that `output/` may still hold.
+    """
+
+    published_paths: set[str] = set()
+    empty_paths: set[str] = set()
+    created_paths: set[str] = set()
+    removed_paths: set[str] = set()
+    copies: set[Copy] = set()
+
+
+def get_output_key(path: str) -> str:
+    """Return the store key of a published file."""
+    return f"{OUTPUT_DIRECTORY_NAME}/{path}"
+
+
+def merge_listings(listings: Iterable[FinalListing]) -> FinalListing:
+    """Return the union of `listings`."""
+    result = FinalListing()
+    for listing in listings:
+        for field in FinalListing.__struct_fields__:
+            getattr(result, field).update(getattr(listing, field))
+    return result
+
+
+def exchange_listing(
+    store: Store, prefix: str, group: int, group_count: int, listing: FinalListing
+) -> FinalListing | None:
+    """Store the listing of `group`. Return that of the whole job, if all groups have one."""
+    store.put(f"{prefix}/{group}", encode_with_checksum(listing))
+    keys = {f"{prefix}/{index}" for index in range(group_count)}
+    if not keys.issubset(store.list_keys(prefix)):
+        return None
+    listings: list[FinalListing] = []
+
+    def read_listing(key: str) -> None:
+        listings.append(decode_object(key, store.get(key), FinalListing))
+
+    run_in_threads(repeat_failed_read, [partial(read_listing, key) for key in keys])
+    return merge_listings(listings)
+
+
+def complete_output(
+    store: Store,
+    listing: FinalListing,
+    delete_file: Callable[[str], None],
+    write_empty_file: Callable[[str], None],
+) -> None:
+    """Make `output/` equal to the `listing` of the whole job.
+
+    Raises:
+        ProgramError: Two ranks have different contents at one path.
+        CorruptDataError: A published file is missing.
+    """
+    removed_paths = listing.removed_paths - listing.published_paths - listing.created_paths
+    run_in_threads(delete_file, removed_paths)
+    empty_paths = listing.empty_paths - listing.published_paths - removed_paths
+    run_in_threads(write_empty_file, empty_paths)
+
+    def check_presence() -> None:
+        expected_keys = set(map(get_output_key, listing.published_paths | empty_paths))
+        if keys := expected_keys.difference(store.list_keys(OUTPUT_DIRECTORY_NAME)):
+            raise CorruptDataError(
+                f"{min(keys)} was published, but is missing from the store; a resume of the job "
+                "publishes it again"
+            )
+
+    @cache
+    def read_digest(key: str) -> str:
+        is_absent = store.get_size(key) is None
+        return DELETED if is_absent else compute_contents_digest(store.get_stream(key))
+
+    def compare_copy(copy: Copy) -> None:
+        if read_digest(get_output_key(copy.path)) != copy.digest:
+            read_digest.cache_clear()
+            raise create_conflict_error(copy.path, copy.owner, copy.rank)
+
+    repeat_failed_read(check_presence)
+    for copy in listing.copies:
+        repeat_failed_read(partial(compare_copy, copy), (ProgramError,))
