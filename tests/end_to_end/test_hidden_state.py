@@ -41,7 +41,7 @@ def test_variables_survive_a_reclaim_a_kill_and_a_stop(job):
     gated.finish_and_compare(job, 2, MODEL)
     assert all(entry.compared_step_count >= 2 for entry in list_checks(job, "rehearsal"))
     assert "checkpoints also hold" in first_errors
-    assert "checkpoints omit `loaded_period`" in first_errors
+    assert "checkpoints cannot hold `forcing`" in first_errors
     report = job.run_command("check")
     assert "the rehearsed restores of 2 of 2 groups" in report
     assert "bit-identical" not in report

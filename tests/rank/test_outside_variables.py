@@ -21,11 +21,13 @@ from tideover.rank.variables import is_installed
 
 STEP_COUNT = 30
 PREAMBLE = """\
-import array, collections, datetime, enum, functools, io, itertools, random, time, types
+import array, collections, datetime, enum, functools, io, itertools, operator, random, time, types
 import numpy as np
 state = {"u": np.arange(4.0)}
 def summarize():
     return None
+def create_unsavable(value):
+    return functools.partial(operator.itemgetter(0), [value])
 """
 # Each program changes `state["u"]` in `advance`, and may report more through `summarize`.
 SAVED = {
@@ -203,7 +205,7 @@ SAVED = {
         loaded_month, forcing, count = -1, None, 0
         def load_forcing(month):
             global forcing
-            forcing = lambda: month
+            forcing = create_unsavable(month)
         def advance(state, step):
             global loaded_month, count
             count += 1
@@ -227,7 +229,7 @@ SAVED = {
             dt = None
             def solve(self, dt):
                 if dt != self.dt:
-                    self.factors, self.dt = lambda: dt, dt
+                    self.factors, self.dt = create_unsavable(dt), dt
                 return self.factors()
         solver = Solver()
         def advance(state, step):
@@ -242,7 +244,7 @@ SAVED = {
             month = step // 7
             must_load = is_new(month)
             if must_load:
-                forcing = lambda: month
+                forcing = create_unsavable(month)
             previous_month = month
             state["u"] += forcing()
         """,
@@ -252,7 +254,7 @@ SAVED = {
             global index, end_step, forcing
             while step >= end_step:
                 index += 1
-                end_step, forcing = 7 * index, functools.partial(int, index)
+                end_step, forcing = 7 * index, create_unsavable(index)
             state["u"] += forcing()
         """,
     "scratch object of a periodic block": """
@@ -260,7 +262,7 @@ SAVED = {
         def advance(state, step):
             global figure, frame
             if step % 3 == 0:
-                figure = lambda: step
+                figure = create_unsavable(step)
                 frame += 1
                 state["u"] += figure() + frame
         """,
@@ -288,8 +290,8 @@ SAVED = {
         kernels = {}
         def advance(state, step):
             if step // 4 not in kernels:
-                kernels[step // 4] = functools.partial(max, step // 4)
-            state["u"] += kernels[step // 4](0)
+                kernels[step // 4] = create_unsavable(step // 4)
+            state["u"] += kernels[step // 4]()
         """,
     "solver object of a library": """
         from scipy.integrate import RK45, ode
@@ -369,19 +371,19 @@ SAVED = {
             def get_first(self):
                 if self.first is not None:
                     return self.first
-                self.first = functools.partial(int, self.x)
+                self.first = create_unsavable(self.x)
                 return self.first
             @functools.cached_property
             def third(self):
-                return functools.partial(int, self.x)
+                return create_unsavable(self.x)
         mesh = Mesh()
         def advance(state, step):
             if step % 7 == 6:
                 mesh.move()
             if mesh.is_stale:
-                mesh.second, mesh.is_stale = functools.partial(int, mesh.x), False
+                mesh.second, mesh.is_stale = create_unsavable(mesh.x), False
             if not hasattr(mesh, "fourth"):
-                mesh.fourth = functools.partial(int, mesh.x)
+                mesh.fourth = create_unsavable(mesh.x)
             state["u"] += [mesh.get_first()(), mesh.second(), mesh.third(), mesh.fourth()]
         """,
     "readers of a series of files": """
@@ -423,6 +425,151 @@ SAVED = {
         def summarize():
             return [path.relative_to(output) for path in paths], log and log.name[-5:]
         """,
+    "closures and partial functions that steps create": """
+        def create_counter(total):
+            def count(increment=2):
+                nonlocal total
+                total += increment
+                return total
+            return count, lambda: total
+        def advance(state, step):
+            global count, get_total, limit, trend, scale
+            if step % 7 == 0:
+                count, get_total = create_counter(state["u"][0])
+                limit = functools.partial(np.minimum, state["u"].copy())
+                trend, scale = np.poly1d(state["u"] % 3), np.vectorize(lambda x: x * step)
+            state["u"] += (count() + get_total() + limit(5) + trend(0.5) + scale(1.0)) % 5
+        """,
+    "factors of an earlier state": """
+        import scipy.sparse.linalg
+        factors = None
+        def advance(state, step):
+            global factors
+            if factors is None:
+                matrix = scipy.sparse.diags_array(1 + state["u"]).tocsc()
+                factors = scipy.sparse.linalg.splu(matrix)
+            state["u"] += factors.solve(np.ones(4))
+            if step % 7 == 6:
+                factors = None
+        """,
+    "cache whose key returns to its first value": """
+        loaded = forcing = None
+        def advance(state, step):
+            global loaded, forcing
+            year, month = divmod(step // 5, 2)
+            if month != loaded:
+                forcing, loaded = create_unsavable(10 * year + month), month
+            state["u"] += forcing() + loaded
+        """,
+    "cache in a dict, beside a sum": """
+        cache = {"month": None, "forcing": None, "sum": 0}
+        def advance(state, step):
+            cache["sum"] += step
+            if cache["month"] != np.int64(step // 5):
+                cache["month"] = np.int64(step // 5)
+                cache["forcing"] = create_unsavable(step // 5)
+            state["u"] += cache["forcing"]() + cache["sum"]
+        """,
+    "sum beside an unsavable item that no later step reads": """
+        diagnostics = {"heat": 0.0, "trend": None}
+        def advance(state, step):
+            diagnostics["heat"] += step
+            if step % 3 == 0:
+                diagnostics["trend"] = create_unsavable(step)
+            state["u"] += diagnostics["heat"]
+        """,
+    "start of a period beside a library's call": """
+        import cftime
+        current = start = 0
+        def advance(state, step):
+            global current, start
+            if step // 7 != current:
+                date = cftime.num2date(step, "days since 2000-01-01", "360_day")
+                current, start = step // 7, date.day
+            state["u"] += start
+        """,
+    "tasks and locks that steps replace": """
+        import concurrent.futures, subprocess, threading
+        executor, rows = concurrent.futures.ThreadPoolExecutor(1), []
+        def compute_slowly(step):
+            time.sleep(0.01)
+            return step
+        def advance(state, step):
+            global future, thread, child, lock
+            if step:
+                thread.join()
+                with lock:
+                    state["u"] += future.result() + child.wait() + sum(rows)
+            future, lock = executor.submit(compute_slowly, step), threading.Lock()
+            child = subprocess.Popen(["sh", "-c", f"exit {step}"])
+            thread = threading.Thread(target=lambda: rows.append(compute_slowly(step)))
+            thread.start()
+            if step in (15, 21, 29):  # A rollback follows.
+                thread.join()
+        """,
+    "objects of MPI": """
+        from tideover.mpi import api as MPI
+        status = MPI.Status()
+        def advance(state, step):
+            global row_type, operation, request
+            if step % 7 == 0:
+                row_type = MPI.DOUBLE.Create_contiguous(step + 1).Commit()
+                operation = (MPI.SUM, MPI.MAX)[step % 2]
+                request = MPI.Request()
+                status.Set_tag(step)
+            state["u"] += row_type.size + operation(2, 3) + status.tag + bool(request)
+        """,
+    "objects, masks, records and sizes of arrays": """
+        dates, series, track = np.empty(30, object), np.ma.zeros(30), np.zeros(4)
+        table = np.zeros(30, "i8,f8").view(np.recarray).copy()
+        def advance(state, step):
+            dates[step] = datetime.date(2000, 1, step + 1)
+            series[step] = np.ma.masked if step % 9 == 5 else step
+            table[step] = step, 0.5
+            if step == len(track):
+                track.resize(2 * step, refcheck=False)
+            track[step] = step
+        def summarize():
+            return dates, series.filled(-1), table, track
+        """,
+    "dataset that wraps the state, and its attributes": """
+        import xarray
+        snapshot = xarray.Dataset({"u": ("x", state["u"], {"count": 0})}, attrs={"steps": []})
+        def advance(state, step):
+            snapshot["u"].attrs["count"] += 1
+            snapshot.attrs["steps"].append(step)
+            state["u"] += snapshot["u"].values % 3 + snapshot["u"].attrs["count"]
+        def summarize():
+            return snapshot.attrs
+        """,
+    "variable that is read by a computed name": """
+        import sys
+        heat_sum = 0
+        def advance(state, step):
+            global heat_sum
+            heat_sum += step
+            state["u"] += getattr(sys.modules[__name__], "_".join(["heat", "sum"]))
+        """,
+    "queue, thread-local data and buffered log records": """
+        import logging.handlers, queue, threading
+        items, local = queue.Queue(), threading.local()
+        handler, local.count = logging.handlers.BufferingHandler(7), 0
+        def advance(state, step):
+            items.put(step)
+            local.count += 1
+            handler.handle(logging.makeLogRecord({"msg": step}))
+            state["u"] += local.count + sum(record.msg for record in handler.buffer)
+            if step > 3:
+                state["u"] += items.get()
+        """,
+    "array beyond the first 1,000 that enters the state": """
+        profiles = [np.zeros(4) for _ in range(1500)]
+        def advance(state, step):
+            if step >= 5:
+                state.setdefault("profile", profiles[-1])
+                state["profile"] += 1
+            state["u"] += profiles[-1]
+        """,
 }
 REFUSED = {
     "frames": "frames = (index for index in range(100))\nexpression = 'next(frames)'",
@@ -431,7 +578,7 @@ REFUSED = {
     "pairs": "pairs = zip(range(100), range(100))\nexpression = 'next(pairs)[0]'",
     "signs": "signs = itertools.cycle([1, -1])\nexpression = 'next(signs)'",
     "hasher": "import hashlib; hasher = hashlib.md5()\nexpression = 'hasher.update(bytes(1)) or 0'",
-    "plots": "plots = []\nexpression = 'len(plots) if not plots.append(lambda: 0) else 0'",
+    "plots": "plots = []\nexpression = 'plots.append(create_unsavable(0)) or len(plots)'",
 }
 
 
@@ -446,7 +593,7 @@ class Process:
         vars(self.module).update(__file__=str(path), output=directory)
         self._monkeypatch = monkeypatch
         self._activate()
-        exec(path.read_text(), vars(self.module))
+        exec(compile(path.read_text(), path, "exec"), vars(self.module))
         self.state, self.origins, self.step = self.module.state, StateOrigins(), 0
         record_origins(self.state, self.origins)
         self.run_until(1)
@@ -460,6 +607,8 @@ class Process:
         self._activate()
         for step in range(self.step, step_count):
             self.module.advance(self.state, step)
+            if step:
+                self.variables.end_step(step)
         self.step = step_count
         if step_count > 1:
             self.variables.are_unchanged = False
@@ -538,10 +687,8 @@ def test_unsavable_variable_is_named(start_process, name):
         process.save()
 
 
-@pytest.mark.parametrize(
-    ("condition", "name"), [("step % 3 == 0", "forcing"), ("step >= 3 * loaded", "index")]
-)
-def test_value_that_a_replacement_could_not_compute_is_named(start_process, condition, name):
+@pytest.mark.parametrize("condition", ["step % 3 == 0", "step >= 3 * loaded"])
+def test_value_that_a_replacement_could_not_compute_is_named(start_process, condition):
     process = start_process(
         f"""
         index = loaded = 0
@@ -549,12 +696,12 @@ def test_value_that_a_replacement_could_not_compute_is_named(start_process, cond
             global index, loaded, forcing
             if {condition}:
                 index += 1
-                loaded, forcing = step // 3 + 1, functools.partial(int, index)
+                loaded, forcing = step // 3 + 1, create_unsavable(index)
             state["u"] += forcing()
         """
     )
     process.run_until(5)
-    with pytest.raises(DivergenceError, match=f"`model.{name}`, which is outside the state"):
+    with pytest.raises(DivergenceError, match=r"`model\.forcing`, which is outside the state"):
         process.save()
 
 
@@ -573,15 +720,14 @@ def test_value_that_a_replacement_could_not_compute_is_named(start_process, cond
 def test_later_change_that_cannot_be_saved_is_refused_after_step_0(start_process, statement, name):
     process = start_process(
         f"""
-        import scipy.sparse.linalg
         axes = type("Axes", (), dict(__module__="matplotlib.axes"))()
         def create_factors():
-            return scipy.sparse.linalg.splu(scipy.sparse.eye(4, format="csc"))
+            return operator.itemgetter(0)
         signs, factors, state['dt'] = itertools.cycle([1, -1]), create_factors(), 0
         def advance(state, step):
             global factors
             {statement}
-            state["u"] += factors.solve(state["u"])
+            state["u"] += factors(state["u"])
         """
     )
     with pytest.raises(DivergenceError, match=f"{name}`, which"):
@@ -635,8 +781,8 @@ def test_only_the_blocks_that_reach_a_variable_are_analysed():
         def report(model):
             if model.is_verbose: model.count = 1
         """
-    code = StepCode([ast.parse(textwrap.dedent(source))], "update")
-    assert [guard.tested for guard in code.list_guards(["forcing"])] == [{"model", "month"}]
+    code = StepCode({"model.py": ast.parse(textwrap.dedent(source))}, None)
+    assert [guard.tested for guard in code.list_guards("forcing")] == [{"model", "month"}]
 
 
 def test_package_beside_its_metadata_is_a_library(tmp_path, monkeypatch):
@@ -746,3 +892,72 @@ def test_attribute_that_refers_to_the_state_is_not_reported(start_process, capsy
     message = capsys.readouterr().out
     assert ".parts`" in message
     assert ".values`" not in message
+
+
+@pytest.mark.parametrize(
+    "wrapper", ["lambda state, step: model.run(state, step)", "functools.partial(Model.run, model)"]
+)
+def test_unsavable_value_is_reported_if_step_function_is_lambda(start_process, wrapper):
+    process = start_process(
+        f"""
+        class Model:
+            def run(self, state, step):
+                if step % 150 == 0:
+                    self.factors = create_unsavable(step)
+                state["u"] += self.factors()
+        model = Model()
+        advance = {wrapper}
+        """
+    )
+    process.run_until(151)
+    with pytest.raises(DivergenceError, match=r"model\.factors`"):
+        process.save()
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_text"),
+    [
+        ("if step == 5: factors = create_unsavable(step)", "can hold a value of the type"),
+        ("if factors is None: factors = create_unsavable(state['u'][0])", "got another value"),
+    ],
+)
+def test_replacement_that_needs_an_unsaved_value_stops(start_process, statement, expected_text):
+    source = f"""
+        factors = None
+        def advance(state, step):
+            global factors
+            state["u"] += 1
+            if step in (5, 20):
+                {statement}
+                try:
+                    state["u"] += factors()
+                except Exception:
+                    pass
+        """
+    process = start_process(source)
+    for step_count in (10, 15):
+        process.run_until(step_count)
+        checkpoint, process = process.save(), start_process(source)
+        process.restore(checkpoint)
+    with pytest.raises(DivergenceError, match=rf"`model\.factors`.*{expected_text}"):
+        process.run_until(STEP_COUNT)
+
+
+def test_k4_more_than_50000_objects_outside_state(start_process):
+    source = """
+        particles = [[0] for _ in range(60_000)]
+        def advance(state, step):
+            particles[-1][0] += step
+        """
+    original = start_process(source)
+    original.run_until(4)
+    checkpoint, replacement = original.save(), start_process(source)
+    replacement.restore(checkpoint)
+    assert replacement.module.particles[-1] == [6]
+
+
+def test_analysis_of_a_block_follows_a_bounded_number_of_calls():
+    lines = ["def f0(model): model.forcing = 1"]
+    lines += (f"def f{i + 1}(model):\n if model.month: f{i}(model)" for i in range(500))
+    guards = StepCode({"model.py": ast.parse("\n".join(lines))}, None).list_guards("forcing")
+    assert 0 < sum(len(guard.nodes) for guard in guards) < 500

@@ -9,6 +9,7 @@ import ctypes
 import dataclasses
 import functools
 import itertools
+import operator
 import os
 import random
 import sys
@@ -97,10 +98,11 @@ def advance(state, step):
     executed_steps.append(step)
     if step // 25 != loaded_period:
         loaded_period = step // 25
-        forcing = np.vectorize(scipy.interpolate.CubicSpline([0, 1, 2], [0, loaded_period, 1]))
+        spline = scipy.interpolate.CubicSpline([0, 1, 2], [0, loaded_period, 1])
+        forcing = functools.partial(operator.methodcaller("__call__", 0.5), spline)
     u = state["u"]
     scratch[:] = np.roll(u, 1)
-    u += 0.01 * (scratch - u) + 1e-3 * forcing(0.5) + compute_weight(step % 5)
+    u += 0.01 * (scratch - u) + 1e-3 * forcing() + compute_weight(step % 5)
     integrator.integrate(u)
     window.append(float(u[0]))
     u[:4] += noise.random(4) + dice.random() + filter_value(u[5]) + hidden_helper.count_call()

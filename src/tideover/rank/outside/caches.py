@@ -2,88 +2,213 @@
 
 import ast
 import functools
+import gc
+import inspect
+import types
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import Any
 
 from tideover.rank.outside.syntax import get_identifier, get_key, is_report, list_identifiers
 
+# A block's analysis follows this many levels of calls, which bounds its time in a large program.
+MAX_CALL_DEPTH = 3
 _DRAWING_METHODS = frozenset(
     "bar errorbar fill_between hist loglog plot scatter semilogx semilogy".split()  # noqa: SIM905
 )
 _CLEARING_METHODS = frozenset(
     "Figure add_subplot cla clear clf close figure remove subplots".split()  # noqa: SIM905
 )
-_ORDER_OPERATORS = (ast.Lt, ast.LtE, ast.Gt, ast.GtE)
+_MUTATING_PREFIXES = tuple(
+    "add append dump extend insert integrate partial_fit pop print push put save send step to_ "  # noqa: SIM905
+    "tofile update write".split()
+) + tuple(_DRAWING_METHODS)
+_EQUALITY_OPERATORS = (ast.Eq, ast.NotEq, ast.Is, ast.IsNot)
 
 
-class Guard(NamedTuple):
+class Guard:
     """A conditional block such as `if month != loaded: ...`, with the functions that it calls.
 
-    Attributes:
-        tested: The identifiers that the condition depends on.
-        assigned: Those that the block assigns.
-        incremented: Those that the block accumulates.
-        catching_up: Those of them that repeating the block brings up to date.
-        receivers: Those through which it calls for an effect, if the condition tests for equality.
-        is_periodic: The condition has a remainder, and there is no `else`.
-        is_optional: A step can reach the block, and there is no `else`.
-        changing_keys: The strings and attributes that the condition tests with `!=`, and that the
-            block assigns.
-        triggers: For an identifier that the block assigns, values of others, or of itself, each of
-            which makes the block run. `...` stands for a missing attribute.
+    A *name* is an identifier, or the string in `cache["name"]`.
     """
 
-    tested: set[str]
-    assigned: set[str]
-    incremented: set[str]
-    catching_up: set[str]
-    receivers: set[str]
-    is_periodic: bool
-    is_optional: bool
-    changing_keys: set[str]
-    triggers: dict[str, dict[str, object]]
+    def __init__(
+        self,
+        code: "StepCode",
+        function: ast.FunctionDef,
+        statement: ast.If | ast.While,
+        block: list[ast.stmt],
+    ) -> None:
+        self._code, self._function = code, function
+        self.statement, self.block = statement, block
+
+    @functools.cached_property
+    def nodes(self) -> list[ast.AST]:
+        return list(self._code.walk(self.block, max_depth=MAX_CALL_DEPTH))
+
+    @functools.cached_property
+    def tested(self) -> set[str]:
+        """The names that the condition depends on."""
+        names = set(_list_names(self._condition))
+        for node in self._condition:
+            match node:
+                case ast.Call(ast.Name("hasattr" | "getattr"), [_, ast.Constant(str(name)), *_]):
+                    names.add(name)
+        return names
+
+    @functools.cached_property
+    def compared(self) -> set[str]:
+        """The names that the condition tests for equality with another variable's value."""
+        return {get_key(operand) for operand in self._operands if _is_variable(operand)}
+
+    @functools.cached_property
+    def assigned(self) -> set[str]:
+        return self._code.find_assigned(self.nodes)
+
+    @functools.cached_property
+    def catching_up(self) -> set[str]:
+        """The names that the block accumulates, and that repeating it brings up to date."""
+        accumulated = self._code.find_accumulated(self.nodes)
+        return accumulated if isinstance(self.statement, ast.While) else set()
+
+    @functools.cached_property
+    def is_repeatable(self) -> bool:
+        """The block neither accumulates nor writes, and resets no sum."""
+        return not (self.assigned & self._code.accumulated - self.catching_up) and all(
+            isinstance(call.func, ast.Attribute)
+            and get_key(call.func.value) in self.assigned | self._local_names
+            and not call.func.attr.startswith(("save", "to", "write"))
+            for call in _list_mutating_calls(self.nodes)
+        )
+
+    @functools.cached_property
+    def inputs(self) -> set[str]:
+        """The names that the block reads, other than through a value that the condition tests."""
+        keys = set(map(ast.dump, self._operands))
+        nodes = self._code.walk(self.block, max_depth=MAX_CALL_DEPTH, excluded=keys)
+        names = list(set(_list_names(list(nodes))))
+        for name in names:  # The list grows.
+            nodes = self._code.walk(self._sources.get(name, ()), max_depth=0, excluded=keys)
+            names += set(_list_names(list(nodes))).difference(names, self.tested)
+        return set(names)
+
+    @property
+    def is_periodic(self) -> bool:
+        return any(isinstance(node, ast.Mod) for node in self._condition)
+
+    @property
+    def is_optional(self) -> bool:
+        """A step can reach the block, and there is no `else`."""
+        return not self.statement.orelse and self.statement in self._code.step_nodes
+
+    def only_calls(self, identifier: str) -> bool:
+        """Return whether the block calls through `identifier`, and has no other effect."""
+        has_call = False
+        for node in self.nodes:
+            match node:
+                case ast.Expr(ast.Call() as call) | ast.Assign([ast.Name()], ast.Call() as call):
+                    if identifier in list_identifiers(call.func):
+                        has_call = True
+                    elif isinstance(node, ast.Expr) and not (
+                        is_report(call) or get_identifier(call.func) in self._code.functions
+                    ):
+                        return False
+        return has_call
+
+    def list_triggers(self, name: str) -> dict[str, object]:
+        """Return values of variables, each of which makes the block assign `name`.
+
+        `...` stands for a missing attribute.
+        """
+        body = self.statement.body
+        for outcome, branch in ((True, body), (False, self.block[len(body) :])):
+            if values := dict(_iterate_triggers(self.statement.test, outcome)):
+                nodes = self._code.walk(branch, max_depth=MAX_CALL_DEPTH)
+                if name in (assigned := self._code.find_assigned(nodes)):
+                    return {key: value for key, value in values.items() if key in assigned}
+        return {}
+
+    @functools.cached_property
+    def _local_names(self) -> set[str]:
+        return {x.id for x in self.nodes if isinstance(x, ast.Name) and type(x.ctx) is ast.Store}
+
+    @property
+    def _sources(self) -> dict[str, list[ast.expr]]:
+        return _find_local_sources(self._function)
+
+    @functools.cached_property
+    def _condition(self) -> list[ast.AST]:
+        expressions, visited = [self.statement.test], set[str]()
+        for expression in expressions:  # The list grows.
+            for name in set(list_identifiers(expression)) - visited:
+                visited.add(name)
+                expressions += self._sources.get(name, ())
+        return list(self._code.walk(expressions, max_depth=1))
+
+    @functools.cached_property
+    def _operands(self) -> list[ast.expr]:
+        operands = []
+        for node in self._condition:
+            match node:
+                case ast.Compare(left, [ast.In() | ast.NotIn()]):
+                    operands.append(left)
+                case ast.Compare(left, [operator], [right]) if isinstance(
+                    operator, _EQUALITY_OPERATORS
+                ) and ast.Constant not in (type(left), type(right)):
+                    operands += (x for y in (left, right) for x in getattr(y, "elts", [y]))
+        return operands
 
 
 class StepCode:
-    """The code that the step function `step_name` reaches, by the names of functions.
+    """The code that the step function `advance` reaches, by the names of functions.
+
+    `trees` has the program's modules by path.
 
     Attributes:
-        accumulated: The identifiers that an assignment computes from their previous value.
+        functions: The statements of all functions of each name.
+        accumulated: The names that an assignment computes from their previous value.
         assigned: Those that steps assign.
-        indexed: Those whose items are assigned.
-        state_names: The names of the step function's parameters.
+        mutated: Those on which steps call a method such as `update`.
+        memoized: Those of the dicts that get an item when it is missing.
+        item_keys: The strings that steps use as in `cache["name"] = value`.
+        state_names: The names of the step function's parameters for the state and the step.
         drawn: Those through which steps add to a plot, if no step clears or creates one.
         advanced: Those that are passed to `next`.
         carried: Those that every step reads, but that not every step assigns.
     """
 
-    def __init__(self, trees: Iterable[ast.Module], step_name: str) -> None:
-        nodes = [node for tree in trees for node in ast.walk(tree)]
-        functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
-        self._functions: defaultdict[str, list[ast.stmt]] = defaultdict(list)
-        for function in functions:
-            self._functions[function.name] += function.body
+    def __init__(self, trees: Mapping[str, ast.Module], advance: object) -> None:
+        nodes = [node for tree in trees.values() for node in ast.walk(tree)]
+        self._definitions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
+        self.functions: dict[str, list[ast.stmt]] = {}
+        for function in self._definitions:
+            self.functions.setdefault(function.name, []).extend(function.body)
         self._shared_names = {
             name
             for node in nodes
             if isinstance(node, ast.Global | ast.Nonlocal)
             for name in node.names
         }
-        self._all_functions = functions
-        self._block_indices: dict[str, list[int]] = {}
-        self._guards: dict[int, Guard] = {}
-        body = self._functions.get(step_name)
-        self.accumulated = self._find_accumulated(nodes)
-        self.state_names = {"state"} | {
-            argument.arg
-            for function in functions
-            for argument in (function.args.args if function.name == step_name else ())
+        self._guards_by_name: dict[str, list[Guard]] = {}
+        self.accumulated = self.find_accumulated(nodes)
+        roots = list(_find_step_functions(trees, advance))
+        self.state_names = {"state", "step"} | {
+            argument.arg for root in roots for argument in root.args.args[-2:]
+        } - {"self"}
+        step_nodes = list(self.walk(roots or self._definitions))
+        self.step_nodes = set(step_nodes)
+        self.assigned = self.find_assigned(step_nodes)
+        self.item_keys = {
+            get_key(node)
+            for node in step_nodes
+            if isinstance(node, ast.Subscript) and _is_variable(node) and self._is_lasting(node)
         }
-        step_nodes = list(self._walk(body or functions))
-        self._step_node_ids = set(map(id, step_nodes))
-        self.assigned = self._find_assigned(step_nodes)
-        calls = [node for node in step_nodes if body and isinstance(node, ast.Call)]
+        self.mutated = {
+            get_key(call.func.value)
+            for call in _list_mutating_calls(step_nodes)
+            if isinstance(call.func, ast.Attribute)
+        }
+        calls = [node for node in step_nodes if roots and isinstance(node, ast.Call)]
         self.advanced = {
             get_identifier(call.args[0])
             for call in calls
@@ -95,148 +220,102 @@ class StepCode:
             for call in (() if is_cleared else calls)
             if isinstance(call.func, ast.Attribute) and call.func.attr in _DRAWING_METHODS
         }
-        self.indexed = {
-            get_identifier(node)
-            for node in step_nodes
-            if isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store)
-        }
-        unconditional = list(self._walk(body or (), is_unconditional=True))
-        names = (node for node in unconditional if isinstance(node, ast.Name | ast.Attribute))
-        self.carried = set(map(get_identifier, names)) - self._find_assigned(unconditional)
-
-    def list_guards(self, identifiers: Iterable[str]) -> list[Guard]:
-        """Return the conditional blocks that assign one of `identifiers`, or call through it.
-
-        Each takes a walk through the functions that it calls, so only these are analysed.
-        """
-        guards: dict[int, Guard] = {}
-        for identifier in sorted(identifiers):
-            if identifier not in self._block_indices:
-                self._block_indices[identifier] = self._find_blocks(identifier)
-            for index in self._block_indices[identifier]:
-                if index not in self._guards:
-                    function, statement, block, _ = self._blocks[index]
-                    sources = _find_local_sources(function)
-                    self._guards[index] = self._create_guard(statement, block, sources)
-                guards[index] = self._guards[index]
-        return list(guards.values())
-
-    def _find_blocks(self, identifier: str) -> list[int]:
-        pending, uses = [identifier], {identifier}
-        while pending:
-            callers = self._calls_by_use[pending.pop()] - uses
-            pending += callers
-            uses |= callers
-        return [index for index, block in enumerate(self._blocks) if not uses.isdisjoint(block[3])]
+        unconditional = list(self.walk(roots, is_unconditional=True))
+        self.carried = set(_list_names(unconditional)) - self.find_assigned(unconditional)
 
     @functools.cached_property
-    def _calls_by_use(self) -> defaultdict[str, set[str]]:
-        """For each result of `_list_uses`, the calls of the functions that have it."""
-        calls = defaultdict(set)
-        for name, body in self._functions.items():
-            for use in self._list_uses(body):
-                calls[use].add(f"{name}()")
-        return calls
+    def memoized(self) -> set[str]:
+        names = set()
+        for function in self._definitions:
+            nodes, tested = list(ast.walk(function)), set()
+            for node in nodes:
+                match node:
+                    case ast.Attribute(owner, "setdefault"):
+                        names.add(get_identifier(owner))
+                    case ast.Compare(_, [ast.In() | ast.NotIn()], [owner]):
+                        tested.add(get_identifier(owner))
+                    case ast.Call(ast.Attribute(owner, "get"), [key, *_]) if not isinstance(
+                        key, ast.Constant
+                    ):
+                        tested.add(get_identifier(owner))
+                    case ast.ExceptHandler(ast.Name("KeyError")):
+                        tested.update(list_identifiers(node))
+            stored = (x for x in nodes if isinstance(x, ast.Subscript) and self._is_lasting(x))
+            names |= tested.intersection(map(get_identifier, stored))
+        return names
 
-    @functools.cached_property
-    def _blocks(self) -> list[tuple[ast.FunctionDef, ast.If | ast.While, list[ast.stmt], set[str]]]:
-        blocks = []
-        for function in self._all_functions:
-            for node in ast.walk(function):
-                if isinstance(node, ast.If | ast.While):
-                    block = node.body + node.orelse
-                    if node in function.body and isinstance(node.body[-1], ast.Return):
-                        block += function.body[function.body.index(node) + 1 :]
-                    blocks.append((function, node, block, self._list_uses(block)))
-        return blocks
+    def list_guards(self, name: str) -> list[Guard]:
+        """Return the blocks that may assign `name` or call through it, the smallest first."""
+        if name not in self._guards_by_name:
+            uses = {name}
+            for _ in range(MAX_CALL_DEPTH):
+                uses = uses.union(*(self._calls_by_use.get(use, ()) for use in uses))
+            self._guards_by_name[name] = [
+                guard for guard, own_uses in self._guards if not uses.isdisjoint(own_uses)
+            ]
+        return self._guards_by_name[name]
 
-    def _list_uses(self, block: list[ast.stmt]) -> set[str]:
-        """Return what `block` itself assigns or calls through, and its calls, as `name()`."""
-        nodes = [node for statement in block for node in ast.walk(statement)]
-        calls = {f"{get_identifier(node.func)}()" for node in nodes if isinstance(node, ast.Call)}
-        return calls | self._find_assigned(nodes) | self._find_receivers(nodes)
+    def list_property_guards(self, name: str) -> list[Guard]:
+        """Return the bodies of the decorated functions called `name`, as blocks."""
+        return [
+            Guard(self, function, ast.If(ast.Constant(True), function.body, []), function.body)
+            for function in self._definitions
+            if function.name == name and function.decorator_list
+        ]
 
-    def _find_receivers(self, nodes: Iterable[ast.AST]) -> set[str]:
-        calls = filter(None, map(self._get_effect_call, nodes))
-        return {name for call in calls for name in list_identifiers(call.func)}
+    def list_comparisons(self, name: str) -> list[Guard]:
+        """Return the blocks whose own condition tests `name` for equality."""
+        guards = (item for item, _ in self._guards if name in list_identifiers(item.statement.test))
+        return [guard for guard in guards if name in guard.compared]
 
-    def _create_guard(
-        self,
-        statement: ast.If | ast.While,
-        block: list[ast.stmt],
-        sources: dict[str, list[ast.expr]],
-    ) -> Guard:
-        expressions, visited = [statement.test], set[str]()
-        for expression in expressions:  # The list grows.
-            for name in set(list_identifiers(expression)) - visited:
-                visited.add(name)
-                expressions += sources.get(name, ())
-        condition, nodes = list(self._walk(expressions)), list(self._walk(block))
-        tested = {get_identifier(node) for node in condition} - {""}
-        for node in condition:
+    def is_reset(self, names: set[str], guard: Guard) -> bool:
+        """Return whether steps assign or delete one of `names` outside the block of `guard`."""
+        for node in self.step_nodes.difference(guard.nodes):
             match node:
-                case ast.Call(ast.Name("hasattr" | "getattr"), [_, ast.Constant(str(name)), *_]):
-                    tested.add(name)
-        accumulated = self._find_accumulated(nodes)
-        is_ordered = any(isinstance(node, _ORDER_OPERATORS) for node in condition)
-        receivers = self._find_receivers(() if is_ordered else nodes)
-        triggers: dict[str, dict[str, object]] = {}
-        for outcome, branch in ((True, statement.body), (False, block[len(statement.body) :])):
-            values = dict(_iterate_triggers(statement.test, outcome))
-            assigned = self._find_assigned(self._walk(branch))
-            values = {key: value for key, value in values.items() if key in assigned}
-            triggers |= dict.fromkeys(assigned, values)
-        compared_keys = {
-            get_key(operand)
-            for node in condition
-            if isinstance(node, ast.Compare) and isinstance(node.ops[0], ast.NotEq)
-            for operand in (node.left, *node.comparators)
-        }
-        return Guard(
-            tested,
-            self._find_assigned(nodes),
-            accumulated,
-            accumulated if isinstance(statement, ast.While) else accumulated & tested,
-            receivers,
-            not statement.orelse and any(isinstance(node, ast.Mod) for node in condition),
-            not statement.orelse and id(statement) in self._step_node_ids,
-            compared_keys & {get_key(node) for node in nodes if self._is_lasting(node)},
-            triggers,
-        )
+                case (
+                    ast.Call(ast.Attribute(_, "pop" | "clear") | ast.Name("delattr")) | ast.Delete()
+                ):
+                    if not names.isdisjoint(list_identifiers(node)):
+                        return True
+                case _ if self._is_lasting(node) and get_key(node) in names:
+                    return True
+        return False
 
-    def _get_effect_call(self, node: ast.AST) -> ast.Call | None:
-        """Return the call of a statement that keeps no result beyond a local variable."""
-        match node:
-            case ast.Expr(ast.Call() as call) if not is_report(call):
-                return call
-            case ast.Assign([ast.Name() as target], ast.Call() as call):
-                return None if self._is_lasting(target) else call
-        return None
-
-    def _walk(
-        self, roots: Iterable[ast.AST], *, is_unconditional: bool = False
+    def walk(
+        self,
+        roots: Iterable[ast.AST],
+        *,
+        max_depth: float = float("inf"),
+        is_unconditional: bool = False,
+        excluded: Container[str] = (),
     ) -> Iterator[ast.AST]:
-        pending, visited = list(roots), set()
-        while pending:
-            yield (node := pending.pop())
-            if is_unconditional and isinstance(node, ast.If | ast.IfExp | ast.While):
-                pending.append(node.test)
-                continue
-            pending += ast.iter_child_nodes(node)
-            if isinstance(node, ast.Call) and (name := get_identifier(node.func)) not in visited:
-                visited.add(name)
-                pending += self._functions.get(name, ())
+        """Yield the nodes of `roots` and of what they call. `excluded` has dumps of expressions."""
+        pending, visited, depth = list(roots), set(), 0
+        while pending and depth <= max_depth:
+            called: list[ast.AST] = []
+            while pending:
+                node = pending.pop()
+                if excluded and isinstance(node, ast.expr) and ast.dump(node) in excluded:
+                    continue
+                yield node
+                if is_unconditional and isinstance(node, ast.If | ast.IfExp | ast.While):
+                    pending.append(node.test)
+                    continue
+                pending += ast.iter_child_nodes(node)
+                if (
+                    isinstance(node, ast.Call)
+                    and (name := get_identifier(node.func)) not in visited
+                ):
+                    visited.add(name)
+                    called += self.functions.get(name, ())
+            pending, depth = called, depth + 1
 
-    def _is_lasting(self, target: ast.AST) -> bool:
-        """Return whether `target` is an assignment's target other than a local variable."""
-        if isinstance(target, ast.Name):
-            return isinstance(target.ctx, ast.Store) and target.id in self._shared_names
-        return isinstance(target, ast.Attribute | ast.Subscript) and type(target.ctx) is ast.Store
+    def find_assigned(self, nodes: Iterable[ast.AST]) -> set[str]:
+        """Return the names that `nodes` assign, without local variables."""
+        return {get_key(node) for node in nodes if self._is_lasting(node)}
 
-    def _find_assigned(self, nodes: Iterable[ast.AST]) -> set[str]:
-        return {get_identifier(node) for node in nodes if self._is_lasting(node)}
-
-    def _find_accumulated(self, nodes: Iterable[ast.AST]) -> set[str]:
+    def find_accumulated(self, nodes: Iterable[ast.AST]) -> set[str]:
+        """Return the names that `nodes` compute from their previous values."""
         targets: list[ast.expr] = []
         for node in nodes:
             if isinstance(node, ast.AugAssign):
@@ -251,7 +330,92 @@ class StepCode:
                         for part in ast.walk(node.value)
                     )
                 )
-        return self._find_assigned(targets)
+        return self.find_assigned(targets)
+
+    @functools.cached_property
+    def _calls_by_use(self) -> dict[str, set[str]]:
+        """For each result of `_list_uses`, the calls of the functions that have it."""
+        calls = defaultdict(set)
+        for name, body in self.functions.items():
+            for use in self._list_uses(body):
+                calls[use].add(f"{name}()")
+        return calls
+
+    @functools.cached_property
+    def _guards(self) -> list[tuple[Guard, set[str]]]:
+        guards = []
+        for function in self._definitions:
+            for node in ast.walk(function):
+                if isinstance(node, ast.If | ast.While):
+                    block = node.body + node.orelse
+                    if node in function.body and isinstance(node.body[-1], ast.Return):
+                        block += function.body[function.body.index(node) + 1 :]
+                    guards.append((Guard(self, function, node, block), self._list_uses(block)))
+        return sorted(guards, key=lambda item: len(item[1]))
+
+    def _list_uses(self, block: list[ast.stmt]) -> set[str]:
+        """Return what `block` itself assigns or calls through, and its calls, as `name()`."""
+        nodes = [node for statement in block for node in ast.walk(statement)]
+        uses = self.find_assigned(nodes)
+        for node in nodes:
+            if isinstance(node, ast.Call):
+                uses.update(list_identifiers(node.func), [f"{get_identifier(node.func)}()"])
+        return uses
+
+    def _is_lasting(self, target: ast.AST) -> bool:
+        """Return whether `target` is an assignment's target other than a local variable."""
+        if isinstance(target, ast.Name):
+            return isinstance(target.ctx, ast.Store) and target.id in self._shared_names
+        return isinstance(target, ast.Attribute | ast.Subscript) and type(target.ctx) is ast.Store
+
+
+def _find_step_functions(
+    trees: Mapping[str, ast.Module], advance: object
+) -> Iterator[ast.FunctionDef | ast.Lambda]:
+    """Yield the definitions of `advance` and of the functions that it wraps."""
+    callables: list[Any] = [advance]
+    for value in callables:  # The list grows.
+        if isinstance(value, functools.partial):
+            wrapped = [value.func]
+        elif isinstance(value, types.MethodType):
+            wrapped = [value.__func__]
+        elif isinstance(value, types.FunctionType):
+            code, cells = value.__code__, value.__closure__ or ()
+            wrapped = list(filter(inspect.isroutine, gc.get_referents(*cells)))
+            for node in ast.walk(trees.get(code.co_filename, ast.Pass())):
+                if isinstance(node, ast.FunctionDef | ast.Lambda):
+                    first_node = [*getattr(node, "decorator_list", ()), node][0]
+                    if first_node.lineno == code.co_firstlineno:
+                        yield node
+        else:
+            wrapped = [
+                inspect.getattr_static(value, key, None) for key in ("__wrapped__", "__call__")
+            ]
+        callables += (item for item in wrapped if id(item) not in map(id, callables))
+
+
+def _is_variable(node: ast.AST) -> bool:
+    """Return whether `node` is a name, an attribute, or an item with a string as its key."""
+    match node:
+        case ast.Name() | ast.Attribute() | ast.Subscript(slice=ast.Constant(str())):
+            return True
+    return False
+
+
+def _list_names(nodes: list[ast.AST]) -> Iterator[str]:
+    """Yield the names in `nodes`. Of `cache["name"]` that is only the string."""
+    variables = list(filter(_is_variable, nodes))
+    owners = {node.value for node in variables if isinstance(node, ast.Subscript)}
+    return (get_key(node) for node in variables if node not in owners)
+
+
+def _list_mutating_calls(nodes: Iterable[ast.AST]) -> Iterator[ast.Call]:
+    for node in nodes:
+        match node:
+            case ast.Expr(ast.Call() as call) if get_identifier(call.func).startswith(
+                _MUTATING_PREFIXES
+            ) and not is_report(call):
+                yield call
 
 
 def _iterate_triggers(test: ast.expr, outcome: bool) -> Iterator[tuple[str, object]]:
@@ -263,14 +427,15 @@ def _iterate_triggers(test: ast.expr, outcome: bool) -> Iterator[tuple[str, obje
             for operand in operands:
                 yield from _iterate_triggers(operand, outcome)
         case ast.Compare(left, [ast.Is() | ast.IsNot() as operator], [ast.Constant(None)]):
-            if isinstance(operator, ast.Is) == outcome and not isinstance(left, ast.Subscript):
-                yield get_identifier(left), None
+            if isinstance(operator, ast.Is) == outcome and _is_variable(left):
+                yield get_key(left), None
         case ast.Call(ast.Name("hasattr"), [_, ast.Constant(str(name))]) if not outcome:
             yield name, ...
-        case ast.Name() | ast.Attribute():
-            yield get_identifier(test), outcome
+        case _ if _is_variable(test):
+            yield get_key(test), outcome
 
 
+@functools.lru_cache(maxsize=1024)
 def _find_local_sources(function: ast.FunctionDef) -> dict[str, list[ast.expr]]:
     """Return the expressions that `function` assigns to each of its local variables."""
     nodes = list(ast.walk(function))
@@ -280,6 +445,7 @@ def _find_local_sources(function: ast.FunctionDef) -> dict[str, list[ast.expr]]:
     sources = defaultdict(list)
     for node in nodes:
         for target in node.targets if isinstance(node, ast.Assign) else ():
-            if isinstance(target, ast.Name) and target.id not in shared_names:
-                sources[target.id].append(node.value)  # type: ignore[attr-defined]
+            for item in getattr(target, "elts", [target]):
+                if isinstance(item, ast.Name) and item.id not in shared_names:
+                    sources[item.id].append(node.value)  # type: ignore[attr-defined]
     return sources

@@ -6,11 +6,12 @@ import io
 import itertools
 import logging
 import operator
+import queue
 import random
 import types
 from collections import deque
 from collections.abc import Callable, Iterable
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -22,6 +23,7 @@ from tideover.rank.outside.library_contents import (
 )
 from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import ITEMS, UnsupportedValueError
+from tideover.rank.state.converters.numpy_types import create_plain_view
 from tideover.rank.state.format import Array
 from tideover.rank.state.value_digests import compute_array_digest
 
@@ -87,6 +89,50 @@ class Holder:
         raise NotImplementedError
 
 
+class Variable(NamedTuple):
+    """A name that can be bound, or an object whose content can change."""
+
+    holder: Holder
+    key: str
+
+    @property
+    def identifier(self) -> str:
+        return self.key if self.key and not self.holder.library_name else self.holder.identifier
+
+    @property
+    def label(self) -> str:
+        """Names the variable in a piece."""
+        return f"{self.holder.name}\n{self.key}"
+
+    def __str__(self) -> str:
+        return format_name(".".join(filter(None, (self.holder.name, self.key))))
+
+    def read(self) -> Any:
+        return self.holder.read(self.key)
+
+    def split_items(self, content: list[Any]) -> dict[Any, Any]:
+        """Return a container's `content` by key or by index."""
+        if isinstance(self.holder.owner, dict):
+            return dict(zip(content[::2], content[1::2], strict=True))
+        return dict(enumerate(content))
+
+    def join_items(self, items: dict[Any, Any]) -> list[Any]:
+        """Invert `split_items`, without the items that are `UNBOUND`."""
+        items = {key: item for key, item in items.items() if item is not UNBOUND}
+        return _get_items(items) if isinstance(self.holder.owner, dict) else list(items.values())
+
+    @property
+    def has_items(self) -> bool:
+        """The variable is a dict, a sequence or a cell."""
+        kinds = (dict, list, deque, types.CellType, np.ndarray)
+        return isinstance(self.holder, Content) and isinstance(self.holder.owner, kinds)
+
+
+def format_name(name: str) -> str:
+    """Return the expression for a holder's name, as the program's author would write it."""
+    return "`" + name.replace("\0", "").removeprefix("__main__.").rstrip("'") + "`"
+
+
 class Namespace(Holder):
     """The attributes of a module, class, function or instance for which `is_tracked` is true."""
 
@@ -97,7 +143,7 @@ class Namespace(Holder):
         self._is_tracked = is_tracked
         self._slots = {
             key: member
-            for parent in type(owner).__mro__
+            for parent in reversed(type(owner).__mro__)
             if "__slots__" in vars(parent)
             for key, member in vars(parent).items()
             if type(member) is types.MemberDescriptorType
@@ -122,7 +168,7 @@ class Namespace(Holder):
         return [
             key
             for key in {**initial, **current}
-            if not _is_same(current.get(key, UNBOUND), initial.get(key, UNBOUND))
+            if not is_same_value(current.get(key, UNBOUND), initial.get(key, UNBOUND))
             and self._is_tracked(key)
         ]
 
@@ -211,13 +257,14 @@ class ArrayContent(Holder):
     def __init__(self, name: str, identifier: str, owner: Array) -> None:
         super().__init__(name, identifier, owner)
         self.copy: Array | None = None
+        self.initial_shape = owner.shape
         self.is_recorded = False
         self._digest: int | None = None  # None once the array has changed.
 
     def record(self, *, is_copied: bool) -> None:
         """Remember the content. Until then the array counts as changed."""
         self.is_recorded = True
-        self.copy = self.owner.copy(order="K") if is_copied else None
+        self.copy = self.read(WHOLE).copy(order="K") if is_copied else None
         self._digest = compute_array_digest(self.owner)
 
     def list_changed_keys(self) -> Iterable[str]:
@@ -226,9 +273,11 @@ class ArrayContent(Holder):
         return (WHOLE,) if self._digest is None else ()
 
     def read(self, key: str) -> Any:
-        return np.ndarray.view(self.owner, np.ndarray)
+        return create_plain_view(self.owner)
 
     def write(self, key: str, value: Any) -> None:
+        if self.owner.shape != value.shape:
+            self.owner.resize(value.shape, refcheck=False)
         np.copyto(self.read(key), value, "no")
         self._digest = None
 
@@ -245,6 +294,10 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, _get_items, _put_items, _are_identical_lists)
     if issubclass(kind, list | deque):
         return Content(*arguments, list, _put_sequence, _are_identical_lists)
+    if issubclass(kind, np.ndarray):  # Of objects.
+        return Content(*arguments, _get_objects, _put_objects, _are_identical_lists)
+    if issubclass(kind, queue.Queue):
+        return Content(*arguments, _get_queued, _put_queued, _are_identical_lists)
     if kind is set:
         return Content(*arguments, _get_set, _put_set, operator.eq)
     if issubclass(kind, bytearray | array.array):
@@ -275,7 +328,8 @@ def is_iterator(value: object) -> bool:
     return kind.__module__ in ("builtins", "itertools") and hasattr(kind, "__next__")
 
 
-def _is_same(first: Any, second: Any) -> bool:
+def is_same_value(first: Any, second: Any) -> bool:
+    """Return whether `first` is the initial value `second`, or an equal int, str or bytes."""
     if first is second:
         return True
     kind = type(second)
@@ -286,7 +340,7 @@ def _is_same(first: Any, second: Any) -> bool:
 
 def _are_identical_lists(first: list[Any], second: list[Any]) -> bool:
     return len(first) == len(second) and (
-        all(map(operator.is_, first, second)) or all(map(_is_same, first, second))
+        all(map(operator.is_, first, second)) or all(map(is_same_value, first, second))
     )
 
 
@@ -316,6 +370,26 @@ def _put_items(mapping: dict[Any, Any], items: list[Any]) -> None:
 def _put_sequence(sequence: Any, items: list[Any]) -> None:
     sequence.clear()
     sequence.extend(items)
+
+
+def _get_objects(objects: Array) -> list[Any]:
+    return np.asarray(objects).ravel().tolist()  # type: ignore[no-any-return]
+
+
+def _put_objects(objects: Array, items: list[Any]) -> None:
+    np.asarray(objects)[...] = np.fromiter(items, objects.dtype).reshape(objects.shape)
+
+
+def _get_queued(source: Any) -> list[Any]:
+    return list(source.queue)
+
+
+def _put_queued(target: Any, items: list[Any]) -> None:
+    with target.mutex:
+        target.unfinished_tasks += len(items) - len(target.queue)
+        _put_sequence(target.queue, items)
+        for condition in (target.not_empty, target.not_full, target.all_tasks_done):
+            condition.notify_all()
 
 
 def _get_set(members: set[Any]) -> dict[str, Any]:

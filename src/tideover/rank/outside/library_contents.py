@@ -1,5 +1,6 @@
 """Reads, writes and compares the content of libraries' objects that programs change in place."""
 
+import copy
 import logging
 import operator
 from collections.abc import Callable
@@ -9,6 +10,8 @@ import numpy as np
 
 from tideover.rank.state.value_digests import compute_value_digest
 
+# A read or a write of a lazy xarray variable replaces the `array` of these.
+_CACHING_WRAPPERS = ("CopyOnWriteArray", "MemoryCachedArray", "NumpyIndexingAdapter")
 _PLAIN_TYPES = (bool, int, float, complex, str, np.generic, np.ndarray, tuple)
 
 
@@ -27,8 +30,7 @@ def find_content_access(value: Any) -> ContentAccess | None:
     if package == "pandas" and name in ("DataFrame", "Series"):
         return ContentAccess(kind.copy, kind.__init__, kind.equals)
     if package == "xarray" and name in ("DataArray", "Dataset"):
-        is_in_memory = all(type(item) is np.ndarray for item in list_xarray_data(value).values())
-        return ContentAccess(_copy_xarray, _put_xarray, _is_same_xarray) if is_in_memory else None
+        return ContentAccess(_copy_xarray, _put_xarray, _is_same_xarray)
     if kind.__module__ == "numba.experimental.jitclass.boxing":
         return ContentAccess(_get_fields, _put_fields, _have_same_digest)
     if kind.__module__ == "numba.typed.typedlist":
@@ -42,19 +44,41 @@ def find_content_access(value: Any) -> ContentAccess | None:
 
 def list_xarray_data(value: Any) -> dict[Any, Any]:
     """Return the data without indexes. The public attribute would load it from its file."""
+    variables = list_xarray_variables(value).items()
+    return {key: _find_data(item._data) for key, item in variables if key not in value.xindexes}
+
+
+def list_xarray_variables(value: Any) -> dict[Any, Any]:
+    """Return the variables and the coordinates of a `DataArray` or a `Dataset`."""
     is_array = type(value).__name__ == "DataArray"
-    variables = {"": value.variable, **value.coords.variables} if is_array else value.variables
-    return {key: item._data for key, item in variables.items() if key not in value.xindexes}
+    return {"": value.variable, **value.coords.variables} if is_array else dict(value.variables)
+
+
+def _find_data(data: Any) -> Any:
+    """Return the array that a lazy variable has cached, or else its reader."""
+    while type(data).__name__ in _CACHING_WRAPPERS:
+        data = data.array
+    return data
 
 
 def _copy_xarray(value: Any) -> Any:
-    return value.copy(deep=False)
+    duplicate = value.copy(deep=False)
+    for variable in list_xarray_variables(duplicate).values():
+        variable._data = _copy_wrappers(variable._data)
+    return duplicate
+
+
+def _copy_wrappers(data: Any) -> Any:
+    if type(data).__name__ in _CACHING_WRAPPERS:
+        data = copy.copy(data)
+        data.array = _copy_wrappers(data.array)
+    return data
 
 
 def _put_xarray(value: Any, content: Any) -> None:
-    copy = _copy_xarray(content)
+    duplicate = _copy_xarray(content)
     for name in {*type(value).__slots__} - {"__weakref__", "_cache"}:
-        object.__setattr__(value, name, object.__getattribute__(copy, name))
+        object.__setattr__(value, name, object.__getattribute__(duplicate, name))
 
 
 def _is_same_xarray(first: Any, second: Any) -> bool:
@@ -65,8 +89,14 @@ def _is_same_xarray(first: Any, second: Any) -> bool:
         and all(map(operator.is_, data.values(), other_data.values()))
         and list(first.xindexes) == list(second.xindexes)
         and all(first.xindexes[key].equals(second.xindexes[key]) for key in first.xindexes)
-        and _have_same_digest(first.attrs, second.attrs)
+        and _have_same_digest(_list_metadata(first), _list_metadata(second))
     )
+
+
+def _list_metadata(value: Any) -> list[Any]:
+    owners = (value, *list_xarray_variables(value).values())
+    name = value.name if type(value).__name__ == "DataArray" else None
+    return [name, *((owner.attrs, owner.encoding) for owner in owners)]
 
 
 def _have_same_digest(first: Any, second: Any) -> bool:
@@ -121,7 +151,7 @@ def _put_typed_pairs(mapping: Any, content: dict[Any, Any]) -> None:
 def get_logging_setup(manager: logging.Manager) -> list[Any]:
     """Return the name and the level of each logger that has a setting, and then its files."""
     items: list[Any] = []
-    for name, logger in _list_loggers(manager).items():
+    for name, logger in list_loggers(manager).items():
         handlers = [item for item in logger.handlers if isinstance(item, logging.FileHandler)]
         if handlers or logger.level:
             items += (name, logger.level, *handlers)
@@ -130,7 +160,7 @@ def get_logging_setup(manager: logging.Manager) -> list[Any]:
 
 def put_logging_setup(manager: logging.Manager, items: list[Any]) -> None:
     """Invert `get_logging_setup`. A closed handler opens its file again at its next record."""
-    for logger in _list_loggers(manager).values():
+    for logger in list_loggers(manager).values():
         for handler in [item for item in logger.handlers if isinstance(item, logging.FileHandler)]:
             logger.removeHandler(handler)
             if handler not in items:
@@ -147,6 +177,7 @@ def put_logging_setup(manager: logging.Manager, items: list[Any]) -> None:
                 item.mode = "a"
 
 
-def _list_loggers(manager: logging.Manager) -> dict[str, logging.Logger]:
+def list_loggers(manager: logging.Manager) -> dict[str, logging.Logger]:
+    """Return the loggers by name."""
     loggers = {"": manager.root, **manager.loggerDict}
     return {name: item for name, item in loggers.items() if isinstance(item, logging.Logger)}

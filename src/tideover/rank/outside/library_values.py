@@ -1,14 +1,18 @@
 """Splits the libraries' objects that steps create into values, and builds them again.
 
-A stored name selects only among SciPy's numerical code and NumPy's scalar types.
+A stored name of a function selects only among numerical code. Any other class of a library gets its
+attributes without a call of its methods.
 """
 
 import contextlib
 import copyreg
 import functools
 import importlib
+import inspect
+import io
 import logging
 import logging.handlers
+import math
 import os
 import types
 from typing import Any
@@ -17,13 +21,25 @@ import numpy as np
 
 from tideover.errors import CorruptDataError
 from tideover.output.open_files import list_writable_files
+from tideover.rank.outside.factorizations import build_factors, split_factors
+from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
 
 _NUMERICAL_PACKAGES = (
     "scipy._lib.array_api_compat.",
     "scipy.integrate.",
     "scipy.interpolate.",
     "scipy.spatial.",
+    "xarray.coding.",
+    "xarray.core.indexing",
 )
+_PURE_FUNCTIONS: dict[str, Any] = {
+    **{item.__name__: item for item in (abs, bool, complex, float, int, max, min, str, sum)},
+    **{f"math.{name}": item for name, item in vars(math).items() if inspect.isbuiltin(item)},
+    **{f"numpy.{name}": item for name, item in vars(np).items() if isinstance(item, np.ufunc)},
+    **{f"numpy.{name}": getattr(np, name) for name in ("clip", "dot", "interp", "polyval")},
+}
+_PURE_FUNCTION_NAMES = {id(item): name for name, item in _PURE_FUNCTIONS.items()}
+_XARRAY_OPENERS = ("h5netcdf.File", "netCDF4.Dataset")
 _NETCDF_SETTINGS = ("always_mask", "chartostring", "mask", "scale")
 
 
@@ -50,16 +66,29 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         return "hdf5_file", (value.filename,)
     if name in ("h5py.Dataset", "h5py.Group") and value:
         return "item", (value.file, value.name)
+    if name == "xarray.CachingFileManager" and value._mode == "r":
+        opener, (path, *rest) = value._opener, value._args
+        opener_name = f"{opener.__module__.partition('.')[0]}.{opener.__name__}"
+        if opener_name in _XARRAY_OPENERS and not rest and _is_input(path):
+            return "xarray_file", (opener_name, path, dict(value._kwargs))
+    if id(value) in _PURE_FUNCTION_NAMES:
+        return "pure_function", (_PURE_FUNCTION_NAMES[id(value)],)
+    if kind is functools.partial:
+        return "partial", (value.func, value.args, value.keywords)
+    if kind in (io.BytesIO, io.StringIO) and not value.closed:
+        return "memory_stream", (value.__getstate__(),)
+    if factorization := split_factors(value):
+        return "factors", factorization
     if isinstance(value, type | types.FunctionType):
         with contextlib.suppress(AttributeError, CorruptDataError):
             if _find_definition(value.__module__, value.__qualname__) is value:
                 return "definition", (value.__module__, value.__qualname__)
-    elif str(kind.__module__).startswith(_NUMERICAL_PACKAGES):
+    elif str(kind.__module__).startswith(_NUMERICAL_PACKAGES) and name.startswith("scipy."):
         with contextlib.suppress(TypeError):
             function, arguments, state, *items = value.__reduce_ex__(2)
             if function is vars(copyreg)["__newobj__"] and arguments == (kind,) and not any(items):
                 return "instance", (kind, state)
-    return None
+    return split_process_value(value)
 
 
 def build_library_value(builder_name: str, arguments: tuple[Any, ...]) -> Any:
@@ -124,7 +153,26 @@ def _open_netcdf_file(path: str, settings: dict[str, tuple[bool, ...]]) -> Any:
     return dataset
 
 
+def _create_file_manager(opener_name: str, path: str, options: dict[str, Any]) -> Any:
+    module_name, class_name = _XARRAY_OPENERS[_XARRAY_OPENERS.index(opener_name)].split(".")
+    opener = getattr(importlib.import_module(module_name), class_name)
+    backends = importlib.import_module("xarray.backends")
+    return backends.CachingFileManager(opener, path, mode="r", kwargs=options)
+
+
+def _build_memory_stream(state: tuple[Any, ...]) -> Any:
+    stream: Any = io.StringIO() if isinstance(state[0], str) else io.BytesIO()
+    stream.__setstate__(state)
+    return stream
+
+
 _BUILDERS: dict[str, Any] = {
+    **PROCESS_BUILDERS,
+    "factors": build_factors,
+    "memory_stream": _build_memory_stream,
+    "partial": lambda function, items, keywords: functools.partial(function, *items, **keywords),
+    "pure_function": _PURE_FUNCTIONS.__getitem__,
+    "xarray_file": _create_file_manager,
     "definition": _find_definition,
     "formatter": logging.Formatter,
     "handler": _build_handler,

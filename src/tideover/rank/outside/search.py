@@ -5,16 +5,21 @@ import ast
 import functools
 import gc
 import logging
+import logging.handlers
 import mmap
+import queue
 import sys
+import threading
 import types
 from collections import deque
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
+from tideover.mpi.requests import Status
 from tideover.rank.mappings import AlignedMemory
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.holders import (
@@ -25,11 +30,16 @@ from tideover.rank.outside.holders import (
     create_content,
     is_iterator,
 )
-from tideover.rank.outside.library_contents import list_jitclass_fields, list_xarray_data
+from tideover.rank.outside.library_contents import (
+    list_jitclass_fields,
+    list_loggers,
+    list_xarray_data,
+    list_xarray_variables,
+)
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
 from tideover.rank.outside.usage import Usage
 from tideover.rank.state.memory import find_base
-from tideover.rank.variables import MAX_VARIABLE_COUNT, is_installed, is_program_module
+from tideover.rank.variables import is_installed, is_program_module
 
 LOGGING_NAME = "the handlers of logging"
 SCALAR_TYPES = frozenset((type(None), bool, int, float, complex, str, bytes))
@@ -45,52 +55,85 @@ _STATELESS_PACKAGES = (
     "tideover",
 )
 _ANALYSIS_PACKAGES = ("h5py", "matplotlib", "mpi4py", "netCDF4", "pandas", "xarray")
-_PLAIN_NAMESPACE_TYPES = (types.SimpleNamespace, argparse.Namespace)
+_PLAIN_NAMESPACE_TYPES = (types.SimpleNamespace, argparse.Namespace, Status)
 
 # A name, its last identifier and its value.
 _Child = tuple[str, str, Any]
 
 
-@functools.cache
+# The program's modules that it has loaded from a path, and that are not in `sys.modules`.
+_unlisted_modules: set[object] = set()
+
+
 def is_own_module(name: object) -> bool:
     """Return whether `name` is one of the program's modules, and no library's."""
+    return name in _unlisted_modules or _is_own_listed_module(name)
+
+
+@functools.cache
+def _is_own_listed_module(name: object) -> bool:
     if not (isinstance(name, str) and is_program_module(name)) or is_installed(name):
         return False
     return not name.startswith(("_sysconfigdata", "mpi4py.", "tideover.veros"))
 
 
 class Search:
-    """One breadth-first walk, which visits the same names in every process of a rank.
+    """Breadth-first walks, which visit the same names in every process of a rank.
 
-    `state_ids` are the ids of the state's own containers and generators, which need no holder.
+    An object's first name labels it in checkpoints. References that format version 1 did not follow
+    are *postponed* to the end of a walk, so that its labels stay valid.
 
     Attributes:
         objects: Every visited value but the scalars, by name.
         identifiers: The identifier of each of those, by name.
         opaque_identifiers: The identifier of each object of a library, by name.
-        is_complete: False if the program has more than `MAX_VARIABLE_COUNT` objects.
+        packages: The top-level packages that are imported, or that the source imports.
     """
 
-    def __init__(self, advance: object, state: object, state_ids: Set[int]) -> None:
+    def __init__(self, advance: object) -> None:
         self.holders: list[Holder] = []
         self.objects: dict[str, Any] = {}
         self.identifiers: dict[str, str] = {}
         self.opaque_identifiers: dict[str, str] = {}
-        self._state_ids = state_ids
+        self.packages = {name.partition(".")[0] for name in sys.modules}
+        self._advance = advance
+        self._state_ids: Set[int] = frozenset()
+        self._module_names: set[str] = set()
+        self._trees: dict[str, ast.Module] = {}
+        self._postponed: deque[tuple[_Child, str | None]] = deque()
+
+    def add_new_modules(self) -> list[_Child]:
+        """Analyse the program's modules that earlier calls have not returned, and return them."""
         modules = [
             (name, "", module)
-            for name, module in sorted(sys.modules.items())
-            if isinstance(module, types.ModuleType)
+            for name, module in sorted(sys.modules.copy().items())
+            if name not in self._module_names
+            and issubclass(type(module), types.ModuleType)
             and vars(module).get("__name__") == name  # Not an alias such as `__mp_main__`.
             and is_own_module(name)
         ]
-        trees = [_parse_module(module) for _, _, module in modules]
-        self.usage, self.code = Usage(trees), StepCode(trees, getattr(advance, "__name__", ""))
-        roots = [*modules, ("advance", "", advance), ("state", "", state)]
-        roots.append((LOGGING_NAME, "logging", logging.Logger.manager))
+        if modules or not self._module_names:
+            for name, _, module in modules:
+                self._module_names.add(name)
+                tree = self._trees[vars(module).get("__file__") or name] = _parse_module(module)
+                self.packages.update(_list_imported_packages(tree))
+            self.usage, self.code = (
+                Usage(self._trees.values()),
+                StepCode(self._trees, self._advance),
+            )
+        return modules
+
+    def walk(self, roots: list[_Child], state_ids: Set[int], known: Iterable[Any] = ()) -> None:
+        """Visit what `roots` reach, other than through the objects in `known`.
+
+        `state_ids` are the ids of the state's own containers and generators, which need no holder.
+        """
+        self._state_ids = state_ids
         pending: deque[tuple[_Child, str | None]] = deque((root, None) for root in roots)
-        visited: dict[int, Any] = {}
-        while pending and len(visited) < MAX_VARIABLE_COUNT:
+        visited = {id(value): value for value in known}
+        while pending or self._postponed:
+            if not pending:
+                pending, self._postponed = self._postponed, pending
             (name, identifier, value), library_name = pending.popleft()
             if type(value) not in SCALAR_TYPES and id(value) not in visited:
                 visited[id(value)] = value
@@ -108,7 +151,9 @@ class Search:
                 pending += ((child, library_name) for child in children)
                 for holder in self.holders[holder_count:]:
                     holder.library_name = library_name
-        self.is_complete = not pending
+
+    def _postpone(self, children: Iterable[_Child]) -> None:
+        self._postponed += ((child, None) for child in children)
 
     def _visit(
         self, name: str, identifier: str, value: Any, *, is_entered: bool
@@ -117,6 +162,8 @@ class Search:
         if issubclass(kind, np.ndarray):
             yield from self._visit_array(name, identifier, value)
             return
+        if kind in (types.ModuleType, types.FunctionType):
+            _note_unlisted_module(vars(value) if kind is types.ModuleType else value.__globals__)
         if _is_foreign_code(value):
             self.opaque_identifiers[name] = identifier
         content = create_content(name, identifier, value)
@@ -126,6 +173,7 @@ class Search:
             self.holders.append(namespace := Namespace(name, identifier, value, _is_attribute))
             yield from ((f"{name}.{key}", identifier, item) for key, item in namespace.list_items())
             return
+        self._postpone((key, identifier, item) for key, item in _list_further_members(name, value))
         has_attributes = _has_own_attributes(value)
         if has_attributes:
             is_module = issubclass(kind, types.ModuleType)
@@ -133,7 +181,11 @@ class Search:
             namespace = Namespace(name, identifier, value, is_tracked)
             if id(value) not in self._state_ids:
                 self.holders.append(namespace)
-            yield from ((f"{name}.{key}", key, item) for key, item in namespace.list_items())
+            for key, item in namespace.list_items():
+                if is_module and not self.usage.may_be_shown(key):
+                    self._postpone([(f"{name}.{key}", key, item)])
+                else:
+                    yield f"{name}.{key}", key, item
             yield f"{name}.__class__", identifier, kind
         if kind is types.CellType and content is not None:
             yield from ((f"{name}\0", identifier, item) for item in content.read(WHOLE))
@@ -144,6 +196,8 @@ class Search:
             for key, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
                 if self.usage.may_be_shown(key):
                     yield key, key, cell
+                elif not self.usage.is_process_marker(key):
+                    self._postpone([(key, key, cell)])
             yield f"{name}.__defaults__", identifier, value.__defaults__
             yield f"{name}.__kwdefaults__", identifier, value.__kwdefaults__
         elif children := list(_list_members(name, value)):
@@ -158,9 +212,16 @@ class Search:
         is_shared = isinstance(owner, mmap.mmap) and not isinstance(owner, AlignedMemory)
         if isinstance(value, np.ma.MaskedArray):
             yield f"{name}.mask", identifier, vars(value).get("_mask")
+        if id(value) not in self._state_ids and (
+            isinstance(value, np.ma.MaskedArray) or _has_own_attributes(value)
+        ):
+            self.holders.append(namespace := Namespace(name, identifier, value, _is_attribute))
+            self._postpone((f"{name}.{key}", key, item) for key, item in namespace.list_items())
         if base is not value:
             yield f"{name}\0", identifier, base
         elif value.dtype.hasobject:
+            if id(value) not in self._state_ids and value.flags.writeable:
+                self.holders += filter(None, [create_content(name, identifier, value)])
             yield from (
                 (f"{name}[{index}]", identifier, item) for index, item in enumerate(value.flat)
             )
@@ -171,7 +232,9 @@ class Search:
 def _may_enter(value: Any, library_name: str | None) -> bool:
     """Return whether `value` is a library's instance whose attributes are variables."""
     kind = type(value)
-    if _has_own_attributes(value) or str(kind.__module__).startswith(_STATELESS_PACKAGES):
+    name = f"{kind.__module__}.{kind.__name__}"
+    is_stateless = name.startswith(_STATELESS_PACKAGES) and not name.startswith("numpy.poly")
+    if _has_own_attributes(value) or is_stateless:
         return False
     return has_only_attributes(kind) if library_name else is_transparent(value, is_own_module)
 
@@ -183,7 +246,7 @@ def _is_attribute(key: object) -> bool:
 def _is_tracked(usage: Usage | None, key: object) -> bool:
     """`usage` is for a module. An instance's attributes may be read without their names."""
     is_plain = isinstance(key, str) and not key.endswith("__") and key != "_abc_impl"
-    return is_plain and (usage is None or usage.may_be_shown(str(key)))
+    return is_plain and (usage is None or not usage.is_process_marker(str(key)))
 
 
 def is_own_native_code(value: Any) -> bool:
@@ -260,6 +323,51 @@ def _list_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
                 yield f"{name}.{key}", item
     elif kind is types.FunctionType or kind.__module__ == "functools":
         yield f"{name}\0", getattr(value, "__wrapped__", None)
+
+
+def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Like `_list_members`, for the postponed references."""
+    kind = type(value)
+    if issubclass(kind, dict):
+        keys = enumerate(dict.keys(value))
+        yield from ((f"{name}[key #{i}]", key) for i, key in keys if _is_own_instance(key))
+    elif issubclass(kind, queue.Queue):
+        yield from _list_members(f"{name}.queue", list(value.queue))
+    elif issubclass(kind, threading.local) or kind is threading.Event:
+        yield f"{name}.__dict__", vars(value)
+    elif kind is logging.Manager:
+        handlers = (item for logger in list_loggers(value).values() for item in logger.handlers)
+        yield from ((f"{name}[handler #{index}]", item) for index, item in enumerate(handlers))
+    elif issubclass(kind, logging.handlers.BufferingHandler):
+        yield f"{name}.buffer", value.buffer
+    elif kind is property:
+        yield from ((f"{name}.fget", value.fget), (f"{name}.fset", value.fset))
+    elif kind is memoryview:
+        yield from ((f"{name}.obj", item) for item in gc.get_referents(*gc.get_referents(value)))
+    elif issubclass(kind, np.flatiter | np.void):
+        yield f"{name}.base", value.base
+    elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):
+        for key, owner in {None: value, **list_xarray_variables(value)}.items():
+            yield from _list_members(f"{name}[{key!r}].attrs", owner.attrs)
+
+
+def _is_own_instance(value: Any) -> bool:
+    return type(value) not in SCALAR_TYPES and is_own_module(type(value).__module__)
+
+
+def _note_unlisted_module(namespace: dict[str, Any]) -> None:
+    name, path = namespace.get("__name__"), str(namespace.get("__file__"))
+    is_unlisted = name not in sys.modules and path.endswith(".py")
+    if is_unlisted and INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(path).parts):
+        _unlisted_modules.add(name)
+
+
+def _list_imported_packages(tree: ast.Module) -> Iterator[str]:
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            yield from (alias.name.partition(".")[0] for alias in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.module:
+            yield node.module.partition(".")[0]
 
 
 def _parse_module(module: types.ModuleType) -> ast.Module:

@@ -16,6 +16,7 @@ _PURE_FUNCTIONS = frozenset(
 )
 _MUTATING_METHODS = frozenset(("add", "append", "appendleft", "clear", "extend", "update"))
 _REFLECTING_FUNCTIONS = frozenset(("eval", "exec", "globals", "locals"))
+_SIGNALLING_FUNCTIONS = frozenset(("_exit", "kill", "sleep"))
 _NEW_VALUE_NODES = (ast.BinOp, ast.Constant, ast.Dict, ast.List, ast.Set, ast.UnaryOp)
 
 
@@ -27,7 +28,9 @@ class Usage:
         self._printed: set[str] = set()
         self._has_reflection = False
         self._sources: defaultdict[str, set[str]] = defaultdict(set)  # Of each assigned name.
-        self._looked_up: set[str] = set()
+        self._signal_conditions: set[str] = set()
+        self._imported: set[str] = set()
+        self._reflected: set[str] = set()
         self._declared: set[str] = set()  # As global or nonlocal.
         self._mutated: set[str] = set()
         self._possible_aliases: set[str] = set()
@@ -36,9 +39,15 @@ class Usage:
             for node in ast.walk(tree):
                 self._classify(node)
         self._affecting = self._add_sources(self._affecting)
+        self._has_reflection |= not self._imported.isdisjoint(self._reflected)
         # Such a name is never read, but selects the object that a statement changes in place.
         selectors = self._declared & self._mutated & self._possible_aliases
         self._printed = self._add_sources(self._printed | selectors)
+        self._signal_conditions = self._add_sources(self._signal_conditions)
+
+    def is_process_marker(self, identifier: str) -> bool:
+        """Return whether the value only decides when this process sleeps, exits or is signalled."""
+        return identifier in self._signal_conditions and not self.may_be_shown(identifier)
 
     def may_be_shown(self, identifier: str) -> bool:
         """Return whether the value may affect the results, or be printed."""
@@ -47,10 +56,6 @@ class Usage:
     def may_affect_results(self, identifier: str) -> bool:
         """Return False if the value can only reach a standard stream or a signal."""
         return identifier in self._affecting or self._has_reflection
-
-    def is_looked_up(self, identifier: str) -> bool:
-        """Return whether the program tests the variable for a key, as it would a cache."""
-        return identifier in self._looked_up
 
     def _add_sources(self, identifiers: set[str]) -> set[str]:
         pending, found = list(identifiers), set(identifiers)
@@ -66,12 +71,19 @@ class Usage:
                 "write",
             ):
                 self._printed.update(list_identifiers(node))
-            case ast.Compare(ops=[ast.In() | ast.NotIn()], comparators=[container]):
-                self._looked_up.add(get_identifier(container))
-            case ast.Attribute(attr="get" | "setdefault"):
-                self._looked_up.add(get_identifier(node.value))
-            case ast.Try():
-                self._looked_up.update(*map(list_identifiers, node.body))
+            case ast.If(test) if any(
+                isinstance(item, ast.Call) and get_identifier(item.func) in _SIGNALLING_FUNCTIONS
+                for item in ast.walk(node)
+            ):
+                self._signal_conditions.update(list_identifiers(test))
+            case ast.alias(name, alias):
+                self._imported.update((alias or name).split("."), ["modules"])
+            case ast.Call(ast.Name("getattr"), [_, ast.Constant(), *_]):
+                pass
+            case ast.Call(ast.Name("getattr" | "vars"), [owner, *_]) | ast.Attribute(
+                owner, "__dict__"
+            ):
+                self._reflected.add(get_identifier(owner))
             case ast.Global(names) | ast.Nonlocal(names):
                 self._declared.update(names)
             case ast.AugAssign(ast.Name(name)):

@@ -4,22 +4,26 @@ A tuple in the result is a tagged node. Objects of the state and objects that ev
 rank has after step 0 become references, so that a restore keeps the aliasing.
 """
 
+import contextlib
 import csv
+import enum
 import functools
 import gc
 import inspect
 import io
 import logging
 import os
+import sys
 import types
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from tideover.errors import ProgramError
+from tideover.mpi.communicator import Comm
 from tideover.output.streams import (
     StreamDescription,
     describe_stream,
@@ -27,11 +31,23 @@ from tideover.output.streams import (
     reopen_stream,
 )
 from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve_value
+from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
+from tideover.rank.outside.placeholders import STALE_KEY_TYPES, LostKey, LostValue, TrueLostValue
+from tideover.rank.outside.process_values import wait_for_task
 from tideover.rank.outside.search import SCALAR_TYPES, is_own_module
+from tideover.rank.outside.unsavable import CurrentItem
 from tideover.rank.state.codec import encode_state
+from tideover.rank.state.converters import get_converter
+from tideover.rank.state.converters.base import Identity, UnsupportedValueError
+from tideover.rank.state.converters.definitions import describe_code, find_code
+from tideover.rank.state.encoder import has_state_dict, select_converter
 from tideover.rank.state.memory import find_base, get_address
 
+# The codec allows 64 levels, and each object takes three.
+MAX_DEPTH = 16
+# The parts of their values may be arrays or objects to which other variables refer.
+_SPLIT_PACKAGES = ("argparse", "collections", "numpy", "scipy")
 _NUMBER_TYPES = frozenset((bool, int, float))
 _CSV_WRITER_TYPE = type(csv.writer(io.StringIO()))
 _CSV_OPTION_NAMES = (
@@ -43,6 +59,7 @@ _CSV_OPTION_NAMES = (
     "quoting",
 )
 _COLLECTION_TYPES = {kind.__name__: kind for kind in (tuple, list)}
+_LOST_TYPES = {kind.__name__: kind for kind in (LostKey, LostValue, TrueLostValue)}
 _MAPPING_TYPES = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 
 
@@ -61,6 +78,10 @@ class ValueEncoder:
         objects: The objects from step 0, by name. Each may be a `WeakValue`.
         list_state_objects: Returns the state's arrays and other mutable values in a fixed order.
         output_directory: Its path differs between the processes of a rank.
+        packages: The libraries that any process of the rank has imported or may import.
+
+    Attributes:
+        has_waited: A thread or a process was awaited, so that values may have changed since.
     """
 
     def __init__(
@@ -68,11 +89,14 @@ class ValueEncoder:
         objects: Mapping[str, Any],
         list_state_objects: Callable[[], list[Any]],
         output_directory: Path,
+        packages: Container[str],
     ) -> None:
+        self._packages = packages
         self._objects = objects
         self._list_state_objects = list_state_objects
         self._output_directory = str(output_directory)
         self._nodes: dict[int, tuple[Any, Any]] = {}
+        self.has_waited = False
         self._pending_ids: set[int] = set()
 
     @functools.cached_property
@@ -94,7 +118,7 @@ class ValueEncoder:
             return ("unbound",)
         if reference := self._find_reference(value):
             return reference
-        if id(value) in self._pending_ids:
+        if id(value) in self._pending_ids or len(self._pending_ids) > MAX_DEPTH:
             raise UnsavableError(value)
         if id(value) not in self._nodes:
             self._pending_ids.add(id(value))
@@ -110,8 +134,14 @@ class ValueEncoder:
             if self._find_reference(value) and type(value) not in SCALAR_TYPES:
                 self._encode_object(value)
         except UnsavableError as error:
-            return isinstance(error.value, io.IOBase) or hasattr(error.value, "__next__")
+            is_recorded_later = type(error.value).__name__ == "SuperLU"
+            is_input = isinstance(error.value, io.IOBase) or hasattr(error.value, "__next__")
+            return is_input or is_recorded_later or isinstance(error.value, Comm)
         return True
+
+    def __contains__(self, value_id: object) -> bool:
+        """Return whether the object with this id is saved as a reference."""
+        return value_id in self._names or value_id in self._state_objects
 
     def is_in_state(self, value: Any) -> bool:
         """Return whether `value` is one of the state's arrays or other mutable values."""
@@ -129,12 +159,26 @@ class ValueEncoder:
 
     def _encode_object(self, value: Any) -> tuple[Any, ...]:
         kind = type(value)
-        if kind is np.ndarray and value.base is not None and value.size:
+        if issubclass(kind, LostValue):
+            return ("lost", kind.__name__, value._message)
+        if kind in STALE_KEY_TYPES.values():
+            return ("stale", self.encode(kind.__bases__[1](value)))
+        if kind is CurrentItem:
+            return ("current",)
+        if kind is types.CellType:
+            return ("cell", self._encode_items(gc.get_referents(value)))
+        if kind is types.FunctionType and _is_own_function(value):
+            parts = (value.__defaults__, value.__closure__, value.__kwdefaults__, vars(value))
+            code_name = describe_code(value.__code__)
+            return ("function", value.__globals__["__name__"], code_name, self._encode_items(parts))
+        if kind is np.ndarray and value.base is not None and value.size and value.dtype != object:
             base = find_base(value)[0]
             if base.flags.forc and (reference := self._find_reference(base)):
                 offset = get_address(value) - get_address(base)
                 template = np.empty(0, value.dtype)
                 return ("view", reference, template, value.shape, offset, value.strides)
+        if kind is np.ndarray and value.dtype.kind in "biufc" and not value.dtype.metadata:
+            return ("leaf", value)
         if kind in _COLLECTION_TYPES.values():
             return ("collection", kind.__name__, self._encode_items(value))
         if kind in _MAPPING_TYPES.values():
@@ -166,10 +210,34 @@ class ValueEncoder:
                 list(attributes),
                 self._encode_items(attributes.values()),
             )
-        if parts := split_library_value(value):
+        self.has_waited |= wait_for_task(value)
+        if recipe := split_library_value(value):
             if isinstance(value, logging.FileHandler):  # Its stream may then stay open.
                 describe_stream(value.stream, self._output_directory)
-            return ("library", parts[0], self._encode_items(parts[1]))
+            return ("library", recipe[0], self._encode_items(recipe[1]))
+        package, converter = str(kind.__module__).partition(".")[0], select_converter(value)
+        is_split = package in _SPLIT_PACKAGES and (kind is not np.ndarray or value.dtype == object)
+        if is_split and converter and converter.identity is not Identity.NONE:
+            with contextlib.suppress(UnsupportedValueError):
+                named = converter.split(value)
+                return (
+                    "converted",
+                    converter.name,
+                    list(named),
+                    self._encode_items(named.values()),
+                )
+        elif (
+            package in self._packages
+            and is_data_class(kind)
+            and not (isinstance(value, enum.Enum) or has_state_dict(value))
+        ):
+            attributes = dict(Namespace("", "", value, lambda key: True).list_items())
+            if package == "xarray":
+                attributes.pop("_cache", None)  # The accessors that were used.
+            elif kind is np.vectorize:
+                attributes["_ufunc"] = {}  # The functions that it has generated.
+            name = (kind.__module__, kind.__qualname__)
+            return ("data", *name, list(attributes), self._encode_items(attributes.values()))
         try:
             if hasattr(kind, "load_state_dict"):
                 raise UnsavableError(value)
@@ -187,6 +255,13 @@ def is_bound_method(value: Any) -> bool:
     return not isinstance(value.__self__, types.ModuleType | type | None)
 
 
+def _is_own_function(function: types.FunctionType) -> bool:
+    name = function.__globals__.get("__name__", "")
+    is_imported = getattr(sys.modules.get(name), "__dict__", None) is function.__globals__
+    # The code of `eval` and `exec` exists in no other process.
+    return is_imported and is_own_module(name) and not function.__code__.co_filename.startswith("<")
+
+
 def _is_plain_class(kind: type) -> bool:
     return all(
         is_own_module(parent.__module__) or parent.__module__ in ("abc", "typing")
@@ -198,7 +273,7 @@ class ValueDecoder:
     """Inverts `ValueEncoder`.
 
     Raises `KeyError` for an object that this process never had, and `ReferenceError` for one that
-    it has released.
+    it has released. Each use of a `LostValue` appends its message to `errors`.
     """
 
     def __init__(
@@ -206,7 +281,10 @@ class ValueDecoder:
         objects: Mapping[str, Any],
         list_state_objects: Callable[[], list[Any]],
         output_directory: Path,
+        packages: Container[str],
+        errors: list[str],
     ) -> None:
+        self._packages, self._errors = packages, errors
         self._objects = objects
         self._list_state_objects = functools.cache(list_state_objects)
         self._output_directory = str(output_directory)
@@ -233,6 +311,28 @@ class ValueDecoder:
 
     def _decode_object(self, fields: list[Any]) -> Any:
         match fields:
+            case ["lost", class_name, message]:
+                return _LOST_TYPES[class_name](message, self._errors)
+            case ["stale", node]:
+                return STALE_KEY_TYPES[type(value := self.decode(node))](value)
+            case ["current"]:
+                return CurrentItem()
+            case ["cell", items]:
+                return types.CellType(*map(self.decode, items))
+            case ["function", module_name, code_name, items]:
+                if not is_own_module(module_name):
+                    raise KeyError(module_name)
+                defaults, cells, keyword_defaults, attributes = map(self.decode, items)
+                code, namespace = find_code(module_name, code_name), vars(sys.modules[module_name])
+                function = types.FunctionType(code, namespace, None, defaults, cells)
+                function.__kwdefaults__, function.__dict__ = keyword_defaults, attributes
+                return function
+            case ["converted", name, keys, items]:
+                parts = dict(zip(keys, map(self.decode, items), strict=True))
+                return get_converter(name).build(parts, None)
+            case ["data", module_name, class_name, keys, items]:
+                kind = find_data_class(module_name, class_name, self._packages)
+                return self._set_attributes(object.__new__(kind), keys, items)
             case ["view", reference, template, shape, offset, strides]:
                 memory = self.decode(reference)
                 return np.ndarray(shape, template.dtype, memory, offset, strides)
@@ -262,8 +362,11 @@ class ValueDecoder:
             case ["instance", class_node, keys, items]:
                 kind = self.decode(class_node)
                 instance = types.SimpleNamespace() if kind is None else object.__new__(kind)
-                namespace = Namespace("", "", instance, lambda key: True)
-                for key, item in zip(keys, items, strict=True):
-                    namespace.write(key, self.decode(item))
-                return instance
+                return self._set_attributes(instance, keys, items)
         return fields[1]
+
+    def _set_attributes(self, instance: Any, keys: list[str], items: list[Any]) -> Any:
+        namespace = Namespace("", "", instance, lambda key: True)
+        for key, item in zip(keys, items, strict=True):
+            namespace.write(key, self.decode(item))
+        return instance

@@ -18,9 +18,9 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.failures import DivergenceError
 from tideover.rank.mappings import allocate_huge_pages, map_file
+from tideover.rank.outside.holders import format_name
 from tideover.rank.outside.variables import (
     OutsideVariables,
-    format_name,
     format_names,
 )
 from tideover.rank.rehearsal.replica import (
@@ -170,6 +170,8 @@ class Rehearsal:
             for replica in replicas:  # Two replicas must read the same files, so the rank waits.
                 while not (report := replica.poll_report(is_blocking=is_final or has_control)):
                     is_final = yield None
+                if report.divergence:
+                    raise DivergenceError(report.divergence)
                 reports.append(report)
             return _Result(
                 first_step, expected, reports[0], reports[1] if has_control else None, is_final

@@ -15,7 +15,7 @@ import msgspec
 import xxhash
 
 from tideover.alignment import round_up
-from tideover.rank.failures import describe_failure
+from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.global_generators import restore_global_generators
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
@@ -46,11 +46,13 @@ class Report(msgspec.Struct):
     Attributes:
         states: The digests of the state's keys after each replayed step.
         opaque_objects: The digests of the libraries' objects after the last step, by name.
+        divergence: The message of a `DivergenceError` that a replayed step has raised.
         obstacle: Why not all steps were replayed.
     """
 
     states: list[dict[str, int]] = []
     opaque_objects: dict[str, int] = {}
+    divergence: str = ""
     obstacle: str = (
         "a step started a thread or a process, waited for a thread, or wrote a file in native code "
         "or outside the output directory"
@@ -154,6 +156,9 @@ def _serve(
                 stepper.replay_isolated_step(step, data[offset : offset + size])
             except ReplayMismatchError:
                 send_update(states=[{CALLS_KEY: 0}])
+                break
+            except DivergenceError as error:
+                send_update(divergence=str(error))
                 break
             send_update(states=[stepper.compute_key_digests()])
             offset += size

@@ -86,7 +86,7 @@ def describe_factory(factory: Any) -> tuple[Any, ...]:
             "class or function; wrap it in a lambda"
         )
     cells = tuple(cell.cell_contents for cell in factory.__closure__ or ())
-    code_name = _describe_code(factory.__code__)
+    code_name = describe_code(factory.__code__)
     defaults = factory.__defaults__, factory.__kwdefaults__
     return "function", factory.__module__, code_name, *defaults, cells
 
@@ -99,12 +99,12 @@ def find_factory(description: tuple[Any, ...], existing: Any) -> Any:
         factory = find_class(description[1])
     else:
         _, module_name, code_name, defaults, keyword_defaults, cells = description
-        if type(existing) is FunctionType and _describe_code(existing.__code__) == code_name:
+        if type(existing) is FunctionType and describe_code(existing.__code__) == code_name:
             return existing
         namespace = vars(importlib.import_module(module_name))
         closure = tuple(map(CellType, cells))
         factory = FunctionType(
-            _find_code(module_name, code_name), namespace, None, defaults, closure
+            find_code(module_name, code_name), namespace, None, defaults, closure
         )
         factory.__kwdefaults__ = keyword_defaults
     if not is_defined_by_program(factory):
@@ -112,17 +112,18 @@ def find_factory(description: tuple[Any, ...], existing: Any) -> Any:
     return factory
 
 
-def _describe_code(code: CodeType) -> str:
+def describe_code(code: CodeType) -> str:
     """Lambdas have no names, and line numbers may change with `--restart-from`."""
     constants = [
-        _describe_code(item) if isinstance(item, CodeType) else item for item in code.co_consts
+        describe_code(item) if isinstance(item, CodeType) else item for item in code.co_consts
     ]
     content = ascii((code.co_code, constants, code.co_names, code.co_freevars))
     return f"{code.co_qualname} {xxhash.xxh3_64_hexdigest(content.encode())}"
 
 
 @functools.cache
-def _find_code(module_name: str, code_name: str) -> CodeType:
+def find_code(module_name: str, code_name: str) -> CodeType:
+    """Invert `describe_code`."""
     roots = [
         item.__code__
         for item in gc.get_objects()
@@ -133,10 +134,10 @@ def _find_code(module_name: str, code_name: str) -> CodeType:
         if frame.f_globals.get("__name__") == module_name:
             roots.append(frame.f_code)
     for code in _iterate_code(roots):
-        if _describe_code(code) == code_name:
+        if describe_code(code) == code_name:
             return code
     raise ProgramError(
-        f"the checkpoint has the default_factory {code_name.split()[0]} of {module_name}, but this "
+        f"the checkpoint has the function {code_name.split()[0]} of {module_name}, but this "
         "process has no function with the same code"
     )
 

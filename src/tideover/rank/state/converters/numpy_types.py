@@ -22,7 +22,8 @@ from tideover.rank.state.format import Array
 _MASK_ATTRIBUTES = "_mask _fill_value _hardmask _sharedmask"
 
 
-def _create_plain_view(value: Any) -> Array:
+def create_plain_view(value: Any) -> Array:
+    """Return an `ndarray` on the memory of `value`, which may be of a subclass."""
     if value.dtype.type is np.record:
         return np.ndarray.view(value, np.dtype((np.void, value.dtype)), np.ndarray)
     return np.ndarray.view(value, np.ndarray)
@@ -39,7 +40,7 @@ def _convert_subclass(kind: type) -> Converter:
     def split(value: Any) -> Parts:
         if getattr(value, "_mmap", None) is not None:
             raise UnsupportedValueError("the numpy.memmap is a view of a file; use numpy.array(it)")
-        return {ITEMS: _create_plain_view(value)}
+        return {ITEMS: create_plain_view(value)}
 
     return Converter(
         f"numpy.{kind.__name__}",
@@ -52,7 +53,7 @@ def _convert_subclass(kind: type) -> Converter:
 def _split_masked_array(value: Any) -> Parts:
     if value.baseclass is not np.ndarray:
         raise UnsupportedValueError(f"it masks a {value.baseclass.__qualname__}, not an ndarray")
-    return {"data": _create_plain_view(value), **get_attributes(value, _MASK_ATTRIBUTES)}
+    return {"data": create_plain_view(value), **get_attributes(value, _MASK_ATTRIBUTES)}
 
 
 def _build_masked_array(parts: Parts, existing: Any) -> Any:
