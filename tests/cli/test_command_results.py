@@ -1,0 +1,271 @@
+"""The result that an operator's command reports is true."""
+
+import signal
+import time
+from textwrap import dedent
+
+import numpy as np
+import pytest
+
+from tests.sandbox.harness import (
+    PYTHON,
+    TIDEOVER,
+    TIMEOUT_SECONDS,
+    require_precondition,
+    send_signal,
+    wait_until,
+)
+from tests.sandbox.jobs import (
+    UNBOUNDED_STEP_COUNT,
+    describe_job,
+    list_store_steps,
+    require_step,
+    require_success,
+    start_file_server,
+    start_request,
+)
+from tests.sandbox.proxy import TcpProxy, start_agent_with_store_proxy
+
+SHORT_INTERVALS = ("--checkpoint-interval", "500ms", "--store-interval", "1s")
+
+
+@pytest.mark.parametrize(
+    "is_before_resume",
+    [
+        pytest.param(
+            True,
+            id="before_resume",
+            marks=pytest.mark.xfail(reason="TOOL-14: the job runs on", strict=False),
+        ),
+        pytest.param(False, id="control"),
+    ],
+)
+def test_successful_stop_ends_resumed_job(sandbox, is_before_resume):
+    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    sandbox.start_launcher(*SHORT_INTERVALS)
+    require_step(sandbox, 10, "store_step")
+    sandbox.kill_processes()
+    if is_before_resume:
+        command = sandbox.start_command(TIDEOVER, "stop", "--store", sandbox.store)
+        is_waiting = wait_until(lambda: "waiting" in command.stderr_path.read_text())
+        require_precondition(is_waiting, "`stop` waits for a coordinator")
+        launcher = sandbox.start_launcher(*SHORT_INTERVALS)
+    else:
+        launcher = sandbox.start_launcher(*SHORT_INTERVALS)
+        sandbox.wait_for_status(lambda status: status.get("state") == "running")
+        command = sandbox.start_command(TIDEOVER, "stop", "--store", sandbox.store)
+    if command.wait_for_exit() == 0:
+        has_exited = wait_until(launcher.has_exited, TIMEOUT_SECONDS / 3)
+        assert has_exited, f"`stop` exited with 0, but the job is {sandbox.get_status()['state']}"
+
+
+@pytest.mark.parametrize(
+    "stream",
+    [
+        pytest.param(
+            "sys.stdout",
+            id="stdout",
+            marks=pytest.mark.xfail(reason="TOOL-15: the line counts as a repeat", strict=False),
+        ),
+        pytest.param("sys.stderr", id="control"),
+    ],
+)
+def test_logs_has_lines_of_step_that_failed_before_resume(sandbox, stream):
+    sandbox.write_program(
+        step=f"""
+        if step == 20:
+            try:
+                np.load("forcing.npy")
+            except OSError:
+                print("cannot read forcing.npy", file={stream}, flush=True)
+                raise
+        print("result of step", step)
+        """,
+        step_count=25,
+    )
+    require_precondition(sandbox.start_launcher().wait_for_exit() == 1, "step 20 fails")
+    np.save(sandbox.current_directory / "forcing.npy", [1])
+    require_success(sandbox.start_launcher(), "the command succeeds")
+    text = sandbox.run_tideover("logs").stdout_path.read_text()
+    assert text.count("result of step 20") == 2
+
+
+@pytest.mark.parametrize(
+    "sink_index",
+    [
+        pytest.param(
+            1,
+            id="equal_fields",
+            marks=pytest.mark.xfail(reason="TOOL-16: keys collide", strict=True),
+        ),
+        pytest.param(2, id="control"),
+    ],
+)
+def test_export_has_every_entry_with_dataclass_key(sandbox, sink_index):
+    sandbox.write_program(
+        setup=f"""
+        from dataclasses import dataclass
+
+        @dataclass(frozen=True)
+        class Source:
+            index: int
+
+        @dataclass(frozen=True)
+        class Sink:
+            index: int
+
+        state["flux"] = {{Source(1): 10.0, Sink({sink_index}): -3.0}}
+        """,
+        step_count=3,
+    )
+    require_success(sandbox.start_launcher(), "the command succeeds")
+    require_success(
+        sandbox.run_tideover("export", "--format", "npz", "--output", "exported"),
+        "the command succeeds",
+    )
+    with np.load(sandbox.current_directory / "exported" / "rank-0.npz") as archive:
+        values = [float(archive[name]) for name in archive if name.startswith("flux.")]
+    assert values == [10.0, -3.0]
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        pytest.param(
+            "",
+            id="unlabelled_time",
+            marks=pytest.mark.xfail(reason="TOOL-13: the verdict is SAFE", strict=True),
+        ),
+        pytest.param("seconds", id="control"),
+    ],
+)
+def test_verify_finds_wrong_printed_mean_beside_printed_time(sandbox, label):
+    """The restart files omit `total`, so a restart changes the printed mean."""
+    source = f"""
+        import time
+        from pathlib import Path
+        from mpi4py import MPI
+        from tideover import client
+
+        start_time, total = time.time(), 0.0
+        directory = client.get_restart_directory()
+        step = int(Path(directory, "step").read_text()) if directory else 0
+        while step < 20:
+            step += 1
+            total += step
+            if step % 10 == 0:
+                print(step, total / 10, flush=True)
+                total = 0.0
+            if directory := client.begin_checkpoint(step, step == 20):
+                Path(directory, "step").write_text(str(step))
+                client.end_checkpoint()
+        print("%.9f" % (time.time() - start_time), "{label}")
+        """
+    (sandbox.current_directory / "model.py").write_text(dedent(source))
+    command = sandbox.start_command(TIDEOVER, "verify", "--exec", PYTHON, "model.py")
+    command.wait_for_exit(4 * TIMEOUT_SECONDS)
+    assert command.stdout_path.read_text().startswith("NOT SAFE")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param(
+            ["--final-state"],
+            id="final_state",
+            marks=pytest.mark.xfail(reason="TOOL-17: only the log is read", strict=True),
+        ),
+        pytest.param([], id="control"),
+    ],
+)
+def test_checkpoint_confirms_only_existing_checkpoint(sandbox, options):
+    sandbox.write_program(step_count=3)
+    require_success(sandbox.start_launcher(), "the command succeeds")
+    require_success(sandbox.run_tideover("clean", *options), "the command succeeds")
+    command = sandbox.run_tideover("checkpoint")
+    assert command.returncode or list_store_steps(sandbox), command.stdout_path.read_text()
+
+
+@pytest.mark.parametrize(
+    "has_fault",
+    [
+        pytest.param(
+            True,
+            id="fault",
+            marks=pytest.mark.xfail(reason="CORE-11: a timeout counts as an exit", strict=False),
+        ),
+        pytest.param(False, id="control"),
+    ],
+)
+def test_drain_does_not_report_suspended_node_as_exited(sandbox, has_fault):
+    """A drain waits for a replacement, and its node is silent for a failure timeout."""
+    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    for _ in range(3):
+        sandbox.start_agent("--nodes", 3, "--failure-timeout", "2s")
+    status = require_precondition(sandbox.wait_for_step(20), "the job runs")
+    node = next(item for item in status["nodes"] if not item["is_coordinator"])
+    drain = start_request(sandbox, "drain", node["id"])
+    require_precondition(wait_until(drain.stderr_path.read_text), "the drain waits")
+    processes = sandbox.list_node_processes(node) if has_fault else []
+    send_signal(processes, signal.SIGSTOP)
+    wait_until(drain.has_exited, 10)
+    send_signal(processes, signal.SIGCONT)
+    require_precondition(sandbox.wait_for_step(sandbox.get_status()["step"] + 50), "the job runs")
+    is_running = any(item["id"] == node["id"] for item in sandbox.get_status()["nodes"])
+    message = f"drain printed {drain.stdout_path.read_text()!r}, but {describe_job(sandbox)}"
+    assert not (drain.poll() == 0 and is_running), message
+
+
+@pytest.mark.parametrize(
+    "has_fault",
+    [
+        pytest.param(
+            True,
+            id="fault",
+            marks=pytest.mark.xfail(reason="K22: lines are lost with no mark", strict=False),
+        ),
+        pytest.param(False, id="control"),
+    ],
+)
+def test_logs_has_lines_of_node_that_leaves_during_store_outage(sandbox, has_fault):
+    """A node has no store access from shortly before its notice."""
+    sandbox.write_program(step='print(f"line {comm.rank} {step}.")', step_count=500)
+    proxy = TcpProxy(start_file_server(sandbox))
+    agent = sandbox.start_agent()
+    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
+    warned_agent = start_agent_with_store_proxy(sandbox, proxy)
+    require_precondition(sandbox.wait_for_step(5), "the job runs")
+    sandbox.start_agent()
+    require_precondition(sandbox.wait_for_status(lambda item: len(item["nodes"]) == 3), "a spare")
+    if has_fault:
+        proxy.close()
+    time.sleep(1)
+    warned_agent.terminate()
+    assert agent.wait_for_exit(2 * TIMEOUT_SECONDS) == 0, agent.describe_result()
+    text = sandbox.run_tideover("logs").stdout_path.read_text()
+    missing_count = 2 * 500 - text.count("] line ")
+    assert not missing_count or "dropped" in text, f"{missing_count=}, with no mark"
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        pytest.param(
+            'cache-directory = "~unknown/a"',
+            id="home",
+            marks=pytest.mark.xfail(reason="OPS-13: a traceback", strict=False),
+        ),
+        pytest.param(
+            'failure-timeout = "99999999999999d"',
+            id="duration",
+            marks=pytest.mark.xfail(reason="OPS-13: a traceback", strict=False),
+        ),
+        pytest.param('failure-timeout = "control"', id="control"),
+    ],
+)
+def test_invalid_setting_has_no_traceback(sandbox, line):
+    sandbox.write_program(step_count=5)
+    (sandbox.current_directory / "tideover.toml").write_text(line)
+    command = sandbox.start_launcher()
+    command.wait_for_exit()
+    assert "Traceback" not in command.stderr_path.read_text()

@@ -1,0 +1,66 @@
+"""A job ends with the outcome that its program has under mpiexec."""
+
+import pytest
+
+from tests.sandbox.harness import require_precondition
+
+
+@pytest.mark.parametrize(
+    "has_fault",
+    [
+        pytest.param(
+            True,
+            id="fault",
+            marks=pytest.mark.xfail(
+                reason="STORE-13: the report exceeds the frame limit", strict=False
+            ),
+        ),
+        pytest.param(False, id="control"),
+    ],
+)
+def test_exception_with_long_message_stops_job(sandbox, has_fault):
+    """The message has 20 MB. That of the control has 10 MB."""
+    item_count = 1_000_000 if has_fault else 500_000
+    step = f"""
+    if comm.rank == 1 and step == 30:
+        field = np.random.default_rng(0).random({item_count})
+        raise ValueError(f"unstable field: {{field.tolist()}}")
+    """
+    sandbox.write_program(step=step)
+    agents = [sandbox.start_agent("--pack-delay", "never")]
+    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator runs")
+    agents.append(sandbox.start_agent("--pack-delay", "never"))
+    assert [agent.wait_for_exit() for agent in agents] == [1, 1]
+    assert "unstable field" in sandbox.get_status()["message"]
+
+
+OVERWRITE_CODE = {
+    "control_append": "open(path, 'a').write('x')",
+    "control_read_first": "path.write_text(path.read_text().upper())",
+    "truncate": "path.write_text('x')",
+    "replace": "new = output_directory / 'new'; new.write_text('x'); os.replace(new, path)",
+}
+
+
+@pytest.mark.parametrize(
+    "variant",
+    [
+        pytest.param(
+            "truncate",
+            id="truncate",
+            marks=pytest.mark.xfail(reason="OPS-3: two ranks claim the file", strict=False),
+        ),
+        pytest.param("control_append", id="control_append"),
+        pytest.param("control_read_first", id="control_read_first"),
+        pytest.param("replace", id="control_replace"),
+    ],
+)
+def test_overwrite_file_of_other_rank_after_run(sandbox, variant):
+    sandbox.write_program(
+        setup="path = output_directory / 'result.txt'",
+        step="if comm.rank == 1:\n    path.write_text(f'step {step}')",
+        end=f"comm.Barrier()\nif comm.rank == 0:\n    {OVERWRITE_CODE[variant]}",
+        step_count=10,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)

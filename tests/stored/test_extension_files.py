@@ -1,0 +1,96 @@
+"""The open files of a job that starts from another job's checkpoint."""
+
+import re
+
+import pytest
+
+from tests.sandbox.harness import TIDEOVER
+from tests.sandbox.jobs import require_success
+
+
+def start_job(sandbox, *options, job="job", program):
+    return sandbox.start_command(
+        TIDEOVER, "run", "--store", sandbox.store, "--job", job, "--spares", 0, *options, *program
+    )
+
+
+def assert_success_or_error(command, pattern):
+    """Return whether `command` exits with 0. Otherwise standard error must match `pattern`."""
+    if command.wait_for_exit() == 0:
+        return True
+    assert re.search(pattern, command.stderr_path.read_text()), command.describe_result()
+    return False
+
+
+@pytest.mark.parametrize(
+    ("name_expression", "mode"),
+    [
+        pytest.param(
+            "time.time_ns()",
+            "w",
+            id="timestamp",
+            marks=pytest.mark.xfail(reason="TOOL-1: the file is unlinked", strict=True),
+        ),
+        pytest.param(
+            "time.time_ns()",
+            "a",
+            id="timestamp_append",
+            marks=pytest.mark.xfail(reason="TOOL-1: the file is unlinked", strict=True),
+        ),
+        pytest.param(
+            "sys.argv[2]",
+            "w",
+            id="name_from_argument",
+            marks=pytest.mark.xfail(reason="TOOL-1: the file is unlinked", strict=True),
+        ),
+        pytest.param("0", "w", id="control"),
+    ],
+)
+def test_extension_keeps_rows_of_open_output_file(sandbox, name_expression, mode):
+    sandbox.write_program(
+        setup=f"""
+        if comm.rank == 0:
+            table = open(output_directory / f"run-{{{name_expression}}}.csv", "{mode}")
+        """,
+        step="""
+        if comm.rank == 0:
+            print(step, file=table)
+        """,
+        step_count="int(sys.argv[2])",
+    )
+    require_success(
+        start_job(sandbox, job="source", program=("model.py", 0, 20)), "the command succeeds"
+    )
+    launcher = start_job(sandbox, "--restart-from", "source", program=("model.py", 0, 40))
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    tables = [data for name, data in sandbox.read_output().items() if name.endswith(".csv")]
+    assert set(map(int, b"".join(tables).split())) == set(range(40))
+
+
+@pytest.mark.parametrize(
+    ("setup", "expression"),
+    [
+        pytest.param(
+            "forcing = open(sys.argv[3])",
+            "float(forcing.readline())",
+            id="open_stream",
+            marks=pytest.mark.xfail(reason="TOOL-2: the source's input is read", strict=True),
+        ),
+        pytest.param("forcing = np.loadtxt(sys.argv[3])", "float(forcing[step])", id="control"),
+    ],
+)
+def test_extension_reads_its_own_input(sandbox, setup, expression):
+    for name, value in (("original.txt", 1), ("corrected.txt", 2)):
+        (sandbox.current_directory / name).write_text(f"{value}\n" * 50)
+    sandbox.write_program(
+        setup=setup,
+        step=f'state["forcing"] = {expression}',
+        end='(output_directory / f"last_{comm.rank}.txt").write_text(str(state["forcing"]))',
+        step_count="int(sys.argv[2])",
+    )
+    program = ("model.py", 0, 20, "original.txt")
+    require_success(start_job(sandbox, job="source", program=program), "the command succeeds")
+    program = ("model.py", 0, 40, "corrected.txt")
+    launcher = start_job(sandbox, "--restart-from", "source", program=program)
+    if assert_success_or_error(launcher, r"(original|corrected)\.txt"):
+        assert sandbox.read_output()["last_0.txt"] == b"2.0", "the steps have read original.txt"
