@@ -14,7 +14,7 @@ OWN, RIVAL = Mock(index=12), Mock(index=12)
 
 @pytest.mark.parametrize(("found", "expected_append_count"), [(RIVAL, 1), (OWN, 2), (None, 2)])
 def test_failed_append_is_repeated_unless_a_rival_has_its_slot(found, expected_append_count):
-    context, record = Mock(), OWN
+    context, record = Mock(store_failure_counts={}), OWN
     context.settings.parameters.heartbeat_seconds = 0
     context.call_store = partial(NodeContext.call_store, context)
     access = StoreAccess(context, {})

@@ -114,3 +114,18 @@ def test_checkpoint_request_during_stop_is_not_answered_with_older_step():
     while leader.is_alive:
         assert leader.machine.request_save(None, 0).stored_step is None
         world.run_next()
+
+
+def test_abandoned_flush_is_deleted_before_the_last_one_is_stored():
+    def list_stored_ids():
+        return {checkpoint_id for checkpoint_id, _ in world.store.bundles}
+
+    world = World(Scenario(group_count=6, upload_seconds=10.0, step_count=200))
+    records = world.store.records
+    run_until(
+        world, lambda: records[-1].flush and records[-1].flush.checkpoint_id in list_stored_ids()
+    )
+    flush_id = records[-1].flush.checkpoint_id
+    world._injector._fire(Fault(0, "stop"))
+    run_until(world, lambda: records[-1].newest_commit.checkpoint_id in list_stored_ids())
+    assert flush_id not in list_stored_ids()

@@ -3,7 +3,8 @@
 import pytest
 
 from tests.simulation.run import list_counts, run_seeds, select_entries
-from tests.simulation.scenarios import LOSS_COUNTS, Fault
+from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
+from tests.simulation.world import World
 from tideover.protocol import history
 
 LIVE = {"takeover_method": "live"}
@@ -168,3 +169,13 @@ def test_divergence_fails_the_job_with_the_primary_state_in_the_store():
         captures = select_entries(world, history.Captured)
         hold = [entry for entry in captures if entry.is_hold and entry.time < end_time][-1]
         assert end.newest_store_commit.checkpoint_id == hold.checkpoint_id
+
+
+def test_notice_to_the_coordinator_does_not_turn_a_rehearsal_into_a_takeover():
+    for seed in range(30):
+        world = World(Scenario(seed=seed, store_latency_seconds=0.3))
+        while not (world.entries and isinstance(world.entries[-1], history.Synchronized)):
+            world.run_next()
+        world._injector._fire(Fault(0, "reclaim", "coordinator", 12))
+        world.run()
+        assert len(list_methods([world])) == 1

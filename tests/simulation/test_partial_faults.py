@@ -1,12 +1,15 @@
 """Bounded caches, and nodes that work only in part. The faults outlast each job."""
 
+from dataclasses import replace
+
 import pytest
 
-from tests.simulation.run import run_seeds, select_entries
-from tests.simulation.scenarios import LOSS_COUNTS, Fault
-from tests.simulation.test_job_end import list_outcomes
+from tests.simulation.run import check_world, run_seeds, select_entries
+from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
+from tests.simulation.test_job_end import list_outcomes, run_until
 from tests.simulation.test_operations import RARE_CHECKPOINTS
-from tideover.protocol import history
+from tests.simulation.world import World
+from tideover.protocol import history, instructions
 
 FAULT_SECONDS = 1000
 
@@ -81,3 +84,38 @@ def test_notice_to_all_nodes_repeats_no_step_if_one_upload_fits(earlier_faults):
         forbidden_counts=("revocation_count", "recomputed_step_count"),
         seed_count=3,
     )
+
+
+def test_flush_bandwidth_does_not_limit_uploads_after_notice_to_all_nodes():
+    def note_rate(now, node_id, item):
+        if isinstance(item, instructions.SetUploadRate):
+            rates[node_id] = item.bytes_per_second
+
+    faults = (Fault(4, "capacity_outage", duration=40), Fault(5, "reclaim", "all", 12))
+    rates, settings = {}, {"flush_bytes_per_second": 1e6}
+    world = World(Scenario(faults=faults, spare_count=0, settings=settings), note_rate)
+    run_until(world, lambda: select_entries(world, history.NoticeReceived))
+    assert all(rates.values())
+    run_until(world, lambda: not world.get_live_hosts())
+    assert set(rates.values()) == {None}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_revocation_falls_back_to_flush_that_has_lost_no_bundle(seed):
+    def find_dispensable_holders():
+        tail = world.store.records[-1]
+        for holder_ids in tail.newest_commit.holders if tail.flush else ():
+            hosts = [world.hosts[node_id] for node_id in holder_ids]
+            if all(key[0] != tail.flush.checkpoint_id for host in hosts for key in host.cache):
+                return hosts
+        return []
+
+    world = World(Scenario(seed=seed, group_count=12, upload_seconds=60.0, step_count=200))
+    run_until(world, find_dispensable_holders)
+    step = world.store.records[-1].flush.step
+    for host in find_dispensable_holders():
+        world.kill(host, is_silent=False)
+    world.scenario = replace(world.scenario, upload_seconds=1.0)  # For the uploads that follow.
+    world.run()
+    assert select_entries(world, history.RecoveryFinished)[1].step == step
+    assert not any(verdict.violations for verdict in check_world(world))

@@ -18,7 +18,16 @@ STORE_COMMIT_COUNT = 2
 
 Level = Literal["memory", "store"]
 RecordKind = Literal[
-    "job", "leader", "commit", "revoke", "output", "stop_request", "failure", "stop", "finish"
+    "job",
+    "leader",
+    "commit",
+    "revoke",
+    "abandon",
+    "output",
+    "stop_request",
+    "failure",
+    "stop",
+    "finish",
 ]
 
 
@@ -119,8 +128,8 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             restores them.
         keep: The last policy that a run of the job has set.
         revoked: Revoked commits, whose pieces are kept until a higher step commits.
-        flush: A retired memory commit that is still being uploaded. It cannot be restored; it is
-            here so that the next coordinator can finish its flush.
+        flush: A retired memory commit that is still being uploaded. The next coordinator
+            finishes its flush, and a revocation may fall back to it.
         output: The output directories as they were when every rank had exited.
         observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
         upload_seconds: The last measured time to upload a whole checkpoint; 0 if unknown.
@@ -201,9 +210,18 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             return replace(self, flush=None)
         return replace(self, flush=replace(commit, holders=((),) * len(commit.holders)))
 
-    def with_revocation(self) -> "Record":
-        """Return the next record, which revokes the newest commit."""
+    def with_abandoned_flush(self) -> "Record":
+        """Return the next record, after which the pieces of `flush` may be deleted."""
+        return replace(self._create_next("abandon"), flush=None)
+
+    def with_revocation(self, flush: Commit | None = None) -> "Record":
+        """Return the next record, which revokes the newest commit.
+
+        `flush`, a retired commit that is still complete, replaces it unless the store has a newer.
+        """
         newest, *older = self.commits
+        if flush is not None and all(item.step < flush.step for item in older):
+            older.insert(0, flush)
         return replace(
             self._create_next("revoke", newest.checkpoint_id),
             commits=tuple(older),

@@ -18,14 +18,15 @@ from tideover.store.slots import get_slot_key, read_last_slot
 
 # Every other field of `Parameters` is named like its option, with an optional `_seconds`.
 _OPTION_NAMES = {
+    "is_step_timeout_fixed": "step-timeout (given)",
     "keep_count": "keep",
     "replica_count": "replicas",
     "flush_bytes_per_second": "flush-bandwidth",
     "takeover_method": "takeover",
     "skips_final_flush": "skip-final-flush",
 }
-# A job's layout never changes, and `agent` has no time scale.
-_UNCOMPARED_FIELDS = ("group_count", "group_size", "time_scale")
+# A job's layout never changes, and `agent` has no time scale. `NodeSettings` has the last one.
+_UNCOMPARED_FIELDS = ("group_count", "group_size", "time_scale", "is_divergence_fatal")
 # Within this many failure timeouts, live nodes without a coordinator elect one.
 _ELECTION_TIMEOUTS = 2
 

@@ -118,6 +118,11 @@ class Flush:
             self.delays_cuts = False
             keep = self._environment.parameters.keep
             self._log.append(log.tail.with_commit(replace(commit, level="store"), keep))
+        # The last flush may need the space in the store, and no other record would precede it.
+        recorded = log.tail.flush
+        is_abandoned = recorded is not None and recorded.checkpoint_id != log.get_pinned_id()
+        if is_last and is_abandoned and not log.pending:
+            log.append(log.tail.with_abandoned_flush())
 
     def cancel_flush(self) -> None:
         """Abandon the flush, if there is one."""

@@ -72,8 +72,19 @@ class RestorePoint:
             for key, (since, watched_since) in self._missing_since.items()
         )
 
+    def _find_complete_flush(self) -> Commit | None:
+        """Return the retired commit that is being flushed, unless one of its bundles is lost."""
+        log, flush = self._log, self._log.tail.flush
+        if flush is None or flush.checkpoint_id != log.get_pinned_id():
+            return None
+        is_complete = flush.checkpoint_id not in map(_get_id, log.tail.revoked) and all(
+            self._inventory.is_available((flush.checkpoint_id, group), digest)
+            for group, digest in enumerate(flush.digests)
+        )
+        return flush if is_complete else None
+
     def _revoke(self, commit: Commit, missing_groups: list[int]) -> None:
-        record = self._log.tail.with_revocation()
+        record = self._log.tail.with_revocation(self._find_complete_flush())
         size = self._environment.parameters.group_size
         lost_part = "its output files"
         if missing_groups:

@@ -20,6 +20,7 @@ class Retention:
     _map: RankMap
     _checkpoints: Checkpoints
     _kept_in_store: tuple[str, ...] | None = None
+    _flush_id: str | None = None
 
     def list_ids(self) -> tuple[str, ...]:
         """Return the checkpoints and the launch whose bundles stay in the caches."""
@@ -48,6 +49,10 @@ class Retention:
             ),
             self._map.header.launch_id or "",
         )
+        if self._flush_id is not None and self._flush_id not in kept_ids:  # It was abandoned.
+            self._kept_in_store = self._flush_id = None
+        if tail.flush is not None:
+            self._flush_id = tail.flush.checkpoint_id
         if marker != self._kept_in_store and tail.leader == self._environment.leader:
             self._kept_in_store = marker
             kept_ids += tuple(item.checkpoint_id for item in tail.earlier)

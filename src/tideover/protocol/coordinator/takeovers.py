@@ -117,8 +117,12 @@ class Takeovers:
         return InstanceOrder(route.instance_id, group, position, digest, shadow_id)
 
     def export_states(self) -> dict[int, TakeoverState]:
-        """Return the takeovers in the form that a successor adopts."""
-        return {group: takeover.export_state() for group, takeover in self.by_group.items()}
+        """Return the takeovers in the form that a successor adopts, which a rehearsal lacks."""
+        return {
+            group: takeover.export_state()
+            for group, takeover in self.by_group.items()
+            if not self._is_rehearsal(group)
+        }
 
     def adopt_states(self, states: dict[int, TakeoverState]) -> None:
         """Continue the takeovers of the coordinator that delegated its role."""

@@ -209,7 +209,13 @@ class Transfers:
         self._assign_worker("publish", key, holders, self.publications)
 
     def get_upload_rate(self) -> float | None:
-        """Return each uploading or publishing node's share of the flush bandwidth."""
+        """Return each uploading or publishing node's share of the flush bandwidth.
+
+        Uploads that must end within a notice are not limited.
+        """
+        uploaders = (self._members.by_node[node_id] for node_id in self.uploads)
+        if self._has_urgent_upload and any(item.state.notice_seconds for item in uploaders):
+            return None
         total = self._environment.parameters.flush_bytes_per_second
         node_count = max(len(self.uploads), len(self.publications))
         return total / node_count if total and node_count else None
