@@ -6,6 +6,7 @@ from fractions import Fraction
 
 from tideover.errors import ConfigurationError
 
+MAX_DURATION_DAYS = 10_000
 _NUMBER = r"(?:[0-9]{1,30}(?:\.[0-9]{0,30})?|\.[0-9]{1,30})(?:[eE][+-]?[0-9]{1,2})?"
 _DURATION_TERM = re.compile(rf"({_NUMBER})\s*([^\W\d]+)\s*")
 _QUANTITY = re.compile(rf"({_NUMBER})\s*([A-Za-z/]*)")
@@ -55,6 +56,8 @@ def parse_duration(text: str) -> float:
         total_seconds += Fraction(match[1]) * unit_seconds
         previous_unit_seconds = unit_seconds
         remainder = remainder[match.end() :]
+        if total_seconds > MAX_DURATION_DAYS * 86400:
+            raise create_error(f"it must not exceed {MAX_DURATION_DAYS}d")
         if not remainder:
             return float(total_seconds)
 

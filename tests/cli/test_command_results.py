@@ -32,11 +32,7 @@ SHORT_INTERVALS = ("--checkpoint-interval", "500ms", "--store-interval", "1s")
 @pytest.mark.parametrize(
     "is_before_resume",
     [
-        pytest.param(
-            True,
-            id="before_resume",
-            marks=pytest.mark.xfail(reason="TOOL-14: the job runs on", strict=False),
-        ),
+        pytest.param(True, id="before_resume"),
         pytest.param(False, id="control"),
     ],
 )
@@ -62,11 +58,7 @@ def test_successful_stop_ends_resumed_job(sandbox, is_before_resume):
 @pytest.mark.parametrize(
     "stream",
     [
-        pytest.param(
-            "sys.stdout",
-            id="stdout",
-            marks=pytest.mark.xfail(reason="TOOL-15: the line counts as a repeat", strict=False),
-        ),
+        pytest.param("sys.stdout", id="stdout"),
         pytest.param("sys.stderr", id="control"),
     ],
 )
@@ -131,11 +123,7 @@ def test_export_has_every_entry_with_dataclass_key(sandbox, sink_index):
 @pytest.mark.parametrize(
     "label",
     [
-        pytest.param(
-            "",
-            id="unlabelled_time",
-            marks=pytest.mark.xfail(reason="TOOL-13: the verdict is SAFE", strict=True),
-        ),
+        pytest.param("", id="unlabelled_time"),
         pytest.param("seconds", id="control"),
     ],
 )
@@ -170,11 +158,7 @@ def test_verify_finds_wrong_printed_mean_beside_printed_time(sandbox, label):
 @pytest.mark.parametrize(
     "options",
     [
-        pytest.param(
-            ["--final-state"],
-            id="final_state",
-            marks=pytest.mark.xfail(reason="TOOL-17: only the log is read", strict=True),
-        ),
+        pytest.param(["--final-state"], id="final_state"),
         pytest.param([], id="control"),
     ],
 )
@@ -189,11 +173,7 @@ def test_checkpoint_confirms_only_existing_checkpoint(sandbox, options):
 @pytest.mark.parametrize(
     "has_fault",
     [
-        pytest.param(
-            True,
-            id="fault",
-            marks=pytest.mark.xfail(reason="CORE-11: a timeout counts as an exit", strict=False),
-        ),
+        pytest.param(True, id="fault"),
         pytest.param(False, id="control"),
     ],
 )
@@ -250,16 +230,8 @@ def test_logs_has_lines_of_node_that_leaves_during_store_outage(sandbox, has_fau
 @pytest.mark.parametrize(
     "line",
     [
-        pytest.param(
-            'cache-directory = "~unknown/a"',
-            id="home",
-            marks=pytest.mark.xfail(reason="OPS-13: a traceback", strict=False),
-        ),
-        pytest.param(
-            'failure-timeout = "99999999999999d"',
-            id="duration",
-            marks=pytest.mark.xfail(reason="OPS-13: a traceback", strict=False),
-        ),
+        pytest.param('cache-directory = "~unknown/a"', id="home"),
+        pytest.param('failure-timeout = "99999999999999d"', id="duration"),
         pytest.param('failure-timeout = "control"', id="control"),
     ],
 )

@@ -8,13 +8,7 @@ from tests.sandbox.harness import require_precondition
 @pytest.mark.parametrize(
     "has_fault",
     [
-        pytest.param(
-            True,
-            id="fault",
-            marks=pytest.mark.xfail(
-                reason="STORE-13: the report exceeds the frame limit", strict=False
-            ),
-        ),
+        pytest.param(True, id="fault"),
         pytest.param(False, id="control"),
     ],
 )

@@ -93,6 +93,17 @@ def test_each_shortage_is_reported_once(create_notifier):
     assert list_kinds() == ["waiting", "waiting"]
 
 
+def test_no_stalled_event_after_capacity_returns(create_notifier):
+    notifier = create_notifier()
+    for node_count, now in [(1, 0), (1, 900), (2, 910)]:
+        notifier.check_status(
+            create_status(node_count, "recovering", seconds_without_progress=now), now
+        )
+    assert list_kinds() == ["waiting"]
+    notifier.check_status(create_status(2, "recovering", seconds_without_progress=1500), 1500)
+    assert list_kinds() == ["waiting", "stalled"]
+
+
 def test_stall_during_a_store_outage_is_reported_once(create_notifier, monkeypatch):
     def fail(*_):
         raise StoreError("unreachable")

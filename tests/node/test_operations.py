@@ -28,7 +28,7 @@ def test_checkpoint_repeats_the_highest_required_step_to_the_next_coordinator():
 
 
 @pytest.mark.parametrize("is_accepted", [False, True])
-def test_drain_of_a_silent_node_succeeds_only_if_the_node_has_the_request(is_accepted):
+def test_drain_of_a_silent_node_fails(is_accepted):
     client, node = Mock(), Mock(id="node-1")
     client.job.group_count = 0
     client.read_tail.return_value = Mock(outcome=None, index=1)
@@ -37,8 +37,6 @@ def test_drain_of_a_silent_node_succeeds_only_if_the_node_has_the_request(is_acc
     client.call_node.side_effect = [True if is_accepted else TimeoutError(), TimeoutError()]
     operation = Operation(client, None, Mock())
 
-    if is_accepted:
-        assert operation.drain_node("node-1") == "node-1"
-    else:
-        with pytest.raises(TideoverError, match="has not received the drain"):
-            operation.drain_node("node-1")
+    expected = "has received the drain" if is_accepted else "has not received the drain"
+    with pytest.raises(TideoverError, match=expected):
+        operation.drain_node("node-1")

@@ -25,24 +25,9 @@ def assert_success_or_error(command, pattern):
 @pytest.mark.parametrize(
     ("name_expression", "mode"),
     [
-        pytest.param(
-            "time.time_ns()",
-            "w",
-            id="timestamp",
-            marks=pytest.mark.xfail(reason="TOOL-1: the file is unlinked", strict=True),
-        ),
-        pytest.param(
-            "time.time_ns()",
-            "a",
-            id="timestamp_append",
-            marks=pytest.mark.xfail(reason="TOOL-1: the file is unlinked", strict=True),
-        ),
-        pytest.param(
-            "sys.argv[2]",
-            "w",
-            id="name_from_argument",
-            marks=pytest.mark.xfail(reason="TOOL-1: the file is unlinked", strict=True),
-        ),
+        pytest.param("time.time_ns()", "w", id="timestamp"),
+        pytest.param("time.time_ns()", "a", id="timestamp_append"),
+        pytest.param("sys.argv[2]", "w", id="name_from_argument"),
         pytest.param("0", "w", id="control"),
     ],
 )
@@ -70,12 +55,7 @@ def test_extension_keeps_rows_of_open_output_file(sandbox, name_expression, mode
 @pytest.mark.parametrize(
     ("setup", "expression"),
     [
-        pytest.param(
-            "forcing = open(sys.argv[3])",
-            "float(forcing.readline())",
-            id="open_stream",
-            marks=pytest.mark.xfail(reason="TOOL-2: the source's input is read", strict=True),
-        ),
+        pytest.param("forcing = open(sys.argv[3])", "float(forcing.readline())", id="open_stream"),
         pytest.param("forcing = np.loadtxt(sys.argv[3])", "float(forcing[step])", id="control"),
     ],
 )
@@ -94,3 +74,31 @@ def test_extension_reads_its_own_input(sandbox, setup, expression):
     launcher = start_job(sandbox, "--restart-from", "source", program=program)
     if assert_success_or_error(launcher, r"(original|corrected)\.txt"):
         assert sandbox.read_output()["last_0.txt"] == b"2.0", "the steps have read original.txt"
+
+
+def test_extension_refuses_open_output_file_that_source_lacks(sandbox):
+    sandbox.write_program(step_count=5)
+    require_success(start_job(sandbox, job="source", program=("model.py", 0)), "the source ends")
+    setup = 'table = open(output_directory / f"table-{comm.rank}.csv", "w")'
+    sandbox.write_program(setup=setup, step="print(step, file=table)", step_count=10)
+    launcher = start_job(sandbox, "--restart-from", "source", program=("model.py", 0))
+    assert not assert_success_or_error(launcher, r"keeps the output file 'table-.\.csv' open")
+
+
+@pytest.mark.parametrize(
+    ("text", "is_accepted"),
+    [("1007\n" * 50, False), ("7\n" * 60, True)],
+    ids=["edited", "appended"],
+)
+def test_extension_checks_text_before_input_position(sandbox, text, is_accepted):
+    path = sandbox.current_directory / "forcing.txt"
+    path.write_text("7\n" * 50)
+    sandbox.write_program(
+        setup='forcing = open("forcing.txt")',
+        step='state["u"] += float(forcing.readline())',
+        step_count="int(sys.argv[2])",
+    )
+    require_success(start_job(sandbox, job="source", program=("model.py", 0, 4)), "the source ends")
+    path.write_text(text)
+    launcher = start_job(sandbox, "--restart-from", "source", program=("model.py", 0, 8))
+    assert assert_success_or_error(launcher, "the text before it has changed") == is_accepted

@@ -179,7 +179,10 @@ def prepare_directory(path: Path | None, option_name: str) -> str | None:
     """Create `path` if needed, check that it is writable, and return it as an absolute path."""
     if path is None:
         return None
-    path = path.expanduser().absolute()
+    try:
+        path = path.expanduser().absolute()
+    except RuntimeError as error:
+        raise ConfigurationError(f"cannot use {option_name} {path}: {error}") from error
     try:
         path.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=path).close()

@@ -7,10 +7,13 @@ has ended. If that one stays missing, the node is presumed lost and another one 
 import asyncio
 import contextlib
 import itertools
+import math
 import secrets
 import time
 from collections.abc import Callable
 from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
 
 from tideover.console import print_message
 from tideover.errors import StoreError
@@ -50,6 +53,7 @@ class Notifier:
         self._recorded_names: set[str] = set()
         self._shortage_since: float | None = None
         self._may_have_waited = True
+        self._waited_at = -math.inf
 
     async def run(self, get_status: Callable[[], JobStatus | None]) -> None:
         """Watch the job until cancelled."""
@@ -75,10 +79,17 @@ class Notifier:
                 message = f"waits for capacity: it has {nodes}, at step {status.step}"
                 self._deliver_despite_outage(Event("waiting", "waiting", message))
             if status.state != "running":
+                self._waited_at = now
                 return
         else:
             self._shortage_since = None
             self._end_wait()
+        seconds = now - self._waited_at  # A wait for capacity is no part of a stall.
+        status = replace(
+            status,
+            seconds_without_progress=min(status.seconds_without_progress, seconds),
+            seconds_at_risk=min(status.seconds_at_risk, seconds),
+        )
         reason = describe_stall(status, delay_seconds)
         if not reason and status.seconds_at_risk > parameters.max_loss_seconds + delay_seconds:
             reason = f"no checkpoint was committed for {format_duration(status.seconds_at_risk)}"

@@ -21,7 +21,12 @@ from tideover.output.manifest import (
     compute_digest,
     encode_section_prefix,
 )
-from tideover.output.open_files import OpenFileTracker
+from tideover.output.open_files import (
+    OpenFileTracker,
+    get_descriptor,
+    list_file_handlers,
+    list_writable_files,
+)
 from tideover.output.restore import RestorePlan
 from tideover.output.scanner import (
     FileScanner,
@@ -194,19 +199,53 @@ class OutputDirectory:
 
     def _plan_restore(self, section: OutputSection) -> RestorePlan:
         self._root.mkdir(parents=True, exist_ok=True)
-        self._adopt_setup_names(section.manifest.setup_paths)
+        self._adopt_setup_names(section.manifest)
         return RestorePlan(self._root, self._scanner, section)
 
-    def _adopt_setup_names(self, saved: SetupPaths | None) -> None:
-        """The paths of an imported checkpoint come from another program."""
-        own = self._setup_paths
-        if own is None or saved is None or own.job_id != saved.job_id:
+    def _adopt_setup_names(self, manifest: Manifest) -> None:
+        own, saved = self._setup_paths, manifest.setup_paths
+        if own is None or saved is None:
             return
-        for path, target in match_names(own.kinds, saved.kinds).items():
-            rename_setup_path(self._root, path, target)
-            self._aliases[path] = target
-            self._open_files.rename_path(path, target)
+        renames = match_names(own.kinds, saved.kinds)
+        if own.job_id != saved.job_id:
+            self._adopt_imported_names(own, renames, manifest)
+            return
+        for path, target in renames.items():
+            self._rename_path(path, target)
         self._setup_paths = saved
+
+    def _adopt_imported_names(
+        self, own: SetupPaths, renames: dict[str, str], manifest: Manifest
+    ) -> None:
+        """`manifest` is from another program, so only open files and their parents are renamed."""
+        kinds = own.kinds
+        for path, target in renames.items():
+            if any(Path(item).is_relative_to(path) for item in self._list_open_paths()):
+                self._rename_path(path, target)
+                kinds = {
+                    target + item[len(path) :] if Path(item).is_relative_to(path) else item: kind
+                    for item, kind in kinds.items()
+                }
+        self._setup_paths = SetupPaths(own.job_id, kinds)
+        source_paths = {entry.path for entry in manifest.files}
+        source_paths.update(manifest.setup_paths.kinds if manifest.setup_paths else ())
+        if paths := (self._list_open_paths() & kinds.keys()) - source_paths:
+            raise ProgramError(
+                f"set-up keeps the output file {min(paths)!r} open, but the checkpoint from "
+                "--restart-from has no file that it could continue. Use the source's file name, "
+                "or open the file in append mode within each step"
+            )
+
+    def _list_open_paths(self) -> set[str]:
+        """Omit the files of `logging` handlers, which reopen a file that a restore has removed."""
+        descriptors = {get_descriptor(handler.stream) for handler in list_file_handlers()}
+        files = list_writable_files(f"{self._root}/")
+        return {file.path for file in files if file.descriptor not in descriptors}
+
+    def _rename_path(self, path: str, target: str) -> None:
+        rename_setup_path(self._root, path, target)
+        self._aliases[path] = target
+        self._open_files.rename_path(path, target)
 
     def _build_manifest(self, excluded_paths: Set[str]) -> Manifest:
         files: list[FileEntry] = []

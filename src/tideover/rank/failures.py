@@ -7,6 +7,8 @@ import traceback
 
 from tideover.errors import ProgramError, TideoverError
 
+# The text travels in control frames, and is stored in the commit log.
+MAX_FAILURE_LENGTH = 1 << 16
 _PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__))
 _RUNTIME_PACKAGES = ("rank", "mpi", "transport", "output")
 _RUNTIME_PREFIXES = (
@@ -22,6 +24,17 @@ class DivergenceError(ProgramError):
 
 def describe_failure(error: BaseException) -> str:
     """Return the message, and the traceback without the runtime's own frames."""
+    return _truncate_text(_format_failure(error), MAX_FAILURE_LENGTH)
+
+
+def _truncate_text(text: str, max_length: int) -> str:
+    if len(text) <= max_length:
+        return text
+    length = max_length // 2
+    return f"{text[:length]} [{len(text) - 2 * length} characters omitted] {text[-length:]}"
+
+
+def _format_failure(error: BaseException) -> str:
     if isinstance(error, SystemExit):
         return f"the program called sys.exit({error.code!r})"
     frame = error.__traceback__
@@ -33,7 +46,8 @@ def describe_failure(error: BaseException) -> str:
     if isinstance(error, TideoverError):  # Only the program's call matters.
         while report.stack and report.stack[-1].filename.startswith(_RUNTIME_PREFIXES):
             report.stack.pop()
-    text = "".join(report.format()).rstrip()
+    parts = (_truncate_text(part, MAX_FAILURE_LENGTH // 4) for part in report.format())
+    text = "".join(parts).rstrip()
     return f"\n{text}".encode(errors="backslashreplace").decode()
 
 

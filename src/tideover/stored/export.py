@@ -10,6 +10,7 @@ import numpy as np
 
 from tideover.errors import ConfigurationError
 from tideover.rank.compiled.restart_files import extract_files, is_restart_section
+from tideover.store.staging import sync_path
 from tideover.stored.reader import CheckpointReader
 from tideover.stored.states import map_states
 from tideover.stored.variables import Variable, list_variables
@@ -104,11 +105,15 @@ def _stage_files(directory: Path) -> Iterator[Path]:
     """Yield a directory whose files move to `directory` on success."""
     staging_directory, is_new = directory / STAGING_DIRECTORY_NAME, not directory.exists()
     try:
+        new_paths = [path for path in (directory, *directory.parents) if not path.exists()]
         directory.mkdir(parents=True, exist_ok=True)
         _check_empty(directory, [])
         staging_directory.mkdir()  # Also excludes a concurrent export.
         try:
             yield staging_directory
+            for path in staging_directory.rglob("*"):
+                if not path.is_symlink():
+                    sync_path(path)
             _check_empty(directory, [staging_directory])
             for path in sorted(staging_directory.iterdir()):
                 path.rename(directory / path.name)
@@ -116,6 +121,8 @@ def _stage_files(directory: Path) -> Iterator[Path]:
             shutil.rmtree(staging_directory)
             if is_new and not any(directory.iterdir()):
                 directory.rmdir()
+        for path in (directory, *(path.parent for path in new_paths)):
+            sync_path(path)
     except (OSError, RuntimeError) as error:  # netCDF4 raises both.
         raise ConfigurationError(f"cannot write to {directory}: {error}") from error
 

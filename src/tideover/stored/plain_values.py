@@ -10,6 +10,7 @@ import numpy as np
 
 from tideover.rank.state.converters import find_converter
 
+MAX_EXACT_INTEGER = 2**53
 _TEXT_PACKAGES = ("decimal", "fractions", "pathlib", "uuid", "zoneinfo", "datetime")
 
 
@@ -69,14 +70,28 @@ def _simplify_table(value: Any) -> Any:
     if name == "DataFrame":
         is_unique = value.columns.is_unique
         columns = {
-            key if is_unique else (position, key): np.asarray(column)
+            key if is_unique else (position, key): _convert_column(column)
             for position, (key, column) in enumerate(value.items())
         }
         return {"index": value.index, "columns": columns}
     if name == "Series":
-        return {"index": value.index, "data": np.asarray(value)}
+        return {"index": value.index, "data": _convert_column(value)}
     if hasattr(value, "__len__"):
-        return simplify_value(np.asarray(value))
+        return simplify_value(_convert_column(value))
     if name == "Timedelta":
         return value.total_seconds()
     return value.isoformat() if name == "Timestamp" else str(value)
+
+
+def _convert_column(column: Any) -> Any:
+    """Return integers with missing values as a masked array if float64 could round them."""
+    values, items = np.asarray(column), getattr(column, "array", column)
+    if values.dtype.kind != "f" or not (np.abs(values) >= np.float64(MAX_EXACT_INTEGER)).any():
+        return values
+    if getattr(items, "categories", items).dtype.kind not in "iu":
+        return values
+    if hasattr(items, "categories"):
+        integers = np.asarray(items.categories)[items.codes]
+    else:
+        integers = np.asarray(items.fillna(0))
+    return np.ma.MaskedArray(integers, np.isnan(values))

@@ -10,14 +10,13 @@ import numpy as np
 import xxhash
 
 from tideover.rank.state.format import Array, format_path
-from tideover.stored.plain_values import simplify_value
+from tideover.stored.plain_values import MAX_EXACT_INTEGER, simplify_value
 
 # NetCDF allows 256 bytes, which leaves room for the suffixes of a dtype's parts.
 MAX_NAME_BYTES = 200
 _PLAIN_KEY = re.compile(r"\w+(?:[ -]\w+)*")
 # A list index, a dimension or a coordinate of the NetCDF file, or a prefix that its library strips.
 _RESERVED_KEY = re.compile(r"[0-9]+|(axis[0-9]+|characters)_[0-9]+|tideover_(rank|step)|_nc4_.*")
-_MAX_EXACT_INTEGER = 2**53
 
 
 class Variable(NamedTuple):
@@ -108,7 +107,7 @@ def _convert_sequence(sequence: list[Any] | tuple[Any, ...]) -> Array | None:
     integers = [int(item) for item in items if type(item) in (int, np.int64)]
     dtype: Any = None
     if len(types) > 1:
-        is_exact = max(map(abs, integers), default=0) <= _MAX_EXACT_INTEGER
+        is_exact = max(map(abs, integers), default=0) <= MAX_EXACT_INTEGER
         if not (is_exact and types <= {int, np.int64, float, np.float64}):
             return None
     elif types == {int}:

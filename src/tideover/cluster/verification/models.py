@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -29,7 +29,10 @@ _RESTART_ADVICE = (
     "The restart files must hold everything that later steps use, including the running sums of "
     "time means, and a restarted model must append to its files. --ignore accepts a difference."
 )
-_NUMBER = re.compile(rb"[\s0-9.+-]+")
+_NUMBER = re.compile(rb"[+-]?(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:[eEdD][+-]?[0-9]+)?")
+
+# The number of occurrences of each (rank, text).
+_Lines = Counter[tuple[int, bytes]]
 
 
 @dataclass
@@ -40,7 +43,7 @@ class _Run(Observer):
     has_failed: bool = False
     steps: list[int] = field(default_factory=list)
     files: dict[str, str] = field(default_factory=dict)
-    lines: Counter[tuple[int, bytes]] = field(default_factory=Counter)
+    lines: _Lines = field(default_factory=Counter)
 
     def handle_entry(self, entry: history.AnyEntry) -> None:
         if isinstance(entry, history.RecoveryStarted):
@@ -95,6 +98,7 @@ class ModelVerifier:
             return Verdict("not verified", "a run was disturbed", [restarted.problem])
         differences = self._compare_files(reference, restarted)
         missing_lines = self._list_missing_lines(reference, restarted)
+        notes = ["A time mean was checked only if the model wrote it by then."]
         if differences or missing_lines:
             self._show_message("running without restarts again, to find the cause of a difference")
             repetition = self._run("repetition", Schedule(end_step=end_step))
@@ -102,7 +106,12 @@ class ModelVerifier:
                 return Verdict("not verified", "the repeated run failed", [repetition.problem])
             variations = self._compare_files(reference, repetition)
             details = [text for name, text in differences.items() if name not in variations]
-            details += _describe_lines(missing_lines, reference.lines - repetition.lines)
+            if missing_lines:
+                details += _describe_lines(reference.lines, repetition.lines, restarted.lines)
+                notes.append(
+                    "Printed values that vary between runs were not compared, as in "
+                    f"{missing_lines[0][1].decode(errors='replace')!r}."
+                )
             if details:
                 summary = f"the results differ after {description}"
                 return Verdict("not safe", summary, [join_items(details, "\n"), _RESTART_ADVICE])
@@ -114,8 +123,7 @@ class ModelVerifier:
         if not file_count:
             return Verdict("not verified", "the model wrote no file that could be compared", [])
         summary = f"{file_count} files are identical at step {reference.steps[-1]} after "
-        note = "A time mean was checked only if the model wrote it by then."
-        return Verdict("safe", summary + description, [note])
+        return Verdict("safe", summary + description, notes)
 
     def _run(self, job_name: str, schedule: Schedule) -> _Run:
         directory, run = self._directory / job_name, _Run()
@@ -163,16 +171,40 @@ class ModelVerifier:
         return list(expected.lines - actual.lines)
 
 
-def _describe_lines(
-    missing_lines: list[tuple[int, bytes]], varying_lines: Counter[tuple[int, bytes]]
-) -> list[str]:
-    """Describe the first line, other than times and the like, which vary in any run."""
-    templates = {_NUMBER.sub(b"", line) for _, line in varying_lines}
-    return [
-        f"{STANDARD_OUTPUT_NAME} of rank {rank} lacks the line {line.decode(errors='replace')!r}"
-        for rank, line in missing_lines
-        if _NUMBER.sub(b"", line) not in templates
-    ][:1]
+def _describe_lines(reference: _Lines, repetition: _Lines, restarted: _Lines) -> list[str]:
+    """Describe the first missing line. Fields that vary in any run, like times, are ignored."""
+    expected, repeated = _count_fields(reference), _count_fields(repetition)
+    stable_fields = {key for key, values in expected.items() if values == repeated[key]}
+
+    def select_stable_fields(rank: int, line: bytes) -> tuple[int | bytes, ...]:
+        fields = _split_fields(line)
+        return rank, *(
+            text for index, text in enumerate(fields) if (fields[0], index) in stable_fields
+        )
+
+    available = Counter(select_stable_fields(*item) for item in (restarted - reference).elements())
+    for rank, line in (reference - restarted).elements():
+        key = select_stable_fields(rank, line)
+        available[key] -= 1
+        if available[key] < 0 and (_split_fields(line)[0], 0) in stable_fields:
+            text = line.decode(errors="replace")
+            return [f"{STANDARD_OUTPUT_NAME} of rank {rank} lacks the line {text!r}"]
+    return []
+
+
+def _split_fields(line: bytes) -> list[bytes]:
+    """Return the template of `line`, with a placeholder for each number, and then the numbers."""
+    return [b"".join(_NUMBER.sub(b"#", line).split()), *_NUMBER.findall(line)]
+
+
+def _count_fields(lines: _Lines) -> defaultdict[tuple[bytes, int], _Lines]:
+    """Return the values of each (template, field index)."""
+    values: defaultdict[tuple[bytes, int], _Lines] = defaultdict(Counter)
+    for (rank, line), count in lines.items():
+        fields = _split_fields(line)
+        for index, text in enumerate(fields):
+            values[fields[0], index][rank, text] += count
+    return values
 
 
 def _hash_files(root: Path, pattern: str) -> dict[str, str]:

@@ -4,11 +4,14 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterator
 
+from msgspec.structs import replace
+
 from tideover.errors import ConfigurationError, StoreError, TideoverError
 from tideover.node.admin.client import JobClient
 from tideover.node.connections.requests import DrainRequest, SaveRequest, StopRequest
-from tideover.protocol.records import Record
+from tideover.protocol.records import Outcome, Record
 from tideover.protocol.status import JobStatus, NodeStatus, SaveProgress
+from tideover.store.checkpoints import CheckpointStore
 from tideover.units import format_duration
 
 MIN_POLL_SECONDS = 0.05
@@ -16,6 +19,8 @@ MAX_POLL_SECONDS = 1.0
 JOIN_SECONDS = 1.0
 # Several times what an election takes with the default --failure-timeout.
 COORDINATOR_TIMEOUT_SECONDS = 60.0
+# A launcher records this just before it resumes the job, so it ends no operation.
+ABANDONED_RUN_OUTCOME = Outcome("stopped", "every node of the previous run is gone")
 
 
 def resolve_node_id(prefix: str, node_ids: Collection[str]) -> str:
@@ -84,6 +89,12 @@ class Operation:
                 f"the job has {tail.outcome.state}, so it takes no checkpoint; the store has the "
                 f"steps below {stored.step if stored else 0}"
             )
+        checkpoints = CheckpointStore(self._client.store, self._client.job.job_id)
+        if len(checkpoints.list_bundles(stored.checkpoint_id)) < self._client.job.group_count:
+            raise TideoverError(
+                f"the job has {tail.outcome.state}, and its checkpoint of step {stored.step} has "
+                "been deleted from the store"
+            )
         return stored.step
 
     def drain_node(self, node_id: str, *, is_cancelled: bool = False) -> str:
@@ -115,8 +126,13 @@ class Operation:
             except OSError as error:
                 if is_absent and is_cancelled:
                     raise TideoverError(f"{node_id} has already left the job") from None
-                if is_absent and (is_accepted or isinstance(error, ConnectionError)):
+                if is_absent and isinstance(error, ConnectionError):
                     return node_id
+                if is_absent and is_accepted:
+                    raise TideoverError(
+                        f"{node_id} has received the drain and runs no ranks, but does not answer. "
+                        "Unless its machine has shut down, it may join again"
+                    ) from None
                 if is_absent:
                     raise TideoverError(
                         f"{node_id} counts as lost and has not received the drain, so it may "
@@ -142,7 +158,7 @@ class Operation:
 
     def _follow_log(self) -> Iterator[Record]:
         """Yield the tail repeatedly. An outcome is not skipped if the job resumes at once."""
-        tail = self._client.read_tail()
+        tail = _hide_abandoned_run(self._client.read_tail())
         self._client.store.has_long_timeouts = False  # This loop retries, within the timeout.
         while True:
             yield tail
@@ -151,7 +167,7 @@ class Operation:
             time.sleep(min(MAX_POLL_SECONDS, MIN_POLL_SECONDS + (now - self._started_at) / 20))
             try:
                 while tail.outcome is None and (record := self._client.log.read(tail.index + 1)):
-                    tail = record
+                    tail = _hide_abandoned_run(record)
             except StoreError as error:
                 self._show_once(f"waiting for the store: {error}", "store")
 
@@ -176,3 +192,8 @@ class Operation:
         if (topic or message) not in self._shown_messages:
             self._shown_messages.add(topic or message)
             self._show_message(message)
+
+
+def _hide_abandoned_run(record: Record) -> Record:
+    is_resuming = record.outcome == ABANDONED_RUN_OUTCOME
+    return replace(record, outcome=None, leader=None) if is_resuming else record

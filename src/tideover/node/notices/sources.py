@@ -91,6 +91,7 @@ class AwsSource(NoticeSource):
 
     async def read_deadline(self, max_pause_seconds: float) -> float | None:
         if (text := await self._read_optional("spot/instance-action")) is None:
+            self._noticed_at = None
             return None
         notice = msgspec.json.decode(text, type=_InstanceAction)
         self._noticed_at = self._noticed_at or time.time()

@@ -9,6 +9,7 @@ import os
 import re
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any, NamedTuple
@@ -18,6 +19,7 @@ from tideover.store.base import RejectedRequestError, refuse_rejected_requests
 
 # Longer than any request with its retries, and shorter than botocore's own margin of 10 minutes.
 _EXPIRY_MARGIN = timedelta(minutes=5)
+PROVIDER_TIMEOUT_SECONDS = 60.0
 _DEFAULT_REGION = "us-east-1"
 _MISSING_CREDENTIALS = (
     "an s3:// store needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
@@ -101,11 +103,31 @@ class Credentials:
         try:
             with _translate_errors():
                 with self._lock:
-                    provided = self._provided = self._provided or _load_credentials()
+                    provided = self._provided = self._provided or _call_provider(_load_credentials)
+                if hasattr(provided, "refresh_needed") and provided.refresh_needed():
+                    return Keys(*_call_provider(provided.get_frozen_credentials))
                 return Keys(*provided.get_frozen_credentials())
         except StoreError:
             self._provided = None  # The user may correct a file, or log in again.
             raise
+
+
+def _call_provider(function: Callable[[], Any]) -> Any:
+    """botocore runs a `credential_process` without a timeout. A hung call's thread is abandoned."""
+    future: Future[Any] = Future()
+
+    def set_result() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=set_result, name="credentials", daemon=True).start()
+    if not wait([future], PROVIDER_TIMEOUT_SECONDS).done:
+        raise StoreError(
+            f"cannot get the AWS credentials: no result within {PROVIDER_TIMEOUT_SECONDS:g} s"
+        )
+    return future.result()
 
 
 @functools.cache

@@ -16,7 +16,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+import xxhash
 
+from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.offsets import native_streams, python_streams
@@ -30,6 +32,7 @@ from tideover.system_calls import scan_directory
 # Equal in all processes of a rank: the file's name, its holder, and an index among such streams.
 _StreamKey = tuple[bytes, str, int]
 _OUTPUT_PREFIX = b"\0output/"
+_CONTEXT_BYTES = 4096
 
 
 class _Descriptor(NamedTuple):
@@ -40,7 +43,10 @@ class _Descriptor(NamedTuple):
 
 
 class _SavedInput(msgspec.Struct, frozen=True):
-    """`is_required`: steps cannot continue without this stream. `arguments` can reopen it."""
+    """`is_required`: steps cannot continue without this stream. `arguments` can reopen it.
+
+    `context_digest` covers the `_CONTEXT_BYTES` that precede the position of a text stream.
+    """
 
     key: _StreamKey
     position: StreamPosition
@@ -48,13 +54,19 @@ class _SavedInput(msgspec.Struct, frozen=True):
     arguments: OpenArguments | None
     bindings: list[Binding]
     field_names: list[str] | None
+    context_digest: int | None = None
 
 
 class _SavedInputs(msgspec.Struct, frozen=True):
-    """`cleared_names` are the variables that held a stream after step 0, and are None now."""
+    """`cleared_names` are the variables that held a stream after step 0, and are None now.
+
+    `setup_paths` are the inputs that were open after step 0 of the job `job_id`.
+    """
 
     inputs: list[_SavedInput]
     cleared_names: list[VariableName]
+    job_id: str | None = None
+    setup_paths: list[bytes] = []
 
 
 @dataclass
@@ -75,6 +87,7 @@ class OpenInputs:
     def __init__(self, specification: RankSpecification, arguments: Sequence[str]) -> None:
         self._scope = FileScope(arguments, [Path(specification.staging_directory)])
         self._strict_scope = self._scope.exclude([], [], specification.ignored_files)
+        self._job_id = specification.job_id
         self._is_strict = specification.is_divergence_fatal
         output_directory = specification.output_directory
         self._output_prefix = os.path.join(os.path.realpath(os.fsencode(output_directory)), b"")
@@ -120,7 +133,10 @@ class OpenInputs:
     def save(self) -> bytes:
         """Return the positions. Raise `DivergenceError` if another process could not use them."""
         inputs = (self._save_input(key, item) for key, item in self._find_inputs().items())
-        return msgspec.msgpack.encode(_SavedInputs(list(filter(None, inputs)), self._cleared_names))
+        saved = _SavedInputs(
+            list(filter(None, inputs)), self._cleared_names, self._job_id, self._list_setup_paths()
+        )
+        return msgspec.msgpack.encode(saved)
 
     def restore(self, data: bytes) -> None:
         """Return to a result of `save`. Call after all other variables are restored."""
@@ -131,6 +147,8 @@ class OpenInputs:
         inputs = self._find_inputs()
         if not (inputs or saved.inputs):
             return
+        if saved.job_id not in (None, self._job_id):
+            self._check_import(saved, inputs)
         variables, saved_keys = StreamVariables(*self._roots), {item.key for item in saved.inputs}
         # The assignments below must not close a stream that another variable is about to get.
         streams = {key: item.get_stream() for key, item in inputs.items()}
@@ -145,6 +163,34 @@ class OpenInputs:
             else:
                 self._restore_stream(item, streams.get(item.key), variables)
         self._descriptors = []
+
+    def _list_setup_paths(self) -> list[bytes]:
+        return sorted({key[0] for key in self._setup_keys if _is_named_input(key)})
+
+    def _check_import(self, saved: _SavedInputs, inputs: dict[_StreamKey, _Input]) -> None:
+        """Raise `ProgramError` unless another job's positions apply to this program's inputs."""
+        own_paths, source_paths = set(self._list_setup_paths()), set(saved.setup_paths)
+        for item in (item for item in saved.inputs if _is_named_input(item.key)):
+            path = os.path.join(self._scope.working_prefix, item.key[0])
+            is_reopened = item.key[0] not in own_paths and (item.is_required or item.bindings)
+            if is_reopened and source_paths - own_paths and own_paths - source_paths:
+                replacement = os.fsdecode(min(own_paths - source_paths))
+                raise self._create_import_error(path, f"set-up now opens {replacement!r}")
+            is_comparable = item.context_digest is not None and os.path.exists(path)
+            if is_comparable and self._is_checked(path):
+                with open(path, "rb") as file:
+                    if _hash_context(file.fileno(), item.position) != item.context_digest:
+                        raise self._create_import_error(path, "the text before it has changed")
+        for key, each in inputs.items():
+            if each.is_in_iterator and key[0] in own_paths - source_paths:
+                raise self._create_import_error(each.descriptor.path, "the source did not read it")
+
+    def _create_import_error(self, path: bytes, reason: str) -> ProgramError:
+        return ProgramError(
+            f"--restart-from cannot continue {self._scope.describe(path)} at the source's "
+            f"position: {reason}. Use the source's input, or read the new one in set-up, or open "
+            "it within each step"
+        )
 
     def _save_input(self, key: _StreamKey, item: _Input) -> _SavedInput | None:
         stream, is_late = item.get_stream(), key not in self._setup_keys
@@ -169,7 +215,11 @@ class OpenInputs:
         if is_late and is_required and arguments is None:
             self._refuse(item, "a later step opened it, and an iterator or native code holds it")
         field_names = getattr(item.get_dict_reader(), "_fieldnames", None)
-        return _SavedInput(key, position, is_required, arguments, item.bindings, field_names)
+        has_context = _is_text(stream) and _is_named_input(key)
+        digest = _hash_context(item.descriptor.number, position) if has_context else None
+        return _SavedInput(
+            key, position, is_required, arguments, item.bindings, field_names, digest
+        )
 
     def _is_checked(self, path: bytes) -> bool:
         return self._is_strict and not self._strict_scope.is_excluded(path)
@@ -322,6 +372,18 @@ class OpenInputs:
         if descriptor.inode in self._unnamed_inodes:
             return b""
         return descriptor.path.removeprefix(self._scope.working_prefix)
+
+
+def _is_named_input(key: _StreamKey) -> bool:
+    return bool(key[0]) and not key[0].startswith(_OUTPUT_PREFIX)
+
+
+def _hash_context(descriptor: int, position: StreamPosition) -> int | None:
+    """Return None if `position` is no byte offset in the file, as with a decoder's state."""
+    if (offset := int(position.offset)) > os.fstat(descriptor).st_size:
+        return None
+    byte_count = min(offset, _CONTEXT_BYTES)
+    return xxhash.xxh3_64_intdigest(os.pread(descriptor, byte_count, offset - byte_count))
 
 
 def _get_position(item: _Input) -> StreamPosition | None:
