@@ -321,3 +321,12 @@ def test_finish_after_takeover_does_not_wait_for_reads_of_all_earlier_receipts(
     assert store.read_output() == {"a": b"00"}
     read_count = store.count_requests("get", "receipts/").total()
     assert is_summary_corrupt or read_count <= SUMMARY_INTERVAL_RECORD_COUNT + 3
+
+
+@pytest.mark.xfail(reason="STORE-1: a step's empty file yields to an earlier removal", strict=True)
+def test_empty_file_of_a_step_outlives_an_earlier_removal_by_another_rank(directory, store):
+    publish(store, write_files(directory, {"a": b""}))
+    publish(store, write_files(directory, {}))
+    for rank, files in enumerate([{}, {"a": b""}]):
+        publish(store, write_files(directory, files), rank=rank, is_final=True, ranks=(0, 1))
+    assert store.read_output() == {"a": b""}

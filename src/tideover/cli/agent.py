@@ -207,6 +207,8 @@ def _write_summary(path: Path, settings: "NodeSettings", exit_code: int) -> None
         if exit_code == EXIT_NOT_FINISHED and state != "stopped":
             print_message(f"--summary {path} was not written: this agent left before the job ended")
         else:
-            write_summary_file(path, summarize(condense_entries(iterate_events(store)), state))
+            write_summary_file(
+                path, summarize(condense_entries(iterate_events(store, skips_corrupt=True)), state)
+            )
     except StoreError as error:  # The exit code must still tell a scheduler how the job stands.
         print_message(f"--summary {path} was not written: {error}")

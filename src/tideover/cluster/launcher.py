@@ -53,7 +53,11 @@ class RunResult:
 
     def compute_summary(self) -> Summary:
         """Summarize the entries of this invocation."""
-        entries = (entry for entry in iterate_events(self.store) if entry.time >= self.start_time)
+        entries = (
+            entry
+            for entry in iterate_events(self.store, skips_corrupt=True)
+            if entry.time >= self.start_time
+        )
         return summarize(condense_entries(entries), self.outcome.state)
 
 

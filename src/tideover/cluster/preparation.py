@@ -122,7 +122,7 @@ def find_next_node_index(store: Store, tail: Record) -> int:
     node_ids = {tail.leader.node_id} if tail.leader else set()
     for commit in (*tail.commits, *tail.revoked):
         node_ids.update(*commit.holders)
-    for entry in iterate_events(store):
+    for entry in iterate_events(store, skips_corrupt=True):
         node_ids.add(entry.member_id if isinstance(entry, NodeKilled) else entry.node_id)
     matches = (LAUNCHED_NODE_ID.fullmatch(node_id) for node_id in node_ids)
     return max((int(match[1]) + 1 for match in matches if match), default=0)

@@ -35,6 +35,7 @@ from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.rank_supervisor import RankSupervisor
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.program import compute_identity, describe_differences
+from tideover.node.startup.store_identity import has_nonce
 from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.protocol import events, history, instructions
@@ -326,6 +327,10 @@ class Agent:
                 self._idleness.note_activity(time.monotonic())
                 self._ticker.set_idle(False)
                 await self._context.network.reply(connection, progress)
+            case requests.NonceRequest():
+                arguments = (self._context.store, self._context.job_id, request.nonce)
+                is_found = await run_in_thread(has_nonce, *arguments)
+                await self._context.network.reply(connection, is_found)
             case requests.DrainRequest():
                 self._submit(events.DrainRequested(request.is_cancelled))
                 await self._context.network.reply(connection, None)

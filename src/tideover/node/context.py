@@ -15,7 +15,7 @@ from tideover.node.settings import NodeSettings
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.protocol import events, history
 from tideover.store.base import Store
-from tideover.store.keys import KeyTooLongError
+from tideover.store.keys import InvalidKeyError, KeyTooLongError
 from tideover.store.throttle import TokenBucket
 from tideover.ticks import Ticker
 
@@ -63,6 +63,8 @@ class NodeContext:
                 return await run_in_thread(function, *arguments)
             except KeyTooLongError as error:
                 raise ProgramError(f"the path of an output file is too long: {error}") from error
+            except InvalidKeyError:
+                raise  # No retry can succeed, so it fails the job.
             except StoreError as error:
                 self.report_store_error(error)
                 mean_seconds = self.settings.parameters.heartbeat_seconds

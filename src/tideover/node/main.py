@@ -35,6 +35,7 @@ from tideover.node.startup.program import (
 from tideover.node.startup.registration import describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
 from tideover.node.startup.runs import join_run
+from tideover.node.startup.store_identity import check_store_identity
 from tideover.node.startup.upgrade import upgrade_job
 from tideover.node.supervisor_messages import AgentFailed
 from tideover.protocol.records import JobDescription, Outcome
@@ -241,6 +242,7 @@ def _join_job(
             is_late = outcome is not None or tail.kind == "finish"
             if not is_late:
                 upgrade_job(store, settings.token)
+                check_store_identity(store, settings.store_location, settings.token)
                 check_job_options(store, settings, _check_notice)
                 _check_notice()
             state = describe_start(tail, is_late=is_late)

@@ -38,6 +38,7 @@ from tideover.store.staging import (
     translate_os_errors,
 )
 
+_FSTAB_PATH = Path("/etc/fstab")
 _READ_SIZE = 4 << 20
 _MAX_ATTEMPT_COUNT = 100
 _NO_LINK_ERRNOS = (errno.ENOSYS, errno.EOPNOTSUPP, errno.EPERM)
@@ -62,6 +63,11 @@ class DirectoryStore(Store):
     def create_root(self) -> None:
         """Create the root directory if it is missing. No other method does."""
         with translate_os_errors("create the store directory", self.root):
+            if not self.root.is_dir() and (mount_point := _find_missing_mount(self.root)):
+                raise MissingRootError(
+                    f"the store directory {self.root} is below {mount_point}, which {_FSTAB_PATH} "
+                    "lists and which is not mounted"
+                )
             create_directory(self.root)
 
     def check_access(self) -> None:
@@ -375,6 +381,20 @@ class _BatchStore(DirectoryStore):
 
     def _sync_directories(self, directory: Path) -> None:
         self.changed_directories.add(directory)
+
+
+def _find_missing_mount(path: Path) -> Path | None:
+    """Return a configured mount point above `path` that has no file system."""
+
+    def read_mount_points(table_path: Path) -> set[Path]:
+        rows = (line.split() for line in os.fsdecode(table_path.read_bytes()).splitlines())
+        return {Path(row[1].replace("\\040", " ")) for row in rows if row[1:] and row[0][0] != "#"}
+
+    parents = set(path.resolve().parents[:-1])
+    with suppress(OSError):
+        configured = read_mount_points(_FSTAB_PATH) & parents
+        return min(configured - read_mount_points(Path("/proc/self/mounts")), default=None)
+    return None
 
 
 def _remove_if_empty(directory: Path) -> bool:

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.history import AnyEntry, Entry, StepReached
 from tideover.store.base import Store
@@ -134,9 +135,11 @@ def read_events(store: Store) -> list[AnyEntry]:
     return sorted(iterate_events(store), key=lambda entry: entry.time)
 
 
-def iterate_events(store: Store) -> Iterator[AnyEntry]:
+def iterate_events(store: Store, *, skips_corrupt: bool = False) -> Iterator[AnyEntry]:
     """Yield the entries of one writer after another, each in the order in which it added them."""
-    return itertools.chain.from_iterable(read_segments(store, list_segments(store)))
+    return itertools.chain.from_iterable(
+        read_segments(store, list_segments(store), skips_corrupt=skips_corrupt)
+    )
 
 
 def list_segments(store: Store) -> list[Segment]:
@@ -149,8 +152,10 @@ def list_segments(store: Store) -> list[Segment]:
     ]
 
 
-def read_segments(store: Store, segments: Sequence[Segment]) -> Iterator[list[AnyEntry]]:
-    """Yield the entries of each segment."""
+def read_segments(
+    store: Store, segments: Sequence[Segment], *, skips_corrupt: bool = False
+) -> Iterator[list[AnyEntry]]:
+    """Yield the entries of each segment. With `skips_corrupt`, an invalid one is only reported."""
     with ThreadPoolExecutor(_READ_THREAD_COUNT) as executor:
         for index in range(0, len(segments), _READ_WINDOW_SEGMENT_COUNT):
             window = segments[index : index + _READ_WINDOW_SEGMENT_COUNT]
@@ -161,7 +166,9 @@ def read_segments(store: Store, segments: Sequence[Segment]) -> Iterator[list[An
                     yield _decoder.decode_lines(data)
                 except (msgspec.DecodeError, UnicodeDecodeError) as error:
                     message = f"{segment.key} is not a valid event log segment: {error}"
-                    raise CorruptDataError(message) from error
+                    if not skips_corrupt:
+                        raise CorruptDataError(message) from error
+                    print_message(f"warning: {message}")
 
 
 def _list_segments(store: Store, prefix: str) -> Iterator[Segment]:

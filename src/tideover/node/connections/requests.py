@@ -43,6 +43,12 @@ class DrainRequest(Request, frozen=True):
     is_cancelled: bool
 
 
+class NonceRequest(Request, frozen=True):
+    """Answered by whether the node's store has the object that a starting agent has written."""
+
+    nonce: str
+
+
 class RankRequest(Request, frozen=True):
     """The connection is handed to the target rank, once it is in `generation`."""
 
@@ -149,6 +155,7 @@ AnyRequest = (
     | StopRequest
     | SaveRequest
     | DrainRequest
+    | NonceRequest
     | RankRequest
     | FenceRequest
     | PiecesRequest

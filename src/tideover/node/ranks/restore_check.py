@@ -91,7 +91,10 @@ class RestoreCheck:
     def _merge(self, batch: list[messages.DigestComputed]) -> tuple[_GroupDigests, list[bool]]:
         store = self._context.store
         data = store.get(self._key)
-        stored = msgspec.msgpack.decode(data, type=_GroupDigests) if data else _GroupDigests()
+        try:
+            stored = msgspec.msgpack.decode(data or b"", type=_GroupDigests)
+        except (msgspec.DecodeError, UnicodeDecodeError):  # A restore works without the digests.
+            stored = _GroupDigests()
         digests = {_get_key(digest): digest for digest in stored.digests}
         has_originals = []
         for digest in (message.digest for message in batch):

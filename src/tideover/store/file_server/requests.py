@@ -117,6 +117,7 @@ class RequestHandler:
         if job_name not in self._state.buckets:
             self._state.buckets[job_name] = Bucket(self._state.directory, job_name)
         bucket = self._state.buckets[job_name]
+        bucket.note_request(request.method, key)
         if (request.method, key) == ("PUT", CREATE_JOB_KEY):
             await self._run(bucket.create_root)
             return web.Response(headers={"ETag": '"0"'})

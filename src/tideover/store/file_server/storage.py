@@ -25,6 +25,7 @@ from tideover.store.staging import GUARDED_PREFIX, StagedFile
 
 MAX_PART_COUNT = 500_000
 _STAGING_PREFIX = f"{STAGING_DIRECTORY_NAME}/"
+_LIVE_NODE_SECONDS = 20.0
 _STAGED_NAME = re.compile(rf"(?:{GUARDED_PREFIX})?[0-9a-f]{{32}}")
 
 
@@ -49,6 +50,14 @@ class Bucket:
         self.store = DirectoryStore(directory / job_name)
         self._staging_store = DirectoryStore(self.store.staging_directory.path)
         self._unsynced_keys: dict[threading.Event, str] = {}
+        self._heartbeat_times: dict[str, float] = {}
+
+    def note_request(self, method: str, key: str) -> None:
+        """Track the job's live nodes, which try to write heartbeats even without its directory."""
+        if method == "PUT" and key.startswith(HEARTBEAT_PREFIX):
+            self._heartbeat_times[key] = time.monotonic()
+        elif method == "DELETE":
+            self._heartbeat_times.pop(key, None)
 
     def check_root(self) -> None:
         """Raise unless the job's directory exists and is not a symbolic link."""
@@ -59,6 +68,12 @@ class Bucket:
     def create_root(self) -> None:
         """Create the job's directory, but never the server's."""
         DirectoryStore(self.store.root.parent).check_root()
+        start_time = time.monotonic() - _LIVE_NODE_SECONDS
+        is_running = any(item > start_time for item in self._heartbeat_times.copy().values())
+        if is_running and not self.store.root.is_dir():
+            raise StoreError(
+                f"the directory {self.store.root} of a running job is missing; is it unmounted?"
+            )
         self.store.create_root()
 
     def open_object(self, key: str) -> FileIO | None:
