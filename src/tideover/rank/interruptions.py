@@ -124,14 +124,15 @@ def _is_restorable(name: str) -> bool:
 def _iterate_unrestorable_names() -> Iterator[str]:
     namespace_ids = set()
     for name, module in list(sys.modules.items()):
-        if not _is_own_module(name):
+        # The runtime provides mpi4py, and `multiprocessing` has an alias of the agent's module.
+        if not _is_own_module(name) or name.partition(".")[0] in ("mpi4py", "__mp_main__"):
             continue
         namespace = vars(module)
         namespace_ids.add(id(namespace))
         if str(namespace.get("__file__")).endswith(".so"):
             yield name
         origins = set(map(_get_origin, list(namespace.values())))
-        yield from sorted(origin for origin in origins if not _is_restorable(origin))
+        yield from sorted(f"{item} in {name}" for item in origins if not _is_restorable(item))
     for code in {
         item.__code__
         for item in list_live_objects()
