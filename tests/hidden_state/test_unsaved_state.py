@@ -1,0 +1,51 @@
+"""Hidden state that is still neither saved nor found."""
+
+import pytest
+
+from tests.sandbox.jobs import run_until_stopped
+
+
+@pytest.mark.xfail(reason="K1: a library's global that reaches only output is lost", strict=False)
+def test_library_global_that_reaches_only_output(sandbox):
+    sandbox.write_program(
+        setup="os.call_count = 0",
+        step="os.call_count += 1",
+        end='np.save(output_directory / f"count_{comm.rank}.npy", os.call_count)',
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.run_with_reclaim(), expected, "call_count")
+
+
+@pytest.mark.xfail(reason="K2: a step that starts a thread has no rehearsal", strict=False)
+def test_rehearsal_replays_steps_that_start_threads(sandbox):
+    sandbox.write_program(
+        setup="import threading\nos.call_count = 0",
+        step="""
+        threading.Thread().start()
+        os.call_count += 1
+        state["u"] += os.call_count
+        """,
+        step_count=30,
+    )
+    assert sandbox.start_launcher("--spares", 0).wait_for_exit() == 1
+
+
+@pytest.mark.xfail(reason="K10: a variable named like a credential is not compared", strict=False)
+def test_changed_environment_parameter_with_name_of_credential(sandbox):
+    sandbox.write_program(step='state["u"] += float(os.environ["RUN_KEY"]) * step')
+    sandbox.environment["RUN_KEY"] = "1"
+    expected = sandbox.run_reference()
+    run_until_stopped(sandbox)
+    sandbox.environment["RUN_KEY"] = "2"
+    sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "RUN_KEY")
+
+
+@pytest.mark.xfail(reason="K13: --ignore-divergence turns off the checks of inputs", strict=False)
+def test_ignore_divergence_keeps_input_check(sandbox):
+    (path := sandbox.current_directory / "rate.txt").write_text("1")
+    sandbox.write_program(step='state["u"] += np.loadtxt("rate.txt")')
+    expected = sandbox.run_reference()
+    run_until_stopped(sandbox, "--ignore-divergence")
+    path.write_text("2")
+    launcher = sandbox.start_launcher("--ignore-divergence")
+    sandbox.assert_output_or_error(launcher, expected, "rate.txt")
