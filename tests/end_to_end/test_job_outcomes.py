@@ -58,3 +58,13 @@ def test_overwrite_file_of_other_rank_after_run(sandbox, variant):
     )
     expected = sandbox.run_reference()
     sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
+@pytest.mark.xfail(reason="STORE-12: an unfinished line has no bound", strict=True)
+def test_progress_text_without_newline_is_bounded(sandbox):
+    sandbox.write_program(step='print("#" * 20_000, end="\\r")', step_count=40)
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    text = launcher.stdout_path.read_bytes()
+    assert text.count(b"#") == 2 * 40 * 20_000
+    assert max(map(len, text.split(b"\n"))) < 300_000

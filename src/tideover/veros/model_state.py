@@ -26,9 +26,11 @@ class ModelState:
 
     A setting or a scalar attribute is saved only while it differs from its value after set-up. A
     job that starts from another job's checkpoint therefore keeps its own `runlen`.
+    `imported_iteration` is the `itt` of that checkpoint.
     """
 
-    def __init__(self, setup: Any) -> None:
+    def __init__(self, setup: Any, imported_iteration: int | None = None) -> None:
+        self._imported_iteration = imported_iteration
         self._state = setup.state
         self._variables = setup.state.variables
         self._initial_settings = setup.state.settings.todict()
@@ -38,6 +40,7 @@ class ModelState:
             name: _Attributes(diagnostic, _DIAGNOSTIC_INTERNALS)
             for name, diagnostic in self._diagnostics.items()
         }
+        self._initial_output_variables = self._list_output_variables()
         self.unsaved_variables = UnsavedVariables([setup, *self._diagnostics.values()])
 
     def state_dict(self) -> dict[str, Any]:
@@ -76,6 +79,19 @@ class ModelState:
         self._attributes.load_values(values["attributes"])
         for name, attributes in self._diagnostic_attributes.items():
             attributes.load_values(values["diagnostic_attributes"][name])
+        is_import = int(self._variables.itt) == self._imported_iteration
+        if is_import and (names := self._initial_output_variables - self._list_output_variables()):
+            raise ProgramError(
+                f"the checkpoint from --restart-from lacks the output_variables {sorted(names)}; "
+                "to add variables, start from a Veros restart file"
+            )
+
+    def _list_output_variables(self) -> set[str]:
+        return {
+            f"{name}.{variable}"
+            for name, diagnostic in self._diagnostics.items()
+            for variable in diagnostic.output_variables or ()
+        }
 
     def _get_diagnostic_variables(self) -> dict[str, Any]:
         """The snapshot diagnostic shares the model's variables, and the CFL monitor has none."""

@@ -9,7 +9,7 @@ import scipy  # type: ignore[import-untyped]  # noqa: F401
 from veros import VerosSetup, distributed, restart, runtime_settings
 
 from tideover.errors import ProgramError
-from tideover.rank.job import init
+from tideover.rank.job import Job, init
 from tideover.veros.model_state import ModelState
 from tideover.veros.output_files import OutputFiles
 
@@ -36,6 +36,8 @@ def run_setup(setup: Any) -> None:
 
     state = setup.state
     start_time, run_seconds = float(state.variables.time), state.settings.runlen
+    step = _get_imported_step(job)
+    imported_iteration = int(state.variables.itt) + step if step else None
 
     def advance(model_state: ModelState, step: int) -> None:
         setup.step(state)
@@ -44,13 +46,27 @@ def run_setup(setup: Any) -> None:
 
     job.run(
         advance,
-        ModelState(setup),
+        ModelState(setup, imported_iteration),
         until=lambda _model_state: state.variables.time - start_time >= state.settings.runlen,
     )
     if state.settings.runlen == run_seconds:
+        elapsed_seconds = float(state.variables.time) - start_time
+        has_excess_step = elapsed_seconds - state.settings.dt_tracer >= run_seconds
+        if int(state.variables.itt) == imported_iteration and has_excess_step:
+            raise ProgramError(
+                f"runlen is {run_seconds:g} s, but the checkpoint from --restart-from is at "
+                f"{elapsed_seconds:g} s. runlen includes the time of the source job: raise it, and "
+                "run the command again with --fresh"
+            )
         output_files.update_run_length(state)
     restart.write_restart(state, force=True)
     output_files.remove_markers()
+
+
+def _get_imported_step(job: Job) -> int:
+    """Return the step of the checkpoint from `--restart-from`, or 0. `mpiexec` has none."""
+    specification = getattr(job, "_specification", None)
+    return specification.imported_step if specification else 0
 
 
 def choose_decomposition(nx: int, ny: int, rank_count: int) -> tuple[int, int]:

@@ -86,6 +86,11 @@ class StateDecoder:
                 value = existing if type(existing) is kind else kind()
                 value.clear()
                 value.update(zip(keys, values, strict=True))
+                if len(value) < len(keys):
+                    raise ProgramError(
+                        f"{form.format_path(self._path)} has {len(keys)} keys, but only "
+                        f"{len(value)} of them are distinct after loading"
+                    )
             case form.SeedSequence():
                 is_reusable = type(existing) is np.random.SeedSequence
                 value = existing if is_reusable else np.random.SeedSequence(0)
