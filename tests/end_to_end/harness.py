@@ -15,6 +15,7 @@ from typer.testing import CliRunner
 from tideover.cli.main import app
 from tideover.node.admin.client import query_status
 from tideover.protocol import history
+from tideover.store.commit_log import JobDeletedError
 from tideover.store.event_log import read_events
 from tideover.store.location import open_store
 
@@ -161,7 +162,10 @@ class JobDriver:
         def get_matching_status():
             if self.launcher is not None:
                 assert self.launcher.process.poll() is None, self.launcher.stderr
-            status = query_status(self.store, TOKEN)
+            try:
+                status = query_status(self.store, TOKEN)
+            except JobDeletedError:  # `--fresh` has yet to create the new job.
+                return None
             return status if status is not None and predicate(status) else None
 
         return wait_until(get_matching_status, description)

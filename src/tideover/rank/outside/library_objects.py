@@ -24,6 +24,8 @@ from tideover.errors import CorruptDataError
 _EXCLUDED_PACKAGES = frozenset(("logging", "matplotlib", "pandas", "tideover", "veros", "xarray"))
 # Their objects describe threads, processes and connections.
 _EXCLUDED_PACKAGES |= {"asyncio", "concurrent", "multiprocessing", "queue", "threading"}
+# A loaded library caches its functions as attributes, at their first use.
+_EXCLUDED_PACKAGES |= {"ctypes"}
 _LEAF_TYPES = (
     *(type(None), bool, int, float, complex, str, bytes, range, slice, re.Pattern, property),
     *(type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.MethodType),

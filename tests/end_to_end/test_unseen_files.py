@@ -1,0 +1,145 @@
+"""Files and writers that no check sees. See the README's known issues."""
+
+import time
+
+import numpy as np
+import pytest
+
+from tests.sandbox.fault_runs import DELAY_SETUP, assert_survives_node_loss, assert_survives_reclaim
+
+
+@pytest.mark.xfail(reason="K8", strict=False)
+def test_k8_outside_log_after_rollback(sandbox):
+    sandbox.write_program(
+        setup=DELAY_SETUP,
+        step="""
+        delay_rank_one(step)
+        comm.Barrier()
+        if comm.rank == 0:
+            with open("steps.log", "a") as log:
+                print(step, file=log)
+        """,
+    )
+    assert_survives_node_loss(sandbox)
+    lines = (sandbox.current_directory / "steps.log").read_text().split()
+    assert len(lines) == 200
+
+
+def run_with_input_change(sandbox, change_input, error_pattern):
+    expected = sandbox.run_reference()
+    launcher = sandbox.run_with_reclaim(before_notice=change_input)
+    sandbox.assert_output_or_error(launcher, expected, f"failed: .*{error_pattern}")
+
+
+@pytest.mark.xfail(reason="K9", strict=False)
+def test_k9_growing_file_read_to_its_end(sandbox):
+    path = sandbox.current_directory / "forcing.bin"
+    np.ones(4).tofile(path)
+
+    def append_record():
+        with path.open("ab") as file:
+            np.ones(4).tofile(file)
+
+    sandbox.write_program(step='state["u"] += np.fromfile("forcing.bin").sum() if step else 0')
+    run_with_input_change(sandbox, append_record, "forcing.bin")
+
+
+@pytest.mark.xfail(reason="K9", strict=False)
+def test_k9_existence_test_in_step(sandbox):
+    sandbox.write_program(step='state["u"] += step > 0 and os.path.exists("storm.flag")')
+    run_with_input_change(sandbox, (sandbox.current_directory / "storm.flag").touch, "storm.flag")
+
+
+@pytest.mark.xfail(reason="K9", strict=False)
+def test_k9_edit_between_reads_of_two_ranks(sandbox):
+    path = sandbox.current_directory / "rate.txt"
+    path.write_text("1")
+
+    def edit_after_checkpoint():
+        sandbox.run_tideover("checkpoint")
+        path.write_text("2")
+
+    sandbox.write_program(
+        step="""
+        if step == (5, 190)[comm.rank]:
+            state["u"] += np.loadtxt("rate.txt")
+        """
+    )
+    sandbox.step_seconds = 0.08
+    run_with_input_change(sandbox, edit_after_checkpoint, "rate.txt")
+
+
+@pytest.mark.xfail(reason="K9", strict=False)
+def test_k9_position_in_pipe(sandbox):
+    sandbox.write_program(
+        setup="""
+        import subprocess
+        source = subprocess.Popen(["seq", "1000"], stdout=subprocess.PIPE)
+        """,
+        step='state["u"] += int(source.stdout.readline()) if step in (0, 20, 190) else 0',
+    )
+    assert_survives_reclaim(sandbox, step=40, error_pattern="pipe|source")
+
+
+@pytest.mark.xfail(reason="K11", strict=False)
+def test_k11_daemon_thread_without_writer_name(sandbox):
+    sandbox.write_program(
+        setup="""
+        import threading
+
+        def emit_record(step, value):
+            time.sleep(20 * float(sys.argv[1]))
+            with open(output_directory / f"record_{step}_{comm.rank}.txt", "w") as file:
+                print(value, file=file)
+        """,
+        step="""
+        if step % 5 == 0:
+            threading.Thread(target=emit_record, args=(step, state["u"][0]), daemon=True).start()
+        """,
+        end="time.sleep(2)",
+    )
+    assert_survives_reclaim(sandbox, error_pattern="thread")
+
+
+@pytest.mark.xfail(reason="K11", strict=False, run=False)
+def test_k11_daemon_thread_that_was_busy_for_30_seconds(sandbox):
+    sandbox.write_program(
+        setup="""
+        import queue, threading
+        tasks = queue.Queue()
+
+        def write_records():
+            while True:
+                step, u = tasks.get()
+                time.sleep((900 if step == 2 else 30) * float(sys.argv[1]))
+                np.save(output_directory / f"u_{step}_{comm.rank}.npy", u)
+                tasks.task_done()
+
+        threading.Thread(target=write_records, daemon=True).start()
+        """,
+        step="""
+        if step % 20 == 2:
+            tasks.put((step, state["u"].copy()))
+        """,
+        end="tasks.join()",
+    )
+    expected = sandbox.run_reference()
+    launcher = sandbox.start_launcher()
+    time.sleep(25)
+    if status := sandbox.wait_for_step(50):
+        sandbox.reclaim_node(status)
+    sandbox.assert_output_or_error(launcher, expected, "failed: .*thread")
+
+
+@pytest.mark.xfail(reason="K11", strict=False)
+def test_k11_link_to_input_file(sandbox):
+    (sandbox.current_directory / "grid.txt").write_text("grid")
+    sandbox.write_program(
+        setup="""
+        if comm.rank == 0:
+            (output_directory / "grid.txt").symlink_to(os.path.abspath("grid.txt"))
+        """,
+        step_count=10,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "failed: .*grid.txt")

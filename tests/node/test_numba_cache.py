@@ -1,0 +1,60 @@
+"""A node's cache of compiled functions. See the README's known issues."""
+
+import shutil
+
+import pytest
+
+from tests.sandbox.harness import (
+    PYTHON,
+    TIMEOUT_SECONDS,
+    assert_equal_files,
+    require_precondition,
+    wait_until,
+)
+
+with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+
+
+def require_success(command, description):
+    has_succeeded = wait_until(command.has_exited) and command.returncode == 0
+    require_precondition(has_succeeded, f"{description}; {command.describe_result()}")
+
+
+KERNEL_SOURCE = """
+import numba
+from constants import SCALE
+
+@numba.njit(cache=True)
+def compute_diagnostic(u):
+    return SCALE * u.sum()
+"""
+
+
+@pytest.mark.xfail(reason="STORE-7", strict=False)
+@with_control
+def test_stale_numba_cache_on_one_node_changes_no_output(sandbox, has_trigger):
+    """STORE-7. All nodes have equal sources. The spare's cache predates an edit of constants.py."""
+    step = """
+    if step % 10 == 0:
+        with open(output_directory / f"diagnostic_{comm.rank}.txt", "a") as file:
+            print(step, compute_diagnostic(state["u"]), file=file)
+    """
+    sandbox.write_program(setup="from kernels import compute_diagnostic", step=step, step_count=600)
+    (sandbox.current_directory / "kernels.py").write_text(KERNEL_SOURCE)
+    spare_directory = shutil.copytree(sandbox.current_directory, sandbox.root / "spare")
+    (spare_directory / "constants.py").write_text(f"SCALE = {1.25 if has_trigger else 2.0}")
+    code = "import kernels, numpy; kernels.compute_diagnostic(numpy.ones(4))"
+    command = sandbox.start_command(PYTHON, "-c", code, directory=spare_directory)
+    require_success(command, "an earlier run fills the cache")
+    for directory in (sandbox.current_directory, spare_directory):
+        (directory / "constants.py").write_text("SCALE = 2.0")
+    expected = sandbox.run_reference()
+    agents = [sandbox.start_agent() for _ in range(2)]
+    require_precondition(sandbox.wait_for_step(5), "the job reaches step 5")
+    agents.append(sandbox.start_agent(directory=spare_directory))
+    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 3 or agents[2].has_exited())
+    sandbox.reclaim_node(require_precondition(status, "the spare joins or is refused"))
+    exit_codes = sorted(agent.wait_for_exit(2 * TIMEOUT_SECONDS) for agent in agents)
+    require_precondition(exit_codes != [0, 0, 0], "the notice precedes the last step")
+    if 0 in exit_codes:
+        assert_equal_files(sandbox.read_output(), expected)
