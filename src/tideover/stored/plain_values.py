@@ -85,9 +85,10 @@ def _simplify_table(value: Any) -> Any:
 
 def _convert_column(column: Any) -> Any:
     """Return integers with missing values as a masked array if float64 could round them."""
-    values, items = np.asarray(column), getattr(column, "array", column)
+    values = np.asarray(column)
     if values.dtype.kind != "f" or not (np.abs(values) >= np.float64(MAX_EXACT_INTEGER)).any():
         return values
+    items = getattr(column, "array", column)
     if getattr(items, "categories", items).dtype.kind not in "iu":
         return values
     if hasattr(items, "categories"):
