@@ -1,7 +1,7 @@
 """The environment of a model's process, with no credential in its image.
 
 A variable that looks like one stays in the control area, which each node fills from its own
-environment. So the model can read it, but it is in an image only if the model copies it.
+environment. It enters the image only when the model reads it; see variables.c.
 """
 
 import os
@@ -58,7 +58,8 @@ def create_environment(rank: int, size: int) -> dict[str, str]:
 
 
 def write_secrets(process: PausedProcess, names: Sequence[str]) -> None:
-    """Fill the control area's slots. A variable that this node lacks is empty."""
+    """Fill the control area's slots. A last byte of 1 marks a variable that this node lacks."""
     for index, name in enumerate(names):
         text = os.fsencode(f"{name}={os.environ.get(name, '')}\0")
+        text += bytes([name not in os.environ])
         process.write_bytes(VARIABLES_ADDRESS + index * VARIABLE_SIZE, text)
