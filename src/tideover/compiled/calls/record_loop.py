@@ -53,11 +53,13 @@ class RecordLoop(Structure):
         memory: The channel's address in this process.
         position: The offset of the next record.
         queue_start: The offset of the first record after a reply.
+        reply_count: The replies so far.
     """
 
     memory: int
     position: int
     queue_start: int
+    reply_count: int
     epoll_descriptor: int
     process_descriptor: int
     reply_descriptor: int
@@ -82,6 +84,7 @@ def send_reply(loop: RecordLoop, last_kind: int) -> None:
     PyByteArray_Resize(loop.commands, 0)
     Int64Array(commands + size)[0] = last_kind
     _get_queue_end(loop).value = loop.position = loop.queue_start
+    loop.reply_count += 1
     write(loop.reply_descriptor, commands, 1)
 
 

@@ -4,7 +4,7 @@ Each rank has a working directory of its own, so it would miss that file or read
 """
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from tideover.compiled.image.working_directory import WorkingDirectory
 from tideover.errors import ProgramError
@@ -47,10 +47,12 @@ class ForeignFileCheck:
         self._directory_steps = {f"{name}/": -1 for name in tree}
 
     def add_accesses(
-        self, accesses: Iterable[Access], missed_names: Iterable[str], step: int
+        self, accesses: Sequence[Access], missed_names: Iterable[str], step: int
     ) -> None:
         """Call at the end of `step`, with the relative paths that it has used, and has missed."""
-        self._accesses += [(f"{name}/", step) for name in missed_names]
+        # A message within the step can order another rank's mkdir before a write that has failed.
+        parents = {os.path.dirname(os.fsdecode(name)) for name, use in accesses if use == "change"}
+        self._accesses += [(f"{name}/", step + (name in parents)) for name in missed_names]
         for name, is_listing in {(os.fsdecode(name), use == "listing") for name, use in accesses}:
             path = self._directory.path / name
             if name.partition("/")[0] == "..":

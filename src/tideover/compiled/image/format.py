@@ -126,15 +126,15 @@ class ImageIndex(msgspec.Struct, frozen=True):
 
     Attributes:
         input_names: The inputs that are present and unchanged. The output section omits them.
-        stride: The steps until the next test for a boundary.
         run_seconds: How long the model has run.
+        input_times: The modification times of `input_names`, in nanoseconds.
     """
 
     process: ProcessImage | None
     input_names: tuple[str, ...] = ()
     is_final: bool = False
-    stride: int = 1
     run_seconds: float = 0.0
+    input_times: dict[str, int] = {}
 
 
 def encode_index(index: ImageIndex) -> bytes:

@@ -1,24 +1,34 @@
 """What a model would get from the command that started it: its directory and standard input."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
 from tideover.errors import ProgramError
-from tideover.rank.compiled.inputs import iterate_inputs
+from tideover.log_paths import list_log_paths
+from tideover.rank.compiled.inputs import list_input_entries
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.files.accesses import Access
+from tideover.rank.messages import RankSpecification
 from tideover.system_calls import create_memory_file
 
 
 class LaunchInputs:
     """Stops a model that misses an input, since it might go on with its defaults."""
 
-    def __init__(self, settings: ModelSettings, rank: int) -> None:
+    def __init__(
+        self,
+        specification: RankSpecification,
+        settings: ModelSettings,
+        is_exempt: Callable[[bytes], bool],
+    ) -> None:
         self._directory = Path(settings.launch_directory)
-        self._input_names = {name for name, _ in iterate_inputs(settings.input_files)}
-        self._stdin_path = os.devnull if rank else settings.stdin_path
+        self._input_names = set(list_input_entries(settings.input_files, specification.input_names))
+        self._is_exempt = is_exempt
+        # A directory among the inputs is the run directory, so its listings are complete.
+        self._compares_listings = not any(map(os.path.isdir, settings.input_files))
+        self._stdin_path = os.devnull if specification.rank else settings.stdin_path
 
     def open_stdin(self) -> BinaryIO:
         """A pipe cannot be read again. One byte takes its place, and the offset shows a read."""
@@ -52,15 +62,38 @@ class LaunchInputs:
                     f"the model writes {name!r}, which is outside its working directory and would "
                     "be lost. Give it a path without '..'"
                 )
-        names = {os.fsdecode(name) for name, _ in accesses} - changed_names
-        missed_names = sorted(name for name in names if not os.path.lexists(directory / name))
+        names = {os.fsdecode(name) for name, _ in accesses}
+        names |= {str(parent) for name in changed_names for parent in Path(name).parents}
+        missed_names = sorted(
+            name for name in names - changed_names if not os.path.lexists(directory / name)
+        )
         for name in missed_names:
-            # The model may have removed its copy of an input.
-            if name not in self._input_names and os.path.isfile(path := self._directory / name):
-                advice = "Give it an absolute path" if name.startswith("../") else "Add --input"
-                raise ProgramError(
-                    f"the model looks for {name!r} and does not find {path}, since its working "
-                    f"directory has only the files of --input. {advice}, or move the file away if "
-                    "the model must not use it"
-                )
+            self._check_missed_name(name, f"looks for {name!r}")
+        for name, use in ((os.fsdecode(name), use) for name, use in accesses):
+            path = self._directory / name
+            if use == "empty read" and os.path.isfile(path) and path.stat().st_size:
+                self._check_missed_name(name, f"reads {name!r}")
+            elif use == "listing" and name == "." and self._compares_listings:
+                self._check_listing(directory, names)
         return missed_names
+
+    def _check_listing(self, directory: Path, used_names: set[str]) -> None:
+        """The pattern is unknown, so any file but a program or a log may match."""
+        self._compares_listings, log_paths = False, list_log_paths()
+        for path in sorted(filter(Path.is_file, self._directory.glob("[!.]*"))):
+            is_present = path.name in used_names or os.path.lexists(directory / path.name)
+            if not (is_present or os.access(path, os.X_OK) or path.resolve() in log_paths):
+                self._check_missed_name(path.name, "lists its working directory")
+
+    def _check_missed_name(self, name: str, action: str) -> None:
+        path = self._directory / name
+        # The model may have removed its copy of an input.
+        if name in self._input_names or not os.path.exists(path) or self._is_exempt(bytes(path)):
+            return
+        advice = "Add `--input .`" if "/" in name or path.is_dir() else "Add --input"
+        advice = "Give it an absolute path" if name.startswith("../") else advice
+        raise ProgramError(
+            f"the model {action} and does not find {path}, since its working directory has only "
+            f"the files of --input. {advice}, or move the file away if the model must not use it. "
+            "--ignore-file exempts it"
+        )

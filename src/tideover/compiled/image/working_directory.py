@@ -3,7 +3,7 @@
 import os
 import shutil
 import stat
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from tideover.compiled.image.model import Model
@@ -15,7 +15,7 @@ from tideover.output.manifest import OutputSection
 from tideover.output.scanner import list_tree
 from tideover.output.write_errors import is_disk_full
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.compiled.inputs import add_input, get_signature, iterate_inputs
+from tideover.rank.compiled.inputs import add_input, get_signature, list_input_entries
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.shared_directory import SharedDirectory
 from tideover.rank.loading import restore_output
@@ -29,7 +29,7 @@ class WorkingDirectory:
         self, specification: RankSpecification, settings: ModelSettings, link: AgentLink
     ) -> None:
         self._specification = specification
-        self._inputs = dict(iterate_inputs(settings.input_files))
+        self._inputs = list_input_entries(settings.input_files, specification.input_names)
         self._link = link
         self._signatures: dict[str, tuple[int, ...]] = {}
 
@@ -54,7 +54,7 @@ class WorkingDirectory:
 
     def prepare_start(self) -> None:
         """Call before `enter` in step 0."""
-        self._add_inputs(list(self._inputs))
+        self._add_inputs(dict.fromkeys(self._inputs))
 
     def enter(self, prepare_model: Callable[[Path], Model]) -> Model:
         """Call `prepare_model` with the model's directory. All ranks do so after each boundary."""
@@ -78,32 +78,41 @@ class WorkingDirectory:
             name
         )
 
-    def snapshot(self) -> tuple[tuple[str, ...], OutputSnapshot]:
-        """Return the names of the unchanged inputs, and all other files."""
+    def snapshot(self) -> tuple[dict[str, int], OutputSnapshot]:
+        """Return the modification time of each unchanged input, and all other files."""
         if is_disk_full(self.path):  # Many models ignore write errors.
             raise ProgramError(
                 f"the file system of {self.path} is full, so files there may be incomplete; see "
                 "--work-directory"
             )
         names = self._list_unchanged_inputs()
-        return names, self._link.output.snapshot(set(names))
+        times = {name: (self.path / name).lstat().st_mtime_ns for name in names}
+        return times, self._link.output.snapshot(set(names))
 
-    def restore(self, section: OutputSection, input_names: Sequence[str]) -> None:
+    def restore(self, section: OutputSection, input_times: Mapping[str, int | None]) -> None:
         """Raise `CorruptDataError` if output data has no valid copy."""
         restore_output(self._specification, self._link, section)
-        self._add_inputs(input_names)
+        self._add_inputs(input_times)
 
     def finish(self) -> None:
         """Leave only what is to be published."""
         for name in self._list_unchanged_inputs():
             (self.path / name).unlink()
+        for path in filter(Path.is_symlink, map(self.path.joinpath, list_tree(self.path))):
+            if (target := path.readlink()).is_relative_to(DIRECTORY_PATH):
+                path.unlink()
+                path.symlink_to(
+                    os.path.relpath(self.path / target.relative_to(DIRECTORY_PATH), path.parent)
+                )
 
-    def _add_inputs(self, names: Sequence[str]) -> None:
-        for name in names:
+    def _add_inputs(self, times: Mapping[str, int | None]) -> None:
+        self._signatures = {}
+        for name, modified_ns in times.items():
             if name not in self._inputs:
                 raise ProgramError(f"{name!r} has been removed from its --input directory")
-            add_input(self._inputs[name], self.path / name)
-        self._signatures = {name: get_signature((self.path / name).lstat()) for name in names}
+            add_input(self._inputs[name], self.path / name, modified_ns)
+            if not stat.S_ISDIR((status := (self.path / name).lstat()).st_mode):
+                self._signatures[name] = get_signature(status)
 
     def _list_unchanged_inputs(self) -> tuple[str, ...]:
         return tuple(name for name in self._signatures if not self.is_written(name))
@@ -144,23 +153,22 @@ class SharedWorkingDirectory(WorkingDirectory):
     def enter(self, prepare_model: Callable[[Path], Model]) -> Model:
         stale_paths = self._shared.list_stale_copies() if self._is_new else []
         self._is_new = False
-        name, has_stale_paths = self._world.bcast((self.path.name, bool(stale_paths)))
-        model = prepare_model(self._shared.locate_copy(name))
-        if has_stale_paths:
-            self._world.Barrier()
+        model = prepare_model(self._shared.locate_copy(self._world.bcast(self.path.name)))
+        # No model may change the directory while another rank saves or reopens its descriptors.
+        self._world.Barrier()
         for path in stale_paths:
             shutil.rmtree(path, ignore_errors=True)
         return model
 
-    def snapshot(self) -> tuple[tuple[str, ...], OutputSnapshot]:
+    def snapshot(self) -> tuple[dict[str, int], OutputSnapshot]:
         for name, status in list_tree(self.path).items():
             if stat.S_ISREG(status.st_mode):  # An open makes NFS discard its cached size and time.
                 os.close(os.open(self.path.absolute() / name, os.O_RDONLY, dir_fd=-1))
         return super().snapshot()
 
-    def restore(self, section: OutputSection, input_names: Sequence[str]) -> None:
+    def restore(self, section: OutputSection, input_times: Mapping[str, int | None]) -> None:
         self._renew()
-        super().restore(section, input_names)
+        super().restore(section, input_times)
 
     def finish(self) -> None:
         super().finish()

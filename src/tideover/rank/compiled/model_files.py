@@ -109,7 +109,8 @@ class ModelFiles:
         run_files, output = self.run_directory.snapshot(step, is_beginning)
         files = (*describe_files("restart", root, list_tree(root)), *run_files)
         tails = tuple(self._history.tails.values())
-        index = RestartIndex(is_beginning, is_final, files, tails, startup_searches)
+        input_times = self.run_directory.input_times
+        index = RestartIndex(is_beginning, is_final, files, tails, startup_searches, input_times)
         return output, RestartSection(index, self._get_roots())
 
     def restore_output(self, piece: PieceReader) -> None:
@@ -121,6 +122,9 @@ class ModelFiles:
         """Call after `clear_restart_directory` and `restore_output`."""
         index = extract_files(piece.state, self._get_roots())
         self._history = self._create_history_monitor(index.tails)
+        # The job that `--restart-from` extends had other inputs.
+        is_import = 0 < piece.header.step == self._specification.imported_step
+        self.run_directory.input_times = {} if is_import else index.input_times
         return index
 
     def finish(self, step: int) -> None:

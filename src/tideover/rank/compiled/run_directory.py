@@ -1,15 +1,18 @@
 """The model's working directory, and which of its files are input, restart state and output."""
 
+import contextlib
 import os
+import shutil
 import stat
 import subprocess
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.scanner import list_tree
-from tideover.rank.compiled.inputs import add_input, get_signature, iterate_inputs, report_read
+from tideover.rank.compiled.inputs import add_input, get_signature, list_input_entries, report_read
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.patterns import fill_placeholders, match_paths
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
@@ -22,6 +25,10 @@ class RunDirectory:
 
     The inputs and the files that the hook creates are *temporary*: they are neither
     saved nor published, unless the model changes them.
+
+    Attributes:
+        input_times: The modification time of each input's copy, or None once the model has removed
+            it. It is saved in the piece.
     """
 
     def __init__(
@@ -32,22 +39,31 @@ class RunDirectory:
         self._link = link
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
         self._linked_inputs: set[Path] = set()
+        self._input_names = specification.input_names
+        self._supplied_names: set[str] = set()
+        self.input_times: dict[str, int | None] = {}
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         """Add the inputs and run the hook. Return the model's working directory."""
         root = self._link.output.path
+        self._record_removed_inputs(list_tree(root))
         self._remove_temporary_files()
         saved_paths = list_tree(root).keys()
-        for name, path in iterate_inputs(self._settings.input_files):
-            if name not in saved_paths:
-                is_restart_file = self._match_restart_paths({name: path.stat()}, restart_step or 0)
-                if add_input(path, root / name, may_link=not is_restart_file):
+        inputs = list_input_entries(self._settings.input_files, self._input_names)
+        for name, path in inputs.items():
+            if name not in saved_paths and self.input_times.get(name, 0) is not None:
+                may_link = not self._match_restart_paths({name: path.stat()}, restart_step or 0)
+                if add_input(path, root / name, self.input_times.get(name), may_link=may_link):
                     self._linked_inputs.add(path)
+                self.input_times[name] = (root / name).lstat().st_mtime_ns
         if restart_step is not None and self._settings.restart_hook:
-            self._run_hook(restart_step, environment)
+            with self._keep_restart_files(saved_paths, restart_step):
+                self._run_hook(restart_step, environment)
+        tree = list_tree(root)
+        self._supplied_names = inputs.keys() & tree.keys()
         self._temporary_signatures = {
             path: get_signature(status)
-            for path, status in list_tree(root).items()
+            for path, status in tree.items()
             if path not in saved_paths and not stat.S_ISDIR(status.st_mode)
         }
         return root
@@ -55,6 +71,7 @@ class RunDirectory:
     def prepare_restore(self) -> None:
         """Call after the model's process has ended, and before the files are restored."""
         self._temporary_signatures.clear()
+        self._supplied_names.clear()
 
     def synchronize(self, key: str) -> None:
         """Wait for the other ranks that use the directory."""
@@ -63,6 +80,7 @@ class RunDirectory:
         """Divide the files into restart state, which includes symbolic links, and output."""
         output = self._link.output
         tree = list_tree(output.path)
+        self._record_removed_inputs(tree)
         for input_path in self._linked_inputs:
             report_read(input_path)
         temporary_paths = set(self._iterate_temporary_paths(tree))
@@ -112,6 +130,31 @@ class RunDirectory:
         root = self._link.output.path
         for path in self._iterate_temporary_paths(list_tree(root)):
             (root / path).unlink()
+
+    def _record_removed_inputs(self, tree: dict[str, os.stat_result]) -> None:
+        self.input_times |= dict.fromkeys(sorted(self._supplied_names - tree.keys()))
+
+    @contextlib.contextmanager
+    def _keep_restart_files(self, saved_paths: Collection[str], step: int) -> Iterator[None]:
+        """Put back those that the block renames, and the removed ones whose name has the step."""
+        root = self._link.output.path
+        tree = {
+            path: status
+            for path, status in list_tree(root).items()
+            if path in saved_paths and stat.S_ISREG(status.st_mode)
+        }
+        reused_paths = self._match_restart_paths(tree, step + 1)
+        with tempfile.TemporaryDirectory(dir=root.parent) as directory:
+            paths = enumerate(self._match_restart_paths(tree, step))
+            links = {path: Path(directory, str(index)) for index, path in paths}
+            for path, link in links.items():
+                link.hardlink_to(root / path)
+            yield
+            for path, link in links.items():
+                is_output = link.stat().st_nlink > 1 or path not in reused_paths
+                if is_output and not os.path.lexists(root / path):
+                    (root / path).parent.mkdir(parents=True, exist_ok=True)
+                    shutil.copy2(link, root / path)
 
     def _run_hook(self, step: int, environment: dict[str, str]) -> None:
         program, *templates = self._settings.restart_hook

@@ -7,8 +7,11 @@ from typing import Literal
 
 from tideover.rank.files.system_call_filter import FileRequest
 
-Access = tuple[bytes, Literal["lookup", "listing", "change"]]
+Access = tuple[bytes, Literal["lookup", "listing", "change", "empty read"]]
 """A relative path, which may start with "..", and its use. A lookup needs an existing file."""
+
+# file_names.c opens a file with these flags when the model has tried to read it while it was empty.
+_EMPTY_READ_FLAGS = os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK | os.O_DSYNC
 
 
 class AccessTracker:
@@ -32,6 +35,8 @@ class AccessTracker:
                 name = os.path.normpath(match.string[match.end() :].lstrip(b"/"))
                 if request.action == "list":
                     self._accesses.add((name, "listing"))
+                elif request.action == "open" and request.flags == _EMPTY_READ_FLAGS:
+                    self._accesses.add((name, "empty read"))
                 elif name != b".":
                     self._accesses.add((name, "lookup" if is_lookup else "change"))
         return bool(self._accesses)
