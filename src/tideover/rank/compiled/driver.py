@@ -19,6 +19,7 @@ from tideover.rank.compiled.base_driver import BaseDriver
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_process import ModelFailure
 from tideover.rank.compiled.model_runner import ExitFailure, ModelRunner
+from tideover.rank.compiled.restart_check import RestartCheck
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.trial_restarts import TrialRestarts
 from tideover.rank.failures import describe_failure
@@ -52,6 +53,9 @@ class Driver(BaseDriver[DriverLink]):
         self._runner = ModelRunner(
             specification, command, settings, self._link, self._marker, watch
         )
+        self._check: RestartCheck | None = None
+        if not (settings.shared_directory or self._trials.is_verification):
+            self._check = RestartCheck(specification, self._link, self._runner)
         self._write_seconds = 0.0
 
     def run(self) -> NoReturn:
@@ -79,6 +83,8 @@ class Driver(BaseDriver[DriverLink]):
                 is_first = self._runner.is_beginning
                 self._runner.advance()
                 self._trials.handle_boundary(self._runner, is_first=is_first)
+                if self._check is not None and self._runner.boundary_count:
+                    self._check.handle_boundary()
             self._serve_boundary()
             self._runner.finish()
         except ModelFailure as failure:

@@ -2,6 +2,7 @@
 
 import selectors
 import socket
+import time
 from collections.abc import Callable
 
 from tideover.output.directory import OutputDirectory
@@ -41,6 +42,7 @@ class DriverLink(AgentLink):
         self.selector = selectors.DefaultSelector()
         self.selector.register(connection, selectors.EVENT_READ, self.handle_control)
         self._fence_handlers: dict[str, Callable[[dict[str, str] | None], None]] = {}
+        self._withdrawn_keys: set[str] = set()
         self._voted_id: str | None = None
         self._undecided_steps: dict[str, int] = {}
         self._accepted_steps: list[int] = []
@@ -54,6 +56,12 @@ class DriverLink(AgentLink):
                 self.handle_idle()
         if self.load_request is not None:
             raise Rollback
+
+    def wait_with_timeout(self, predicate: Callable[[], bool], timeout_seconds: float) -> bool:
+        """Like `wait_until`. Return whether `predicate` has become true in time."""
+        deadline = time.monotonic() + timeout_seconds
+        self.wait_until(lambda: predicate() or time.monotonic() > deadline)
+        return predicate()
 
     def enter_fence(
         self, key: str, entries: dict[str, str], handle: Callable[[dict[str, str] | None], None]
@@ -73,6 +81,18 @@ class DriverLink(AgentLink):
         self.enter_fence(key, entries or {}, results.append)
         self.wait_until(lambda: bool(results))
         return results[0] or {}
+
+    def try_fence(self, key: str, timeout_seconds: float) -> bool:
+        """Return whether all ranks have entered before any withdrew. All get the same answer."""
+        key = f"{self.relaunch_count}-{key}"
+        if key in self._withdrawn_keys:
+            return False
+        results: list[dict[str, str] | None] = []
+        self._send_fence(key, {}, results.append)
+        if not self.wait_with_timeout(lambda: bool(results), timeout_seconds):
+            self.send(messages.Fence(self.world_id, key, None))
+            self.wait_until(lambda: bool(results))
+        return results[0] is not None
 
     def is_write_due(self, step: int) -> bool:
         """Return whether all ranks write their restart files at the boundary of `step`."""
@@ -97,11 +117,14 @@ class DriverLink(AgentLink):
                 self.world_id, self.passed_step = message.world_id, -1
                 self.relaunch_count = 0
                 self._fence_handlers.clear()
+                self._withdrawn_keys.clear()
                 self._undecided_steps.clear()
                 self._accepted_steps.clear()
             case messages.FenceDone() if message.world_id == self.world_id:
                 if handle := self._fence_handlers.pop(message.key, None):
                     handle(message.entries)
+                elif message.entries is None:
+                    self._withdrawn_keys.add(message.key)
             case messages.CaptureRequest() if message.checkpoint_id != self._voted_id:
                 self._vote(message)
             case messages.CancelCapture() if message.checkpoint_id in self._undecided_steps:

@@ -12,6 +12,7 @@ import select
 import selectors
 import signal
 from pathlib import Path
+from types import FrameType
 
 import psutil
 
@@ -50,14 +51,16 @@ class MarkerModel(ModelProcess):
         self._pattern = re.compile(settings.restart_marker or "")
         self._final_step = settings.final_step or 0
         self._partial_line = b""
-        self._was_continued = False
+        self._was_continued = self._is_suspended = False
         self._pipe, model_end = self._create_pipe()
         os.set_blocking(self._pipe, False)
-        link.selector.register(self._pipe, selectors.EVENT_READ, self._read_lines)
-        self._cleanup.callback(link.selector.unregister, self._pipe)
+        self._registration = self._cleanup.enter_context(contextlib.ExitStack())
+        self._register_pipe()
+        # A trial's process runs while the job's own process waits at a marker.
+        self._cleanup.callback(setattr, link, "handle_idle", link.handle_idle)
         link.handle_idle = self._continue_if_idle
-        self._cleanup.callback(setattr, link, "handle_idle", lambda: None)
-        signal.signal(signal.SIGCONT, self._note_continuation)
+        self._previous_handler = signal.signal(signal.SIGCONT, self._note_continuation)
+        self._cleanup.callback(signal.signal, signal.SIGCONT, self._previous_handler)
         environment = {**_UNBUFFERED_VARIABLES, **launch.environment}
         self._start(["stdbuf", "-oL", *launch.command], environment, stdout=model_end)
 
@@ -68,8 +71,22 @@ class MarkerModel(ModelProcess):
         return self._has_unbuffered_runtime
 
     def release(self) -> None:
-        self.boundary = None
-        self._continue()
+        if self._is_suspended:
+            self._is_suspended = False
+            self._register_pipe()
+            # It may be stopped in its next marker, which has been read or is in the pipe.
+            self._continue_if_idle()
+        else:
+            self.boundary = None
+            self._continue()
+
+    def suspend(self) -> None:
+        """Stop a model that has run past its marker, until `release`."""
+        if self.has_failed:
+            raise ModelFailure(self.describe_end())
+        self._is_suspended = True
+        self._registration.close()
+        self._stop()
 
     def check_still_waiting(self) -> None:
         if self._was_continued:
@@ -103,11 +120,18 @@ class MarkerModel(ModelProcess):
                     "the filter, such as `| tee`. `tideover logs` keeps the printed lines"
                 )
 
-    def _read_lines(self) -> None:
-        if self.mpi_pid is not None:
-            # The pipe is readable just before the kernel's SIGSTOP, which must precede SIGCONT.
+    def _register_pipe(self) -> None:
+        self._link.selector.register(self._pipe, selectors.EVENT_READ, self._read_lines)
+        self._registration.callback(self._link.selector.unregister, self._pipe)
+
+    def _stop(self) -> None:
+        if self.mpi_pid is not None and not self.has_ended:
             self._send_signal(signal.SIGSTOP)
             wait_for_state(self.mpi_pid, _STOPPED_STATES)
+
+    def _read_lines(self) -> None:
+        # The pipe is readable just before the kernel's SIGSTOP, which must precede SIGCONT.
+        self._stop()
         *lines, self._partial_line = (self._partial_line + self._copy_text()).split(b"\n")
         for index, line in enumerate(lines if self.boundary is None else ()):
             if match := self._pattern.search(line.decode(errors="replace")):
@@ -169,9 +193,11 @@ class MarkerModel(ModelProcess):
                 if is_stopped:
                     self._continue()
 
-    def _note_continuation(self, *_: object) -> None:
+    def _note_continuation(self, signal_number: int, frame: FrameType | None) -> None:
         """A scheduler that resumes a suspended job signals the driver along with the model."""
         self._was_continued = True
+        if callable(self._previous_handler):
+            self._previous_handler(signal_number, frame)
 
     def _send_signal(self, signal_number: int) -> None:
         if self.mpi_pid is not None and not self.has_ended:

@@ -7,6 +7,7 @@ import os
 import selectors
 import signal
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -57,6 +58,7 @@ class ModelProcess(abc.ABC):
     def __init__(self, launch: Launch) -> None:
         specification, link = launch.specification, launch.link
         self.world_id = link.world_id
+        self.start_time = time.monotonic()
         self.directory = launch.directory
         self.boundary: Boundary | None = None
         self.mpi_pid: int | None = None
@@ -92,6 +94,11 @@ class ModelProcess(abc.ABC):
     def has_succeeded(self) -> bool:
         """Whether the process has exited with 0."""
         return self._process.returncode == 0 and self._pmi.abort_code is None
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether the process has ended in any other way."""
+        return self.has_ended and not self.has_succeeded
 
     @property
     def has_skipped_finalize(self) -> bool:

@@ -17,6 +17,7 @@ class TrialRestarts:
         self._link = link
         self._compares_ranks = has_own_directory and specification.rank_count > 1
         self._schedule = VerificationSchedule(self._rank)
+        self.is_verification = self._schedule.is_active
 
     def handle_boundary(self, runner: ModelRunner, *, is_first: bool) -> None:
         """Call before the agent is served. `is_first`: the job has had no earlier boundary."""
