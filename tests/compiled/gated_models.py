@@ -6,9 +6,16 @@ from tests.end_to_end.harness import read_files
 
 
 def read_steps(job, rank):
+    """Return each step's process id and number, except those of the restart check's trials."""
     path = job.directory / f"trace.{rank}"
     lines = path.read_text().splitlines() if path.exists() else []
-    return [tuple(map(int, line.split())) for line in lines]
+    steps, last_indices = [], {}
+    for pid, step in (map(int, line.split()) for line in lines):
+        if pid in last_indices:  # Only a trial runs between two steps of one process.
+            del steps[last_indices[pid] + 1 :]
+        last_indices[pid] = len(steps)
+        steps.append((pid, step))
+    return steps
 
 
 def wait_for_commit(job, *departed_nodes):

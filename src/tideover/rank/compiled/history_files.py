@@ -5,6 +5,7 @@ history file grows from one to the next, and keeps the bytes that it had. A mode
 only when it has a record for it, so a restart is judged by its first change to each file.
 """
 
+import contextlib
 import os
 import stat
 from collections.abc import Collection, Iterable

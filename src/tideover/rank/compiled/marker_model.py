@@ -26,12 +26,18 @@ from tideover.rank.compiled.model_process import (
     signal_on_activity,
     wait_for_state,
 )
-from tideover.rank.compiled.process_files import list_mappings
+from tideover.rank.compiled.process_files import (
+    ENDED_PROCESS_ERRORS,
+    is_closed_on_exec,
+    iterate_writable_descriptors,
+    list_mappings,
+)
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.stdio_buffers import find_unflushed_file
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 
 _READ_BYTES = 1 << 20
+_STDERR_DESCRIPTOR = 2
 # What the model wrote before a marker must be in its files. With only the first variable, gfortran
 # still buffers unformatted stream files.
 _UNBUFFERED_VARIABLES = {
@@ -68,7 +74,17 @@ class MarkerModel(ModelProcess):
         self.check_still_waiting()
 
     def has_flushed(self, path: Path) -> bool:
-        return self._has_unbuffered_runtime
+        if not self._has_unbuffered_runtime:
+            return False
+        # libgfortran opens each unit with O_CLOEXEC, so any other descriptor is another library's.
+        try:
+            return all(
+                descriptor <= _STDERR_DESCRIPTOR or is_closed_on_exec(self.pid, descriptor)
+                for descriptor, target in iterate_writable_descriptors(self.pid)
+                if target == path.resolve()
+            )
+        except ENDED_PROCESS_ERRORS as error:
+            raise ModelFailure("ended during a checkpoint") from error
 
     def release(self) -> None:
         if self._is_suspended:
@@ -182,7 +198,7 @@ class MarkerModel(ModelProcess):
 
     def _continue_if_idle(self) -> None:
         """Another process's write can stop the model just after the pipe was read."""
-        if self.boundary is not None or self.mpi_pid is None:
+        if self.boundary is not None or self.mpi_pid is None or self._is_suspended:
             return
         with contextlib.suppress(psutil.NoSuchProcess):
             is_stopped = psutil.Process(self.mpi_pid).status() == psutil.STATUS_STOPPED
