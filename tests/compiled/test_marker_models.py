@@ -77,7 +77,8 @@ def build_client_model(sandbox, setup="", step=""):
             tideover_end_checkpoint();
         }}
     """
-    build_model(sandbox, "c", FINAL_STEP, flags=get_client_flags(), setup=setup, step=step)
+    flags = [*get_client_flags(), "-include", "tideover.h"]
+    build_model(sandbox, "c", FINAL_STEP, flags=flags, setup=setup, step=step)
 
 
 def run_with_reclaim(sandbox, *options):
@@ -171,3 +172,48 @@ def test_history_file_removed_by_restarted_model_is_reported(sandbox):
 def test_k15_buffered_file_of_a_model_with_libgfortran_is_reported(sandbox):
     build_marker_model(sandbox, **BUFFERED_HISTORY, flags=("-Wl,--no-as-needed", "-lgfortran"))
     assert_error(run_job(sandbox, *MARKER_OPTIONS), "is open for writing", "'history.")
+
+
+@pytest.mark.xfail(reason="K14: state that shows only after the checked interval", strict=True)
+def test_k14_inexact_restart_is_reported(sandbox):
+    build_marker_model(sandbox, setup="double sum = 0;", step="sum += u;", end="u = sum / step;")
+    sandbox.assert_output_or_error(*run_with_reclaim(sandbox, *MARKER_OPTIONS), "not exact")
+
+
+@pytest.mark.xfail(reason="K15: a file with one record looks like a rewritten one", strict=True)
+def test_k15_overwritten_history_file_with_one_record_is_reported(sandbox):
+    build_marker_model(sandbox, 'mode = "w";', f"if (step == 10 || step == 190) {APPEND_RECORD}")
+    sandbox.assert_output_or_error(*run_with_reclaim(sandbox, *MARKER_OPTIONS), "history")
+
+
+@pytest.mark.xfail(reason="K15: --flushed-files cannot be verified", strict=True)
+def test_k15_false_flushed_files_declaration_is_reported(sandbox):
+    build_marker_model(sandbox, **BUFFERED_HISTORY)
+    options = (*MARKER_OPTIONS, "--flushed-files", "history.*")
+    sandbox.assert_output_or_error(*run_with_reclaim(sandbox, *options), "history")
+
+
+@pytest.mark.xfail(reason="K15: a native writer thread is not awaited", strict=True)
+def test_k15_native_writer_thread_is_awaited_or_reported(sandbox):
+    """Each thread writes its file after the marker. The first follows the restart check."""
+    build_marker_model(
+        sandbox,
+        declarations="""
+        #include <pthread.h>
+        #include <semaphore.h>
+        static sem_t may_write;
+        static void *write_snapshot(void *name) {
+            while (sem_wait(&may_write)) continue;
+            fclose(fopen(name, "w"));
+            return NULL;
+        }
+        """,
+        setup="pthread_t writer; sem_init(&may_write, 0, 0);",
+        step="""
+        sprintf(path, "snapshot.%d.%d", step, rank);
+        if (step > 10) pthread_create(&writer, NULL, write_snapshot, strdup(path));
+        """,
+        after="if (step > 10) sem_post(&may_write), pthread_join(writer, NULL);",
+        flags=("-pthread",),
+    )
+    sandbox.assert_output_or_error(*run_with_reclaim(sandbox, *MARKER_OPTIONS), "thread")

@@ -118,3 +118,15 @@ def test_read_only_large_input_is_linked(tmp_path, monkeypatch):
     _, path = launch_with_large_input(tmp_path)
 
     assert path.readlink() == tmp_path / "state.3"
+
+
+@pytest.mark.parametrize(("name", "text"), [("archive", "1 2 3"), ("history.gz", "compressed")])
+def test_restarted_model_may_rename_or_compress_a_history_file(tmp_path, name, text):
+    monitor = restart_with_text(tmp_path / "history", ["1", "1 2"], "1 2")
+    (tmp_path / "history").unlink()
+    with pytest.raises(ProgramError, match="removed 'history'"):
+        monitor.check_restart(tmp_path, ())
+
+    (tmp_path / name).write_text(text)
+
+    monitor.check_restart(tmp_path, ())
