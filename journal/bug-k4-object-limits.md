@@ -1,0 +1,10 @@
+# K4: changes beyond 50,000 objects and aliases beyond 1,000 were lost
+
+- **Found by.** The project's own records.
+- **Symptom.** Wrong output after a reclaim.
+- **Cause.** Both searches ended at a limit.
+- **Fix.** The search has none. A variable whose object has entered the state without a label is bound again at a restore, and a view of
+  such an array stops the job.
+- **Cost.** The search and each checkpoint take time in proportion to the number of objects. The second part does not apply to a state with
+  `state_dict()` objects.
+- **Test.** `test_k4_more_than_50000_objects_outside_state`, and the case "array beyond the first 1,000 that enters the state".
