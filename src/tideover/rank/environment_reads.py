@@ -31,9 +31,11 @@ _IGNORED_NAME = re.compile(
     r"|(^|_)(HOSTNAME|NODENAME|NODELIST|(HOST|NODE)FILE|TE?MPDIR|SCRATCH|POD|PID|JOBID|PROXY"
     r"|VISIBLE_DEVICES|AVAILABILITY_ZONE"
     r"|(HOST|NODE|INSTANCE|MACHINE|CONTAINER|JOB|INVOCATION)_(NAME|ID|IP|TYPE|RANK))(_|$)"
-    r"|_(HOST|IP|ADDR|ADDRESS|PORT)$"
-    # Credentials.
-    r"|(^|_)(TOKEN|SECRET|CREDENTIALS?|AUTH|COOKIE|WEBHOOK)(_|$)|PASSW(OR)?D|PASSPHRASE"
+    r"|_(HOST|IP|ADDR|ADDRESS|PORT)$",
+    re.IGNORECASE,
+)
+_CREDENTIAL_NAME = re.compile(
+    r"(^|_)(TOKEN|SECRET|CREDENTIALS?|AUTH|COOKIE|WEBHOOK)(_|$)|PASSW(OR)?D|PASSPHRASE"
     r"|(_|API)KEY$|_(PASS|PWD)$",
     re.IGNORECASE,
 )
@@ -135,8 +137,13 @@ class EnvironmentReads:
             self._read_names.add(name)
 
 
+def is_credential_name(name: str) -> bool:
+    """Return whether the variable `name` may hold a secret."""
+    return bool(_CREDENTIAL_NAME.search(name))
+
+
 def _is_comparable(name: str) -> bool:
-    return name.isprintable() and not _IGNORED_NAME.search(name)
+    return name.isprintable() and not (_IGNORED_NAME.search(name) or is_credential_name(name))
 
 
 def _merge_digests(left: Digests, right: Digests) -> Digests:

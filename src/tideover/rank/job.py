@@ -16,6 +16,32 @@ from tideover.rank.state.format import Array
 State = TypeVar("State")
 
 
+class EndCondition:
+    """Calls `until` once per step boundary, since it may compare with its previous call.
+
+    Attributes:
+        last_result: The step before which `until` was last evaluated, and its answer.
+    """
+
+    def __init__(self, step_count: int | None, until: Callable[[], object] | None) -> None:
+        self.last_result: tuple[int, bool] | None = None
+        self._step_count, self._until = step_count, until
+
+    def is_ended(self, step: int) -> bool:
+        """Return whether the run ends before `step`."""
+        if self._step_count is not None and step >= self._step_count:
+            return True
+        if self._until is None:
+            return False
+        if self.last_result is None or self.last_result[0] != step:
+            self.last_result = step, bool(self._until())
+        return self.last_result[1]
+
+    def get_result(self, step: int) -> bool | None:
+        """Return the answer of `until` before `step`, or None if it has not been called there."""
+        return self.last_result[1] if self.last_result and self.last_result[0] == step else None
+
+
 class Job:
     """One rank's handle on the job.
 
@@ -28,6 +54,7 @@ class Job:
         self.comm = comm
         self.output_directory = output_directory
         self._has_run = False
+        self._end_condition = EndCondition(None, None)
         self._running_step: int | None = None
         self._overwrite_check = discards.OverwriteCheck()
 
@@ -70,11 +97,9 @@ class Job:
                 raise ProgramError(f"step_count must be an integer >= 0, not {step_count!r}")
             step_count = operator.index(step_count)
         self._has_run = True
-
-        def is_ended(step: int) -> bool:
-            if step_count is not None and step >= step_count:
-                return True
-            return until is not None and bool(until(state))
+        self._end_condition = EndCondition(
+            step_count, None if until is None else functools.partial(until, state)
+        )
 
         @functools.wraps(advance, assigned=(), updated=())
         def advance_and_verify(state: State, step: int) -> None:
@@ -86,7 +111,8 @@ class Job:
                 self._running_step = None
                 self._overwrite_check.clear()
 
-        self._run_steps(advance_and_verify, state, step_count, is_ended)
+        self._run_steps(advance_and_verify, state, step_count, self._end_condition.is_ended)
+        self._end_condition = EndCondition(None, None)  # Releases the state.
 
     def _prepare_pages(self, array: Array, step: int) -> None:
         pass
