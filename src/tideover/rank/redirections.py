@@ -1,6 +1,6 @@
 """Describes and restores where steps have redirected standard output and standard error."""
 
-import dataclasses
+import collections
 import fcntl
 import io
 import os
@@ -17,14 +17,8 @@ _STREAM_NAMES = ("stdout", "stderr")
 _DESCRIPTORS = (1, 2)
 
 
-@dataclasses.dataclass
-class UnsavableValue:
+class UnsavableValue(collections.UserString):
     """Stands for a value that a restore can replace, but that no checkpoint can hold."""
-
-    description: str
-
-    def __str__(self) -> str:
-        return self.description
 
 
 class Redirections:
