@@ -43,6 +43,8 @@ _ALLOWED_CALLS = {
     "memfd_create": (319, 279), "statx": (332, 291), "faccessat2": (439, 439),
     "mbind": (237, 235), "getcpu": (309, 168), "clock_getres": (229, 114), "prlimit64": (302, 261),
     "epoll_ctl": (233, 21),
+    "getgid": (104, 176), "getegid": (108, 177), "statfs": (137, 43), "fstatfs": (138, 44),
+    "umask": (95, 166),
 }  # fmt: skip
 # The column above, the AUDIT_ARCH value, and the numbers of seccomp(2), openat(2) and futex(2).
 _ARCHITECTURES = {"x86_64": (0, 0xC000003E, 317, 257, 202), "aarch64": (1, 0xC00000B7, 277, 56, 98)}
