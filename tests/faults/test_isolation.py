@@ -14,6 +14,7 @@ from tests.faults.driver import (
     SHORT_TIMEOUT,
     Workload,
 )
+from tests.sandbox.harness import send_signal
 from tideover.protocol import history
 
 
@@ -75,13 +76,11 @@ def test_nodes_of_a_discarded_job_do_not_disturb_its_successor(job):
     job.wait_for_commit("store")
     roots = [psutil.Process(agent.process.pid) for agent in agents]
     processes = [item for root in roots for item in (root, *root.children(recursive=True))]
-    for process in processes:
-        process.suspend()
+    send_signal(processes, signal.SIGSTOP)
     job.workload = Workload()
     job.start_workload("--fresh", *options)
     job.wait_for_status(lambda status: len(status.nodes) >= 4 and status.store_step)
-    for process in processes:
-        process.resume()
+    send_signal(processes, signal.SIGCONT)  # A resumed agent kills its ranks at once.
     for agent in agents:
         assert agent.wait() == 1
         assert "discarded" in agent.stderr
