@@ -1,5 +1,8 @@
 """A job that a release has stopped resumes with the same final bits, in every mode."""
 
+from pathlib import Path
+
+import psutil
 import pytest
 
 from tests.compiled import builds
@@ -8,6 +11,7 @@ from tests.compiled.test_image_faults import FORCING, IGNORED_TRACES
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files, wait_until
 from tests.sandbox.releases import RELEASES, install_release
+from tideover.rank.compiled.process_files import list_mappings
 
 
 def run_and_stop_release(sandbox, release, store, arguments, is_ready):
@@ -17,6 +21,18 @@ def run_and_stop_release(sandbox, release, store, arguments, is_ready):
     wait_until(lambda: is_ready() or launcher.has_exited(), "steps of the release")
     assert sandbox.start_command(executable, "stop", *location).wait_for_exit() == 0
     assert launcher.wait_for_exit() == 130, launcher.describe_result()
+
+
+def list_model_files(job):
+    """Return the files that the models map. An upgrade removes the release's client library."""
+    paths = [
+        Path(mapping.name)
+        for node in job.wait_for_status(lambda status: status.state == "running").nodes
+        for process in psutil.Process(node.pid).children(recursive=True)
+        for mapping in list_mappings(process.pid)
+    ]
+    assert any(path.is_relative_to(job.directory) for path in paths)
+    return paths
 
 
 def stop_and_resume_model(job, sandbox, release, arguments):
@@ -30,6 +46,8 @@ def stop_and_resume_model(job, sandbox, release, arguments):
     job.start(*arguments)
     wait_until(lambda: len(read_steps(job, 0)) > step_count + 3, "steps after the resume")
     assert read_steps(job, 0)[step_count][1] > 10
+    release_directory = install_release(release).parents[1]
+    assert not [path for path in list_model_files(job) if path.is_relative_to(release_directory)]
     gated.kill(gated.find_node(job.wait_for_status(lambda status: status.state == "running"), 2))
     gated.open_gate(job)
     job.finish()

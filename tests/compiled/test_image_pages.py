@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from tideover.compiled.image.boundaries import MAX_STRIDE, choose_stride
 from tideover.compiled.image.pages import PAGE_BYTES, assign_slots, merge_pages, split_ranges
 
 
@@ -33,11 +32,3 @@ def test_kept_pages_stay_in_their_slots_or_fill_gaps(kept, added, expected):
 
 def test_consecutive_pages_form_one_range():
     assert (merge_pages(create_addresses(5, 6, 7, 2)) // PAGE_BYTES).tolist() == [[5, 3], [2, 1]]
-
-
-@pytest.mark.parametrize(
-    ("step", "step_seconds", "expected"),
-    [(1, 1e-5, 1), (1280, 1e-5, 11), (10**6, 1e-5, MAX_STRIDE), (10**6, 0.01, 10), (10**6, 9, 1)],
-)
-def test_stride_follows_the_step_time_and_grows_slowly(step, step_seconds, expected):
-    assert choose_stride(step, step_seconds) == expected

@@ -123,8 +123,8 @@ def test_other_cpu_type():
 
 
 def test_later_format_version():
-    section = bytearray(image_format.encode_index(image_format.ImageIndex(None, stride=3)))
-    assert image_format.decode_section(memoryview(section))[0].stride == 3
+    section = bytearray(image_format.encode_index(image_format.ImageIndex(None, run_seconds=3)))
+    assert image_format.decode_section(memoryview(section))[0].run_seconds == 3
     section[-9] += 1
 
     with pytest.raises(RestoreRefusedError, match="this release reads version 1"):

@@ -33,7 +33,6 @@ def assert_commit_or_error(sandbox):
         sandbox.assert_output_or_error(launcher, {}, "boundary|step-timeout")
 
 
-@pytest.mark.xfail(reason="EXEC-1", strict=False, run=False)
 def test_notice_repeats_no_step_after_many_fast_collectives(sandbox):
     """The time loop completes a collective every 0.5 s, and each notice lasts 5 s."""
     build_model(
@@ -58,7 +57,6 @@ def test_notice_repeats_no_step_after_many_fast_collectives(sandbox):
     assert sandbox.read_summary()["recomputed_step_count"] == 0, launcher.describe_result()
 
 
-@pytest.mark.xfail(reason="EXEC-17", strict=False, run=False)
 def test_request_that_is_always_pending_after_spin_up_is_saved_or_reported(sandbox):
     """From step 200 on, a delayed reduction is pending in every collective, for 24 s."""
     build_model(

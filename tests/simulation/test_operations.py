@@ -206,3 +206,14 @@ def test_work_at_risk_is_at_most_the_time_since_the_committed_cut(monkeypatch):
     run_seeds(step_count=100, settings={"max_loss_seconds": 3600.0})
     seconds = [status.seconds_at_risk for status in statuses if status.committed_step]
     assert 0 < max(seconds) < 10
+
+
+def test_work_at_risk_does_not_depend_on_the_estimated_step_time(monkeypatch):
+    statuses = []
+    monkeypatch.setattr(Invariants, "check_status", lambda _, status: statuses.append(status))
+    get_costs = Members.get_highest_costs
+    monkeypatch.setattr(
+        Members, "get_highest_costs", lambda self: replace(get_costs(self), step_seconds=1e-6)
+    )
+    run_seeds(step_count=100, settings=RARE_CHECKPOINTS)
+    assert max(status.seconds_at_risk for status in statuses) > 1

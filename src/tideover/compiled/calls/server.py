@@ -89,8 +89,7 @@ class Server:
         where the model is paused, or False if it has called MPI_Finalize and exited. The results
         of the last collective reach its memory when it next continues, also for a hook.
         A collective in which `has_obstacle` returns True on any rank is no boundary.
-
-        The count starts again until `min_seconds` have passed on any rank. All pass the same value.
+        Neither is one before `min_seconds` have passed on any rank. All pass the same value.
         """
         remaining_count, end_time, is_due = collective_count, time.monotonic() + min_seconds, False
         session, resume_model = self._session, self._session.channel.resume_model
@@ -104,9 +103,7 @@ class Server:
                     if remaining_count > 0:
                         continue
                     is_due = is_due or not min_seconds or _test_deadline(comm, end_time)
-                    if not is_due:
-                        remaining_count = collective_count
-                    elif self._test_boundary(comm, has_obstacle):
+                    if is_due and self._test_boundary(comm, has_obstacle):
                         return True
         except ModelExitError:
             if not session.is_finalized:

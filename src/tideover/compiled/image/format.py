@@ -126,14 +126,12 @@ class ImageIndex(msgspec.Struct, frozen=True):
 
     Attributes:
         input_names: The inputs that are present and unchanged. The output section omits them.
-        stride: The steps until the next test for a boundary.
         run_seconds: How long the model has run.
     """
 
     process: ProcessImage | None
     input_names: tuple[str, ...] = ()
     is_final: bool = False
-    stride: int = 1
     run_seconds: float = 0.0
 
 

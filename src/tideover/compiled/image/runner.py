@@ -11,7 +11,7 @@ import numpy as np
 from tideover.compiled.calls.channel import ModelExitError
 from tideover.compiled.calls.library import OTHER_MODES, select_client
 from tideover.compiled.image.affinity import CoreBinding
-from tideover.compiled.image.boundaries import MIN_INTERVAL_SECONDS, BoundaryTimeout, choose_stride
+from tideover.compiled.image.boundaries import BoundaryTimeout, choose_distance
 from tideover.compiled.image.foreign_files import ForeignFileCheck
 from tideover.compiled.image.format import ImageIndex, ProcessImage, decode_section, encode_index
 from tideover.compiled.image.launch_inputs import LaunchInputs
@@ -78,7 +78,6 @@ class ImageRunner:
         self._marker = marker
         self._watch = watch
         self._timeout = BoundaryTimeout(link, settings.boundary_timeout_seconds)
-        self._stride = 1
         self._inputs = LaunchInputs(settings, specification.rank)
         self._binding = CoreBinding(specification)
         self._world = world = install_mpi4py(link.endpoint)
@@ -86,7 +85,7 @@ class ImageRunner:
             command,
             select_client(command[0]),
             world,
-            self._end_step,
+            self._handle_collective,
             settings.boundary_timeout_seconds / 2,
             self._inputs.open_stdin,
             FileScope([], []).exclude([], [], specification.ignored_files).is_exempt,
@@ -121,11 +120,10 @@ class ImageRunner:
         self._binding.bind(model.pid)
         has_obstacle = partial(model.obstacles.has_obstacle, is_first=not first_step)
         # The runs that `verify` compares need the same boundaries.
-        is_timed = not self._verification.is_active
-        min_seconds = MIN_INTERVAL_SECONDS if is_timed and self._stride > 1 else 0.0
+        stride, min_seconds = choose_distance(first_step, is_timed=not self._verification.is_active)
         self._timeout.start()
         try:
-            is_running = model.server.serve_calls(self._stride, has_obstacle, min_seconds)
+            is_running = model.server.serve_calls(stride, has_obstacle, min_seconds)
         finally:
             seconds = self._timeout.stop()
         self._inputs.check_stdin(model.pid)
@@ -133,18 +131,16 @@ class ImageRunner:
             self._finish_model(model)
         elif self._is_shared:
             model.flush_files()
-        step_seconds = seconds / (self.step - first_step) if is_timed else 0.0
-        stride = choose_stride(self.step, step_seconds)
         modes = model.server.float_mode.fingerprint
-        agreed = np.array([stride, not self._foreign_files.has_accesses, modes or 2**62, -modes])
+        agreed = np.array([not self._foreign_files.has_accesses, modes or 2**62, -modes])
         self._world.Allreduce(api.IN_PLACE, agreed, api.MIN)
-        if agreed[2] < -agreed[3]:
+        if agreed[1] < -agreed[2]:
             raise ProgramError(
                 "the ranks call reductions under different rounding or flush-to-zero modes, so an "
                 f"MPI library would give them different results. Use one mode. {OTHER_MODES}"
             )
-        self._stride, self.is_final = int(agreed[0]), not is_running
-        if not agreed[1]:
+        self.is_final = not is_running
+        if not agreed[0]:
             self._foreign_files.compare_accesses()
         endpoint.end_step()
         self._words[STEP_STRIDE] = self.step - first_step
@@ -165,7 +161,7 @@ class ImageRunner:
             input_names, output = self._directory.snapshot()
             image = capture.image if capture else None
             run_seconds = self._timeout.run_seconds
-            index = ImageIndex(image, input_names, self.is_final, self._stride, run_seconds)
+            index = ImageIndex(image, input_names, self.is_final, run_seconds)
             yield PieceWriter(
                 PieceLabel(specification.job_id, checkpoint_id, specification.rank),
                 self.step,
@@ -195,7 +191,7 @@ class ImageRunner:
         self._watch.take_accesses()
         self._foreign_files.reset()
         self._words[STEP] = self.step = piece.header.step
-        self.is_final, self._stride = index.is_final, index.stride
+        self.is_final = index.is_final
         self._timeout.run_seconds = index.run_seconds
         self._marker.restore_partial_line(piece.header.partial_line)
 
@@ -270,6 +266,11 @@ class ImageRunner:
         model.wait_for_child_writes()
         self._end_step()
         self.kill_model()
+
+    def _handle_collective(self) -> None:
+        if not self._verification.is_active:  # There the stride may be what delays a boundary.
+            self._timeout.record_collective()
+        self._end_step()
 
     def _end_step(self) -> None:
         self._check_accesses()

@@ -64,7 +64,7 @@ class Checkpoints:
     hold: Attempt | None = None
     started_at: float = -math.inf
     group_bytes: dict[int, int] = field(default_factory=dict)
-    # When the cuts of this coordinator's recorded commit and of its pending one began.
+    # When this coordinator's recorded commit and its pending one were captured.
     _cut_times: deque[tuple[str, float]] = field(default_factory=lambda: deque(maxlen=2))
 
     def get_interval(self) -> float:
@@ -94,7 +94,7 @@ class Checkpoints:
         return [key for key in keys if self._inventory.is_available(key, None)]
 
     def get_cut_time(self, checkpoint_id: str) -> float:
-        """Return when the newest commit's cut began, or -inf if that was under another leader."""
+        """Return when the newest commit was captured, or -inf if that was under another leader."""
         return dict(self._cut_times).get(checkpoint_id, -math.inf)
 
     def get_cut(self) -> Cut | None:
@@ -236,7 +236,8 @@ class Checkpoints:
         if attempt.is_output:
             self._log.append(self._log.tail.with_output(commit))
         else:
-            self._cut_times.append((attempt.checkpoint_id, attempt.started_at))
+            cut_time = attempt.started_at if attempt.captured_at is None else attempt.captured_at
+            self._cut_times.append((attempt.checkpoint_id, cut_time))
             self._environment.output.append(history.PhaseStarted(phase="commit"))
             self._log.append(self._log.tail.with_commit(commit, self._environment.parameters.keep))
 

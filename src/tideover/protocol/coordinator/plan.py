@@ -1,5 +1,6 @@
 """The plan: which instance runs which group, and the legal changes of its state."""
 
+import math
 from typing import Any, Literal
 
 from msgspec.structs import replace
@@ -35,12 +36,14 @@ class RankMap:
     Attributes:
         routed_ids: The instance ids of the plan's routes.
         is_packed: Some node has several of the plan's routes.
+        resumed_at: When the ranks last started to run after a launch or a rollback.
     """
 
     def __init__(self, environment: Environment, members: Members, log: Log) -> None:
         self.plan = Plan(PlanHeader(), (None,) * environment.parameters.group_count)
         self.routed_ids: set[str] = set()
         self.is_packed = False
+        self.resumed_at = -math.inf
         self._environment = environment
         self._members = members
         self._log = log
@@ -65,7 +68,9 @@ class RankMap:
         fields: dict[str, Any] = {"state": state, "position": position}
         if change in NEW_GENERATION_CHANGES:
             fields["generation"] = environment.create_epoch()
-        if change == "launch":
+        if change == "resume":
+            self.resumed_at = environment.now
+        elif change == "launch":
             fields["launch_id"] = environment.create_id()
         elif change == "clear":
             fields["launch_id"], routes = None, dict.fromkeys(environment.groups)

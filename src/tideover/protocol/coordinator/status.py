@@ -1,5 +1,6 @@
 """Builds the job status from the coordinator's state."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -48,8 +49,7 @@ class StatusView:
         step = self._map.get_job_step()
         stride = max((item.step_stride for item in self._map.list_samples() if item), default=1)
         step_seconds = self._costs.highest.step_seconds / stride
-        # One slow step raises the average for many, so the elapsed time bounds the estimate.
-        cut_seconds = now - self._checkpoints.get_cut_time(newest.checkpoint_id if newest else "")
+        estimated_seconds = (step - committed_step) * step_seconds
         outcome = tail.outcome or self._termination.outcome
         return JobStatus(
             state=state,
@@ -58,7 +58,7 @@ class StatusView:
             committed_step=committed_step,
             store_step=stored.step if stored else 0,
             step_seconds=step_seconds,
-            seconds_at_risk=min((step - committed_step) * step_seconds, cut_seconds),
+            seconds_at_risk=self._measure_risk(now, estimated_seconds, state),
             checkpoint_interval_seconds=self._checkpoints.get_interval(),
             checkpoint_cost_seconds=self._costs.highest.checkpoint_seconds,
             flush_slowdown=self._costs.highest.flush_share,
@@ -67,6 +67,17 @@ class StatusView:
             message=(outcome and outcome.message) or self._describe_wait(state),
             nodes=self._list_nodes(now),
         )
+
+    def _measure_risk(self, now: float, estimated_seconds: float, state: JobState) -> float:
+        """Return the time for which the ranks have run since the newest commit's capture."""
+        newest = self._log.tail.newest_commit
+        cut_time = self._checkpoints.get_cut_time(newest.checkpoint_id if newest else "")
+        start_time = max(cut_time, self._map.resumed_at)
+        if state != "running" or self._checkpoints.get_captured_hold():
+            return min(estimated_seconds, now - cut_time)
+        if start_time == -math.inf:  # The ranks were running when this coordinator took over.
+            return max(estimated_seconds, now - self._environment.started_at)
+        return now - start_time
 
     def _get_job_state(self) -> JobState:
         tail, outcome, state = self._log.tail, self._termination.outcome, self._map.header.state
