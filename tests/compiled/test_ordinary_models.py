@@ -80,7 +80,6 @@ def test_request_that_is_always_pending_after_spin_up_is_saved_or_reported(sandb
     assert_commit_or_error(sandbox)
 
 
-@pytest.mark.xfail(reason="EXEC-20", strict=False)
 def test_open_file_that_rank_0_replaces_in_a_shared_directory_survives_reclaim(sandbox):
     """All ranks open the forcing before a collective, and rank 0 replaces it after that."""
     (sandbox.current_directory / "forcing.txt").write_text("0\n")
@@ -135,7 +134,6 @@ def test_file_in_a_directory_of_rank_0_is_written_or_reported(sandbox):
     sandbox.assert_output_or_error(run_job(sandbox), expected, "history")
 
 
-@pytest.mark.xfail(reason="EXEC-24", strict=False)
 def test_threadprivate_data_of_a_shared_library_is_saved_or_reported(sandbox):
     """The library has no parallel region, so with --as-needed it does not depend on libgomp."""
     library_source = """
@@ -416,7 +414,6 @@ def test_read_only_shared_mapping_in_a_shared_directory_survives_reclaim(sandbox
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-23", strict=False, run=False)
 def test_child_process_ends_on_sigterm_from_the_model(sandbox):
     build_model(
         sandbox,
@@ -435,7 +432,6 @@ def test_child_process_ends_on_sigterm_from_the_model(sandbox):
     sandbox.assert_output(run_job(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-13", strict=False)
 def test_library_constructor_may_call_mpi_initialized(sandbox):
     library_source = """
         #include <mpi.h>

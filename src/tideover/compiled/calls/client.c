@@ -61,7 +61,7 @@ EXPORT int *const MPI_UNWEIGHTED = (int *)ADDRESS_UNWEIGHTED, *const MPI_WEIGHTS
 
 static long get_null_request(int binding);
 static long get_dense_size(long type); /* 0 unless the datatype is predefined and has no gaps. */
-static void publish_constants(void);
+static void publish_constants(void), attach_channel(void);
 
 /* Threads may make local calls such as MPI_Comm_rank at once. A callback nests calls. */
 static void *lock_owner;
@@ -218,6 +218,7 @@ static void end_record(long *record, int is_deferred) {
 }
 
 static void refuse_call(const char *name) {
+    attach_channel();
     long *record = begin_record(OPCODE_REFUSE, 0, 2);
     record[2] = strlen(name);
     record[3] = append_data(record, name, record[2]);
@@ -235,8 +236,12 @@ static void report_float_mode(void) {
     end_record(record, 1);
 }
 
-/* Maps the channel, and waits for the server. The model's child processes get no client. */
+/* Maps the channel, and waits for the server. The model's child processes get no client.
+   Each routine calls this too, since another library's constructor may run earlier. */
 __attribute__((constructor)) static void attach_channel(void) {
+    static int has_run;
+    if (has_run) return;
+    has_run = 1;
     const char *settings = getenv("TIDEOVER_CHANNEL");
     int memory, doorbell, reply, directory, preload_length;
     if (!settings) return;
@@ -354,6 +359,7 @@ static int try_Is_thread_main(int binding, void *flag) {
 /* The real-time clock is the only one that continues on another machine. */
 static double get_time(void) {
     struct timespec time;
+    attach_channel();
     clock_gettime(CLOCK_REALTIME, &time);
     return (time.tv_sec - start_seconds) + 1e-9 * time.tv_nsec;
 }

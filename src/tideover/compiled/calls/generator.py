@@ -77,6 +77,7 @@ def _define_forwarder(routine: Routine, opcode: int) -> Iterator[str]:
             declarations.append(f"long length{index}")
         words += _list_words(parameters, index)
     yield f"static void call_{routine.name}({', '.join(['int binding', *declarations])}) {{"
+    yield "    attach_channel();"
     if routine.has_shortcut:
         arguments = "".join(f", a{index}" for index in range(len(parameters)))
         yield f"    if (try_{routine.name}(binding{arguments})) return;"

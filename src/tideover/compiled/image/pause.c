@@ -67,6 +67,7 @@ static void create_control_area(void) {
     unsetenv(DESCRIPTOR_VARIABLE);
     move_descriptor(open(".", O_PATH), DIRECTORY_DESCRIPTOR, 0); /* Child processes use it too. */
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    tideover_discard_stop_signals();
     setvbuf(stdout, NULL, _IOLBF, 0);
     tideover_has_control_area = 1;
 }

@@ -2,8 +2,11 @@
  * floating-point environment, and the thread-specific values, such as libgfortran's generator. */
 #define _GNU_SOURCE
 #include <limits.h>
+#include <link.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 
 #include "control.h"
@@ -21,9 +24,24 @@ static struct worker {
 } *workers;
 static unsigned thread_count;
 
+/* threads.py refuses the thread-local data of files that link OpenMP. This finds that of others. */
+static int check_thread_local_data(struct dl_phdr_info *file, size_t size, void *unused) {
+    const char *data = file->dlpi_tls_data;
+    if (!data || strstr(file->dlpi_name, "/libc.so") || strstr(file->dlpi_name, "/libgomp")) return 0;
+    for (const ElfW(Phdr) *part = file->dlpi_phdr; part < file->dlpi_phdr + file->dlpi_phnum; part++)
+        for (size_t index = 0; part->p_type == PT_TLS && index < part->p_memsz; index++)
+            if (data[index] != (index < part->p_filesz ? ((char *)file->dlpi_addr)[part->p_vaddr + index] : 0)) {
+                fprintf(stderr, "tideover: an OpenMP thread has thread-local data of '%s', which an image "
+                        "would lose. Use OMP_NUM_THREADS=1, the client or --restart-marker\n", file->dlpi_name);
+                _Exit(1);
+            }
+    return 0;
+}
+
 static void save_worker(void *unused __attribute__((unused))) {
     struct worker *worker = &workers[omp_get_thread_num()];
     if (worker == workers) return; /* The main thread stays. */
+    dl_iterate_phdr(check_thread_local_data, NULL);
     __asm__ volatile("fnstenv %0; stmxcsr %1" : "=m"(worker->x87_environment), "=m"(worker->mxcsr));
     for (unsigned key = 0; key < PTHREAD_KEYS_MAX; key++) /* Its exit must run no destructor. */
         if ((worker->values[key] = pthread_getspecific(key))) pthread_setspecific(key, NULL);

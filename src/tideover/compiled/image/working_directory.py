@@ -144,10 +144,9 @@ class SharedWorkingDirectory(WorkingDirectory):
     def enter(self, prepare_model: Callable[[Path], Model]) -> Model:
         stale_paths = self._shared.list_stale_copies() if self._is_new else []
         self._is_new = False
-        name, has_stale_paths = self._world.bcast((self.path.name, bool(stale_paths)))
-        model = prepare_model(self._shared.locate_copy(name))
-        if has_stale_paths:
-            self._world.Barrier()
+        model = prepare_model(self._shared.locate_copy(self._world.bcast(self.path.name)))
+        # No model may change a name while another rank still records or reopens its files.
+        self._world.Barrier()
         for path in stale_paths:
             shutil.rmtree(path, ignore_errors=True)
         return model
