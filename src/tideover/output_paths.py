@@ -6,8 +6,6 @@ from pathlib import PurePosixPath
 from typing import Any
 
 PLACEHOLDER = "\0output_directory"  # No path contains a null character.
-# A smaller pickle cannot hold the path, and a larger one is a field.
-MIN_SEARCHED_BYTES, MAX_SEARCHED_BYTES = 40, 1 << 16
 
 _spellings: tuple[str, ...] = ()
 _name = b""
@@ -33,7 +31,7 @@ def expand_paths(text: str) -> str:
 
 def relocate_pickle(data: bytes, value: Any) -> bytes:
     """Return `data`, the pickle of `value`, or one whose paths follow the process that loads it."""
-    if not _name or not MIN_SEARCHED_BYTES < len(data) <= MAX_SEARCHED_BYTES or _name not in data:
+    if not _name or _name not in data:
         return data
     stream = io.BytesIO()
     _RelocatingPickler(stream, pickle.HIGHEST_PROTOCOL).dump(value)

@@ -7,9 +7,6 @@ import pytest
 from tests.sandbox.harness import require_precondition, wait_until
 from tests.sandbox.jobs import kill_nodes, require_step
 
-# See journal/unfinished-fixes.md.
-pytestmark = pytest.mark.xfail(reason="PY-1, PY-2, MPI-6", run=False)
-
 # In step 20, `wait_for_loss` keeps the last rank from sending until the test has killed its node.
 GATE_SETUP = """
 print("process of rank", comm.rank, file=sys.stderr)

@@ -4,9 +4,6 @@ import pytest
 
 from tests.sandbox.fault_runs import assert_finishes_without_faults, assert_survives_reclaim
 
-# See journal/unfinished-fixes.md.
-pytestmark = pytest.mark.xfail(reason="MPI-2, PY-10, NODE-6", run=False)
-
 
 def test_long_list_of_output_paths_in_message(sandbox):
     """The pickle of the list exceeds 64 KiB."""

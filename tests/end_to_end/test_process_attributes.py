@@ -5,9 +5,6 @@ import pytest
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.jobs import stop_and_resume_job
 
-# See journal/unfinished-fixes.md.
-pytestmark = pytest.mark.xfail(reason="PY-4, PY-6, PY-10, PY-11, PUB-4", run=False)
-
 UNTIL_PROGRAM = """\
 import sys, time
 import numpy as np
@@ -60,8 +57,9 @@ def test_standard_output_redirected_with_dup2(sandbox):
         'sys.stdout = log = open(path, "w")',
         'sys.stdout = open(path, "w")',
         "sys.stdout.flush(); os.dup2(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND), 1)",
+        'log = open(path, "w", 1); sys.stdout.flush(); os.dup2(log.fileno(), 1)',
     ],
-    ids=["shared stream", "stream", "descriptor"],
+    ids=["shared stream", "stream", "descriptor", "shared descriptor"],
 )
 def test_standard_output_redirected_by_later_step(sandbox, redirection):
     sandbox.write_program(
@@ -70,7 +68,7 @@ def test_standard_output_redirected_by_later_step(sandbox, redirection):
         global log
         if step == 10:
             {redirection}
-        print(step, state["u"][0])
+        print(step, state["u"][0], flush=True)
         print("second line", file=log)
         """,
     )
@@ -126,7 +124,9 @@ def test_environment_and_settings_changed_by_step(sandbox):
         """,
         step="""
         if step == 10:
-            os.environ.update(PHASE="production", TZ="CET-1")
+            os.environ.update(PHASE="production", TZ="CET-1", RECORD_KEY="b")
+            os.environ["RECORD_DIRECTORY"] = str(output_directory)
+            sys.path.insert(0, "plugins")
             del os.environ["IS_FIRST"]
             time.tzset()
             os.umask(0o027)
@@ -139,7 +139,9 @@ def test_environment_and_settings_changed_by_step(sandbox):
         """,
         end="""
         values = [
-            subprocess.getoutput("echo $PHASE $IS_FIRST"),
+            subprocess.getoutput("echo $PHASE $IS_FIRST $RECORD_KEY"),
+            os.environ["RECORD_DIRECTORY"] == str(output_directory),
+            sys.path[0],
             time.ctime(0),
             os.umask(0o022),
             locale.setlocale(locale.LC_COLLATE),

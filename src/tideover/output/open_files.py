@@ -1,7 +1,6 @@
 """Finds, flushes and validates the files that this process has open in the output directory."""
 
 import fcntl
-import gc
 import io
 import logging
 import os
@@ -11,6 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tideover.errors import ProgramError
+from tideover.live_objects import list_live_objects
 from tideover.output.streams import is_described
 from tideover.output.write_errors import (
     create_write_error,
@@ -124,8 +124,9 @@ class OpenFileTracker:
             elif file.descriptor not in self._compressed_descriptors:
                 offset = offsets.get(file.path, os.fstat(file.descriptor).st_size)
                 for stream in self._list_streams(file):
-                    stream.seek(0, os.SEEK_END)  # Drops what the stream has read ahead.
-                    stream.seek(offset)
+                    if stream.seekable():  # `sys.stdout` is not, even after a `dup2`.
+                        stream.seek(0, os.SEEK_END)  # Drops what the stream has read ahead.
+                        stream.seek(offset)
                 os.lseek(file.descriptor, offset, os.SEEK_SET)
 
     def flush_files(self) -> list[WritableFile]:
@@ -206,6 +207,8 @@ class OpenFileTracker:
         self, file: WritableFile, has_closed_setup_file: bool
     ) -> str | None:
         """A program that opens a log on demand does so in a replacement too, unless it has one."""
+        if file.descriptor in (1, 2):  # `rank/redirections.py` saves them.
+            return None
         streams = self._list_streams(file)
         is_on_demand = file.is_append and not (streams and has_closed_setup_file)
         if is_on_demand or file.path in self._setup_paths or any(map(is_described, streams)):
@@ -218,7 +221,7 @@ class OpenFileTracker:
 
     def _find_streams(self, files: list[WritableFile]) -> list[Any]:
         descriptors = {file.descriptor for file in files}
-        objects = gc.get_objects()
+        objects = list_live_objects()
         object_types = set(map(type, objects))
         stream_types = {
             object_type

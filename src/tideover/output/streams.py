@@ -26,6 +26,13 @@ class StreamDescription(NamedTuple):
     encoding: str | None
     errors: str | None
     offset: int
+    newline: str | None = None
+
+
+def get_newline(stream: io.TextIOWrapper) -> str | None:
+    """No attribute has this argument. The stream refers to it after the encoding, unless None."""
+    texts = [item for item in gc.get_referents(stream) if type(item) is str]
+    return texts[1] if texts[1] in ("", "\n", "\r", "\r\n") else None
 
 
 def describe_stream(value: Any, directory: str) -> StreamDescription | None:
@@ -42,8 +49,9 @@ def describe_stream(value: Any, directory: str) -> StreamDescription | None:
     _described_streams.add(value)
     encoding, errors = (value.encoding, value.errors) if is_text else (None, None)
     is_line_buffered = is_text and value.line_buffering
+    path, newline = path.removeprefix(prefix), get_newline(value) if is_text else None
     return StreamDescription(
-        path.removeprefix(prefix), value.mode, is_line_buffered, encoding, errors, value.tell()
+        path, value.mode, is_line_buffered, encoding, errors, value.tell(), newline
     )
 
 
@@ -69,6 +77,7 @@ def reopen_stream(description: StreamDescription, directory: str) -> IO[Any]:
         1 if description.is_line_buffered else -1,
         description.encoding,
         description.errors,
+        description.newline,
         opener=lambda path, flags: os.open(path, flags & ~(os.O_TRUNC | os.O_EXCL), 0o666),
     )
     stream.seek(description.offset)

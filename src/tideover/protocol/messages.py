@@ -201,10 +201,10 @@ class Failure(Value, frozen=True):
     """Why an instance ended.
 
     A "mismatch" is a set-up that differs from its log, and a "divergence" a shadow whose state
-    differs from its primary's.
+    differs from its primary's. A rank that a load has "interrupted" needs a new process.
     """
 
-    kind: Literal["error", "crash", "mismatch", "divergence"]
+    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted"]
     message: str
 
 

@@ -34,6 +34,7 @@ class AgentLink:
         is_blocked: A communication call has made no progress for a while.
         is_held: The rank must not start a step.
         is_in_step: A load request interrupts the running communication call.
+        begin_interruption: Is called before `Rollback` is raised.
     """
 
     def __init__(
@@ -58,10 +59,10 @@ class AgentLink:
         self.is_held = False
         self.is_in_step = False
         self.may_return = False
+        self.begin_interruption: Callable[[], None] = marker.mute
         self._connection = connection
         self.words = words
         self.output = output
-        self._marker = marker
         self._mappings: dict[int, memoryview] = {}
         self._route_change_count = 0
         # The limit stays at a cut until all ranks have captured, but does not bind one that has.
@@ -216,7 +217,7 @@ class AgentLink:
 
     def _interrupt_step(self) -> None:
         if self.load_request is not None and self.is_in_step:
-            self._marker.mute()
+            self.begin_interruption()
             raise Rollback
 
     def _cancel_capture(self, checkpoint_id: str) -> None:

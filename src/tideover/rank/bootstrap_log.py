@@ -13,8 +13,6 @@ from tideover.store.digests import compute_piece_digest
 from tideover.transport.endpoint import Endpoint
 from tideover.transport.replay import ReplayMismatchError
 
-# Larger messages are fields, not paths.
-MAX_SEARCHED_BYTES = 1 << 20
 _RECORD_SIZE = struct.Struct("<Q")
 
 
@@ -80,6 +78,5 @@ class BootstrapLog:
 
     def _write(self, data: bytes | bytearray | memoryview) -> None:
         if self._file is not None:
-            if len(data) <= MAX_SEARCHED_BYTES:
-                reject_output_path(data, self._job_id, "a message in set-up or step 0")
+            reject_output_path(data, self._job_id, "a message in set-up or step 0")
             self._file.write(data)

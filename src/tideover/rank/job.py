@@ -16,6 +16,42 @@ from tideover.rank.state.format import Array
 State = TypeVar("State")
 
 
+class EndCondition:
+    """Calls `until` once per step boundary, since it may compare with its previous call."""
+
+    def __init__(self, step_count: int | None, until: Callable[[], object] | None) -> None:
+        self._last_result: tuple[int, bool] | None = None  # The step, and the answer before it.
+        self._continued_step: int | None = None
+        self._step_count, self._until = step_count, until
+
+    def is_ended(self, step: int) -> bool:
+        """Return whether the run ends before `step`."""
+        if self._step_count is not None and step >= self._step_count:
+            return True
+        if self._until is None:
+            return False
+        if (result := self.get_result(step)) is None:
+            result = bool(self._until())
+            if result and step == self._continued_step:
+                raise ProgramError(
+                    f"until is true at step {step}, the step of the checkpoint from "
+                    "--restart-from, where the source job's was false. Give a later end, such as "
+                    "a higher runlen, or make until independent of its previous call"
+                )
+            self._last_result = step, result
+        return result
+
+    def restore_result(self, step: int, result: bool | None, *, is_imported: bool) -> None:
+        """Invert `get_result`. With `is_imported` it is the answer of another job's `until`."""
+        self._last_result = None if result is None or is_imported else (step, result)
+        self._continued_step = step if is_imported and result is False else None
+
+    def get_result(self, step: int) -> bool | None:
+        """Return the answer of `until` before `step`, or None if it has not been called there."""
+        last = self._last_result
+        return last[1] if last and last[0] == step else None
+
+
 class Job:
     """One rank's handle on the job.
 
@@ -28,6 +64,7 @@ class Job:
         self.comm = comm
         self.output_directory = output_directory
         self._has_run = False
+        self._end_condition = EndCondition(None, None)
         self._running_step: int | None = None
         self._overwrite_check = discards.OverwriteCheck()
 
@@ -70,11 +107,9 @@ class Job:
                 raise ProgramError(f"step_count must be an integer >= 0, not {step_count!r}")
             step_count = operator.index(step_count)
         self._has_run = True
-
-        def is_ended(step: int) -> bool:
-            if step_count is not None and step >= step_count:
-                return True
-            return until is not None and bool(until(state))
+        self._end_condition = EndCondition(
+            step_count, None if until is None else functools.partial(until, state)
+        )
 
         @functools.wraps(advance, assigned=(), updated=())
         def advance_and_verify(state: State, step: int) -> None:
@@ -86,7 +121,8 @@ class Job:
                 self._running_step = None
                 self._overwrite_check.clear()
 
-        self._run_steps(advance_and_verify, state, step_count, is_ended)
+        self._run_steps(advance_and_verify, state, step_count, self._end_condition.is_ended)
+        self._end_condition = EndCondition(None, None)  # Releases the state.
 
     def _prepare_pages(self, array: Array, step: int) -> None:
         pass

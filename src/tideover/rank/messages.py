@@ -317,7 +317,7 @@ class VariablesNoticed(ChannelMessage, frozen=True):
 class Failed(ChannelMessage, frozen=True):
     """The rank exits."""
 
-    kind: Literal["error", "crash", "mismatch", "divergence"]
+    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted"]
     message: str
 
 

@@ -4,6 +4,8 @@ The path differs in every process of a rank. One that came back from a checkpoin
 would send files to a directory that nobody publishes.
 """
 
+import re
+
 from tideover.errors import ProgramError
 
 
@@ -14,7 +16,7 @@ def get_directory_name(job_id: str, rank: int) -> str:
 
 def reject_output_path(data: bytes | bytearray | memoryview, job_id: str, holder: str) -> None:
     """Raise `ProgramError` if `data` names the output directory of any rank."""
-    if _get_marker(job_id).encode() in bytes(data):
+    if re.search(re.escape(_get_marker(job_id).encode()), data):  # Does not copy a view.
         raise ProgramError(
             f"{holder} holds a path below job.output_directory, which differs between ranks and "
             "changes when a rank moves; use a pathlib.Path, or a string that is relative to "

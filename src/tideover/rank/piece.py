@@ -42,7 +42,8 @@ class PieceHeader(msgspec.Struct, frozen=True):
     describes the state's objects after step 0; see `state.changes`. `files` is a
     `files.record.FileRecord`. `searches` has the patterns of `output_searches`, and
     `environment` the digests of `environment_reads`. `open_inputs` is from `files.offsets`,
-    `digest_stride` from `step_digests`, and `barrier_step` from `flow_control`.
+    `digest_stride` from `step_digests`, and `barrier_step` from `flow_control`. `process` is from
+    `process_attributes`, and `until_result` is the answer of `until` before `step`, if it ran.
     """
 
     label: PieceLabel
@@ -61,6 +62,8 @@ class PieceHeader(msgspec.Struct, frozen=True):
     variable_bytes: int = 0
     digest_stride: int = 1
     barrier_step: int = 0
+    process: bytes = b""
+    until_result: bool | None = None
 
 
 class Section(Protocol):
@@ -95,6 +98,8 @@ class PieceWriter:
         variables: Section | None = None,
         digest_stride: int = 1,
         barrier_step: int = 0,
+        process: bytes = b"",
+        until_result: bool | None = None,
     ) -> None:
         state_bytes = state.byte_count if state else 0
         variable_bytes = variables.byte_count if variables else 0
@@ -115,6 +120,8 @@ class PieceWriter:
             variable_bytes,
             digest_stride,
             barrier_step,
+            process,
+            until_result,
         )
         self._trailer = encode_trailer(header)
         self._sections = list(filter(None, (state, output, variables)))

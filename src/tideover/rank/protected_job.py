@@ -133,7 +133,7 @@ class ProtectedJob(Job):
         try:
             self._check_step_count(step_count)
             self._exchange.finish_setup(self._link.endpoint)
-            stepper.start(advance, state)
+            stepper.start(advance, state, self._end_condition)
             if not is_ended(0):
                 stepper.run_first_step()
                 if self._may_rehearse:

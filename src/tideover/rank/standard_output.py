@@ -57,7 +57,7 @@ class StepMarker:
     """
 
     def __init__(self, descriptor: int) -> None:
-        self._pipe_writer = os.dup(STDOUT_DESCRIPTOR)
+        self._muted_descriptor: int | None = None
         self._pipe = os.open(f"/proc/self/fd/{STDOUT_DESCRIPTOR}", os.O_RDONLY | os.O_NONBLOCK)
         self._poller = select.poll()
         self._poller.register(self._pipe, select.POLLIN)
@@ -86,14 +86,24 @@ class StepMarker:
 
     def mute(self) -> None:
         """Discard what is printed while an interrupted step unwinds: its repeat prints it."""
+        if self._muted_descriptor is not None:
+            return
         self._flush()
+        self._muted_descriptor = os.dup(STDOUT_DESCRIPTOR)  # The program may have redirected it.
         with open(os.devnull, "wb") as null_file:
             os.dup2(null_file.fileno(), STDOUT_DESCRIPTOR)
 
+    def unmute(self) -> None:
+        """Flush, and undo `mute` if it was called."""
+        self._flush()
+        if self._muted_descriptor is not None:
+            os.dup2(self._muted_descriptor, STDOUT_DESCRIPTOR)
+            os.close(self._muted_descriptor)
+            self._muted_descriptor = None
+
     def abort_step(self, step: int) -> None:
         """End an interrupted step, and discard its unfinished line."""
-        self._flush()
-        os.dup2(self._pipe_writer, STDOUT_DESCRIPTOR)
+        self.unmute()
         with self._lock_file() as size:
             self._append_marker(b"abort", step, size)
         self.partial_line = b""

@@ -26,11 +26,14 @@ from tideover.rank.global_generators import (
     use_system_entropy,
 )
 from tideover.rank.initial_digest import combine_initial_digests
+from tideover.rank.interruptions import Interruptions
+from tideover.rank.job import EndCondition
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.output_searches import OutputSearches
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
+from tideover.rank.process_attributes import ProcessAttributes
 from tideover.rank.runtime_collectives import tune_radix
 from tideover.rank.shared_words import LOG_BYTES, PROCESS_ID, STEP, record_step_time
 from tideover.rank.standard_output import StepMarker
@@ -82,6 +85,9 @@ class Stepper:
         self._endpoint = link.endpoint
         self._words = link.words
         self._flow_control = FlowControl(link.endpoint)
+        self._interruptions = Interruptions(link, marker)
+        self._process = ProcessAttributes(str(output.path))
+        self._end_condition = EndCondition(None, None)
         self._advance: Callable[[Any, int], object] = _do_nothing
         self._state: Any = None
         self._origins = StateOrigins()
@@ -92,9 +98,11 @@ class Stepper:
         self._signatures = b""
         self._searches = OutputSearches(link.endpoint, output.path, link.send)
 
-    def start(self, advance: Callable[[Any, int], object], state: Any) -> None:
+    def start(
+        self, advance: Callable[[Any, int], object], state: Any, end_condition: EndCondition
+    ) -> None:
         """End set-up."""
-        self._advance, self._state = advance, state
+        self._advance, self._state, self._end_condition = advance, state, end_condition
         self.files.check_open_files()
         self.files.allow_growth(self._open_inputs.start(advance, state))
         self.files.select_local_files(find_local_prefix(self._endpoint, self.specification))
@@ -120,6 +128,7 @@ class Stepper:
         """Drop the state, whose objects may own files that are flushed when they are collected."""
         self._advance, self._state, self._origins = _do_nothing, None, StateOrigins()
         self._late_entries = self.variables = None
+        self._end_condition = EndCondition(None, None)
         self._open_inputs.release_program()
 
     def run_first_step(self) -> None:
@@ -135,6 +144,9 @@ class Stepper:
         self._late_entries = LateEntries(advance, self._state, self._origins)
         if self._initial_digest is not None:
             self._first_step = FirstStep(self._initial_digest, self.compute_digest())
+        self._end_condition.is_ended(self.step)
+        self._process.finish_setup()
+        self._interruptions.note_boundary()
 
     def track_variables(self) -> OutsideVariables:
         """Call after step 0. From then on, pieces have the variables that steps have changed."""
@@ -164,6 +176,7 @@ class Stepper:
             if link.load_request is None:
                 raise
         link.is_in_step = False
+        self._interruptions.finish_unwinding()
         if step and link.load_request is None:
             record_step_time(self._words, start_time)
             if step & (step - 1) == 0:  # Refuse an unsupported value long before a checkpoint.
@@ -194,6 +207,7 @@ class Stepper:
         self._endpoint.stop_replay()
         if self.variables is not None:
             self.variables.end_step(step)
+        self._end_condition.is_ended(step + 1)
 
     def compute_key_digests(self, stride: int = 1) -> dict[str, int]:
         """Hash the values of the state's keys as they are now."""
@@ -217,6 +231,7 @@ class Stepper:
         self._wait_for_writers()
         self.files.keep_files()
         variables = self.variables.save(encoded_state.arrays) if self.variables else None
+        process = self._process.save()
         self.output.check_open_files()
         self.collect_child_searches()
         return PieceWriter(
@@ -236,6 +251,8 @@ class Stepper:
             variables,
             digest_stride,
             self._flow_control.barrier_step,
+            process,
+            self._end_condition.get_result(self.step),
         )
 
     def get_label(self, checkpoint_id: str) -> PieceLabel:
@@ -261,6 +278,7 @@ class Stepper:
             self._searches.add_pattern(pattern)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
+        self._interruptions.note_boundary()
 
     def restore_values(self, piece: PieceReader) -> None:
         """Restore what is in this process's memory. This needs no agent and no file monitor."""
@@ -275,8 +293,15 @@ class Stepper:
 
         with refuse_dropped_objects(self._state, self._origins, signatures):
             load_state()
+        self._process.restore(piece.header.process)
         if self.variables is not None:
             self.variables.restore(piece.variables, load_state, is_import=is_import)
+        self._process.restore_streams(piece.header.process)
+        self._end_condition.restore_result(
+            piece.header.step,
+            piece.header.until_result,
+            is_imported=piece.header.step == self.specification.imported_step,
+        )
         self._flow_control.restore(piece.header.barrier_step)
         self._open_inputs.restore(piece.header.open_inputs)
         restore_global_generators(piece.header.global_generators)
@@ -325,8 +350,12 @@ class Stepper:
         self._endpoint.creations.end_step(self.step)
         if self.variables is not None:
             self.variables.end_step(self.step)
-        self.marker.end_step(self.step)
-        self._words[STEP] = self.step = self.step + 1
+        self._link.is_in_step = False
+        self.step += 1
+        if self.step > 1:  # What `until` changes and prints is part of the step, in a shadow too.
+            self._end_condition.is_ended(self.step)
+        self.marker.end_step(self.step - 1)
+        self._words[STEP] = self.step
 
 
 def _do_nothing(state: Any, step: int) -> None:

@@ -101,7 +101,8 @@ class RankView:
             if target == path:
                 break
             path = target
-        if access == "list":
+        # `shutil.rmtree` and `os.fwalk` open a directory without O_DIRECTORY, and then list it.
+        if access == "list" or (access == "read" and (view.root / path).is_dir()):
             return await self._import((await self._call_catalog("list", [path]))[0])
         if not path:
             return True

@@ -152,6 +152,7 @@ class Failures:
 
     def _check_failures(self) -> None:
         crashes: dict[int, str] = {}
+        interruptions: dict[int, str] = {}
         for group, instance in enumerate(self._map.list_instances()):
             owner = self._map.get_owner(group) if instance and instance.failure else None
             if instance is None or (owner and owner.state.fault):  # `NodeFaults` acts on that.
@@ -169,10 +170,15 @@ class Failures:
                     f"a rank could not replay earlier communication calls: {failure.message}"
                 )
                 return
+            elif failure.kind == "interrupted":
+                interruptions[group] = failure.message
             else:
                 crashes[group] = failure.message
         if crashes:
             self._retry(next(iter(crashes.values())), tuple(crashes))
+        elif interruptions:
+            reason = next(iter(interruptions.values()))
+            self._recovery.restart_instances(reason, tuple(interruptions))
 
     def _check_hangs(self) -> None:
         previous, self._busy_since = self._busy_since, {}

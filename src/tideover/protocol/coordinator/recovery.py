@@ -118,6 +118,18 @@ class Recovery:
         self._checkpoints.release_ranks()
         self._map.apply_change("roll_back", dict.fromkeys(lost_groups))
 
+    def restart_instances(self, reason: str, groups: tuple[int, ...]) -> None:
+        """Give the groups new instances, on the nodes that have their pieces if those are safe."""
+        if self._map.header.state != "restoring":
+            self.roll_back(reason, groups)
+            return
+        owners = {group: self._map.get_owner(group) for group in groups}
+        routes = {
+            group: self._hosts.create_route(owner) if owner and owner.is_safe else None
+            for group, owner in owners.items()
+        }
+        self._map.apply_change("assign", routes, self._map.header.position)
+
     def remove_node(self, member: Member, reason: str) -> None:
         """Replace the instances of a node that is lost or quarantined."""
         routes = self._map.plan.routes

@@ -1,7 +1,6 @@
 """The exact positions of Python's file objects, which read ahead of the program."""
 
 import codecs
-import gc
 import importlib
 import io
 import os
@@ -11,6 +10,9 @@ from contextlib import contextmanager
 from typing import Any
 
 import msgspec
+
+from tideover.live_objects import list_live_objects
+from tideover.output.streams import get_newline
 
 _COMPRESSORS = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"}
 # Each has a position of its own in a file that it shares with the archive's other members.
@@ -41,7 +43,7 @@ def find_streams(descriptors: Collection[int]) -> list[tuple[int, Any]]:
     """Return the outermost streams on `descriptors`. It visits every object."""
     types = (io.TextIOWrapper, *_BINARY_TYPES, *_list_types(_COMPRESSORS | _MEMBER_TYPES))
     types += (codecs.StreamReader, *_list_types({"pandas.io.parsers.readers": "TextFileReader"}))
-    objects = gc.get_objects()
+    objects = list_live_objects()
     stream_types = {kind for kind in set(map(type, objects)) if issubclass(kind, types)}
     layers = [_list_layers(item) for item in objects if type(item) in stream_types]
     inner_ids = {id(layer) for items in layers for layer in items[1:]}
@@ -92,9 +94,7 @@ def get_open_arguments(stream: Any) -> OpenArguments | None:
     """Return None for a stream that no function `open` creates, or that is writable."""
     text_options = None
     if type(stream) is io.TextIOWrapper:
-        # No attribute has `newline`. The stream refers to it after the encoding, unless it is None.
-        texts = [item for item in gc.get_referents(stream) if type(item) is str]
-        newline = texts[1] if texts[1] in ("", "\n", "\r", "\r\n") else None
+        newline = get_newline(stream)
         text_options = {"encoding": stream.encoding, "errors": stream.errors, "newline": newline}
         stream = stream.buffer
     if type(stream) in _list_types(_COMPRESSORS):
