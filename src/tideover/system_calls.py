@@ -5,6 +5,7 @@ import ctypes
 import fcntl
 import os
 import signal
+import struct
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,6 +13,10 @@ _MFD_CLOEXEC = 1
 _PR_SET_CHILD_SUBREAPER = 36
 # glibc wraps this call only from version 2.36. Its number is the same on x86-64, Arm and POWER.
 _SYS_PIDFD_OPEN = 434
+
+# From linux/stat.h: the mask bit, and `stx_mask` and `stx_btime` in the 256 bytes of a result.
+_STATX_BTIME = 0x800
+_STATX_BIRTH_TIME = struct.Struct("I76xqI164x")
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -76,6 +81,24 @@ def scan_directory(path: str | os.PathLike[str]) -> Iterator[Iterator[os.DirEntr
             yield entries
     finally:
         os.close(descriptor)
+
+
+def list_descriptor_paths(pid: int) -> dict[int, bytes]:
+    """Return what each descriptor of `pid` refers to, or nothing if it has exited."""
+    paths = {}
+    with contextlib.suppress(OSError), os.scandir(b"/proc/%d/fd" % pid) as entries:
+        for entry in entries:
+            with contextlib.suppress(OSError):
+                paths[int(entry.name)] = os.readlink(entry)
+    return paths
+
+
+def read_birth_time(path: bytes) -> int:
+    """Return when the absolute `path` was created, in nanoseconds, or 0 if that is not recorded."""
+    result = ctypes.create_string_buffer(_STATX_BIRTH_TIME.size)
+    _libc.statx(-1, path, 0, _STATX_BTIME, result)
+    mask, seconds, nanoseconds = _STATX_BIRTH_TIME.unpack(result)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
 
 
 @contextlib.contextmanager

@@ -18,6 +18,7 @@ from tideover.rank.failures import DivergenceError
 from tideover.rank.files.fingerprints import Fingerprints
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.ledger import FileLedger
+from tideover.rank.files.outside_logs import OutsideLogs
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import FileRequest
 from tideover.rank.files.written_files import WrittenFiles
@@ -105,10 +106,11 @@ def test_launch_may_read_a_cache_of_a_rolled_back_step_but_no_other_new_file(tmp
     monkeypatch.chdir(tmp_path)
     scope = FileScope([], [])
     inputs = InputFiles(scope, Fingerprints(1), 0, os.getpid())
-    ledger = FileLedger(scope, inputs, WrittenFiles(scope, None), is_strict=True)
+    logs = OutsideLogs(bytes(tmp_path / "substitutes"), os.getpid(), is_repeated=False)
+    ledger = FileLedger(scope, inputs, WrittenFiles(scope, None), logs, is_strict=True)
 
     def open_file(name, flags):
-        ledger.observe(FileRequest("open", [bytes(tmp_path / name)], flags), 1, lambda: None)
+        ledger.observe(FileRequest("open", [bytes(tmp_path / name)], flags), 1, lambda _: None)
         os.close(os.open(name, flags))
 
     def launch_and_read(name):

@@ -1,14 +1,15 @@
 """Files and writers that no check sees. See the README's known issues."""
 
 import time
+from textwrap import dedent
 
 import numpy as np
 import pytest
 
+from tests.end_to_end.test_library_files import stop_and_resume_job
 from tests.sandbox.fault_runs import DELAY_SETUP, assert_survives_node_loss, assert_survives_reclaim
 
 
-@pytest.mark.xfail(reason="K8", strict=False)
 def test_k8_outside_log_after_rollback(sandbox):
     sandbox.write_program(
         setup=DELAY_SETUP,
@@ -22,7 +23,46 @@ def test_k8_outside_log_after_rollback(sandbox):
     )
     assert_survives_node_loss(sandbox)
     lines = (sandbox.current_directory / "steps.log").read_text().split()
-    assert len(lines) == 200
+    assert lines == list(map(str, range(200)))
+
+
+@pytest.mark.parametrize("fault", ["loss", "reclaim", "stop"])
+def test_outside_logs_equal_those_of_mpiexec(sandbox, fault):
+    sandbox.write_program(
+        setup=DELAY_SETUP
+        + dedent("""
+        import logging
+        logging.basicConfig(filename="shared.log", level="INFO")
+        logging.info("rank %d starts", comm.rank)
+        table = open(f"table_{comm.rank}.log", "a")
+        if not table.tell():
+            print("step,u", file=table)
+        """),
+        step="""
+        delay_rank_one(step)
+        comm.Barrier()
+        logging.info("rank %d is in step %d", comm.rank, step)
+        print(step, state["u"][0], sep=",", file=table)
+        if step % 10 == 9:
+            with open(f"late_{comm.rank}.log", "ab") as file:
+                state["u"].tofile(file)
+        """,
+        end='print("end", file=table)',
+    )
+    if fault == "loss":
+        assert_survives_node_loss(sandbox)
+    elif fault == "reclaim":
+        assert_survives_reclaim(sandbox)
+    else:
+        expected = sandbox.run_reference()
+        sandbox.assert_output(stop_and_resume_job(sandbox, 40), expected)
+    paths = list((sandbox.root / "reference").glob("*.log"))
+    assert len(paths) == 5
+    for path in paths:
+        actual, expected = (sandbox.current_directory / path.name).read_bytes(), path.read_bytes()
+        if path.name == "shared.log":
+            actual, expected = sorted(actual.splitlines()), sorted(expected.splitlines())
+        assert actual == expected, path.name
 
 
 def run_with_input_change(sandbox, change_input, error_pattern):

@@ -69,6 +69,7 @@ class RankProcess:
             replay_digest=None,
             is_divergence_fatal=is_strict,
             ignored_files=ignored_files,
+            is_setup_repeated=original is not None,
         )
         self._step = -1
         self._connection, child_end = multiprocessing.Pipe()
@@ -132,7 +133,9 @@ class RankProcess:
         record = self._files.finish_setup()
         self._inputs.finish_setup()
         self._save()
-        self._files.start_steps()
+        self._is_waiting = bool(log)  # A replacement restores a piece first.
+        if not log:
+            self._files.start_steps()
         return record
 
     def _run_step(self, statement):
@@ -150,6 +153,9 @@ class RankProcess:
     def _restore(self, record, step, positions):
         self._files.restore(record, step)
         self._inputs.restore(positions)
+        if self._is_waiting:
+            self._is_waiting = False
+            self._files.start_steps()
         self._step = step
 
     def _return_and_run(self, statement):

@@ -131,7 +131,7 @@ class OpenFileTracker:
 
     def flush_files(self) -> list[WritableFile]:
         """Flush the Python and C buffers of the writable files, and return those files."""
-        files = list_writable_files(self._prefix)
+        files = self._list_files()
         if not files:
             return files
         streams = [reference() for reference in self._streams]
@@ -186,6 +186,9 @@ class OpenFileTracker:
                 f"output file {path!r} has a shared writable memory mapping at a step boundary; "
                 "unmap it within the step"
             )
+
+    def _list_files(self) -> list[WritableFile]:
+        return list_writable_files(self._prefix)
 
     def _find_obstacle(self, file: WritableFile) -> str | None:
         """Record the file's offset, or return why it cannot stay open."""

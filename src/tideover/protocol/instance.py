@@ -132,7 +132,8 @@ class InstanceState:
         if is_routed != self.report.is_routed:
             self._update(is_routed=is_routed)
         if self.report.phase == "pending":
-            self._start(header, is_live=is_routed and header.state == "launching")
+            is_live = is_routed and header.state == "launching"
+            self._start(header, is_live=is_live, has_commit=directive.committed_id is not None)
         if self.report.phase in ("pending", "starting", "loading", "failed"):
             return
         self._follow_shadow_order(order, plan)
@@ -157,7 +158,7 @@ class InstanceState:
             self._update(phase="finishing")
             self._output.append(instructions.ReturnFromRun(self._id))
 
-    def _start(self, header: PlanHeader, *, is_live: bool) -> None:
+    def _start(self, header: PlanHeader, *, is_live: bool, has_commit: bool) -> None:
         launch_id = self.report.launch_id
         if is_live:
             self._cache.expect((launch_id, self._group))
@@ -166,7 +167,7 @@ class InstanceState:
         generation = header.generation if is_live else None
         self._update(phase="starting", generation=generation)
         self._output.append(
-            instructions.StartInstance(self._id, self._group, launch_id, generation)
+            instructions.StartInstance(self._id, self._group, launch_id, generation, has_commit)
         )
         self._record(history.InstanceStarted, launch_id=launch_id, is_replay=not is_live)
 

@@ -89,12 +89,14 @@ class StartInstance(InstanceInstruction, frozen=True):
     """Run set-up and step 0. `SetupDone` or `InstanceFailed`.
 
     With a generation, the ranks communicate and record the bundle (launch id, group), which gives
-    `BundleReady`. Without one, they replay that bundle.
+    `BundleReady`. Without one, they replay that bundle. With `has_commit`, an earlier launch has
+    run set-up.
     """
 
     group: int
     launch_id: str
     generation: Epoch | None
+    has_commit: bool = False
 
 
 class StopInstance(InstanceInstruction, frozen=True):

@@ -16,6 +16,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
         restart_directory: Where a compiled model's client writes its restart files.
         is_loopback: All nodes of the job are on this machine.
         may_bind: The rank may bind itself to a core.
+        is_setup_repeated: Another process of the rank has run set-up and step 0.
     """
 
     job_id: str
@@ -34,6 +35,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     restart_directory: str = ""
     is_loopback: bool = False
     may_bind: bool = True
+    is_setup_repeated: bool = False
 
 
 class ChannelMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):

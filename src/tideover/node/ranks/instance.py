@@ -72,6 +72,7 @@ class Instance:
         self._print_error_text = fork_server.print_error_text
         self._launch_id = start.launch_id
         self._is_replay = start.generation is None
+        self._is_setup_repeated = self._is_replay or start.has_commit
         self._started_at = self._unblocked_at = time.monotonic()
         self._sampled_step = 0
         self._directory = Path(context.settings.work_directory, start.instance_id)
@@ -276,6 +277,7 @@ class Instance:
                 imported_step=context.settings.imported_step,
                 restart_directory=str(self._restart_directory / str(rank)),
                 is_loopback=context.settings.is_loopback,
+                is_setup_repeated=self._is_setup_repeated,
             )
             self.ranks.append(
                 RankProcess(

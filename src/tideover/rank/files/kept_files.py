@@ -39,7 +39,7 @@ class WriteJournal:
         self._replaced_paths: set[bytes] = set()
         self._log_offsets: dict[bytes, int] = {}  # A log may stay open, so it stays here.
         self._erased_offsets: dict[bytes, int] = {}
-        self._is_local: Callable[[bytes], bool] = lambda _: True
+        self.is_local: Callable[[bytes], bool] = lambda _: True
 
     @property
     def has_erased_logs(self) -> bool:
@@ -57,13 +57,13 @@ class WriteJournal:
             mount_point = max(filter(path.startswith, kinds), key=len, default=b"")
             return path.startswith(prefix) and kinds.get(mount_point) in _LOCAL_FILE_SYSTEMS
 
-        self._is_local = is_local
+        self.is_local = is_local
         self._replaced_paths = set(filter(is_local, self._replaced_paths))
         self._log_offsets = {path: 0 for path in self._log_offsets if is_local(path)}
 
     def replace(self, path: bytes) -> None:
         """Observe that `path` is about to be created, overwritten, updated or removed."""
-        if self._is_local(path):
+        if self.is_local(path):
             self._log_offsets.pop(path, None)
             self._replaced_paths.add(path)
 
@@ -73,7 +73,7 @@ class WriteJournal:
         if is_erased:
             self._replaced_paths.discard(path)
             self._erased_offsets.setdefault(path, size)
-        elif path not in self._log_offsets and self._is_local(path):
+        elif path not in self._log_offsets and self.is_local(path):
             self._log_offsets[path] = size
 
     def take_erased_logs(self) -> list[FileChange]:

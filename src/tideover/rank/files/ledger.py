@@ -13,6 +13,7 @@ from tideover.rank.failures import DivergenceError
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.kept_files import FileChange, WriteJournal
 from tideover.rank.files.original_inputs import OriginalInputs, read_contents
+from tideover.rank.files.outside_logs import LogRecord, OutsideLogs
 from tideover.rank.files.outside_writes import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 from tideover.rank.files.record import FileRecord, hash_name_pattern, hash_path
 from tideover.rank.files.scope import FileScope
@@ -27,6 +28,9 @@ _TAIL_BYTES = 256
 _EXAMINATION_SECONDS = 0.25
 # To describe a version, these read every file of the repository whose timestamp has changed.
 _VERSION_CONTROL_COMMANDS = (b"git\n", b"hg\n", b"svn\n", b"svnversion\n", b"jj\n")
+
+Proceed = Callable[[bytes | None], None]
+"""Lets a call start. With a path, an open returns that file instead."""
 
 
 class _Update(NamedTuple):
@@ -48,12 +52,19 @@ class FileLedger:
     """
 
     def __init__(
-        self, scope: FileScope, inputs: InputFiles, writes: WrittenFiles, *, is_strict: bool
+        self,
+        scope: FileScope,
+        inputs: InputFiles,
+        writes: WrittenFiles,
+        logs: OutsideLogs,
+        *,
+        is_strict: bool,
     ) -> None:
-        self._scope, self._inputs, self._writes = scope, inputs, writes
+        self._scope, self._inputs, self._writes, self.logs = scope, inputs, writes, logs
         self._is_strict = is_strict
         self.journal = WriteJournal()
         self._step = -1
+        self._restored_step: int | None = None
         self._is_restored = self._has_returned = False
         self._new_inputs: set[bytes] = set()
         self._diagnoses: dict[bytes, str] = {}
@@ -65,7 +76,7 @@ class FileLedger:
 
     @property
     def record(self) -> FileRecord:
-        return FileRecord(self._inputs.record, self._writes.record)
+        return FileRecord(self._inputs.record, self._writes.record, logs=self.logs.record)
 
     @property
     def has_pending_checks(self) -> bool:
@@ -75,7 +86,7 @@ class FileLedger:
     @property
     def is_idle(self) -> bool:
         """Whether only a further call can change the record or the result of `check_inputs`."""
-        return self._inputs.is_idle
+        return self._inputs.is_idle and self.logs.is_idle
 
     def can_skip(self, request: FileRequest) -> bool:
         """Return whether `observe` is needless. It does no I/O, and any thread may call it."""
@@ -89,7 +100,7 @@ class FileLedger:
                 return False
         return True
 
-    def observe(self, request: FileRequest, step: int, proceed: Callable[[], None]) -> None:
+    def observe(self, request: FileRequest, step: int, proceed: Proceed) -> None:
         """Observe a call before its execution. `proceed` may be called to let it start early."""
         if step != self._step:
             self._step, self._probe = step, (b"", 0)
@@ -115,6 +126,7 @@ class FileLedger:
                 self._observe_hidden_write(path, real_path)
                 continue
             self.journal.replace(real_path)
+            self.logs.end_log(real_path)
             if self._has_returned:
                 continue
             if request.action == "remove" or index:
@@ -191,10 +203,19 @@ class FileLedger:
     def start_steps(self) -> None:
         """Note that all ranks have finished step 0."""
         self._inputs.start_steps()
+        if not self._is_restored:
+            self.logs.end_repetitions()
 
-    def finish_steps(self) -> None:
-        """Note the return of `job.run`."""
+    def finish_steps(self, step: int) -> None:
+        """Note the return of `job.run` before `step`."""
         self._has_returned = True
+        self._expiry_times.clear()
+        if step != self._restored_step:  # Otherwise the code after `job.run` may be repeated.
+            self.logs.end_repetitions()
+
+    def forward_lines(self) -> None:
+        """Complete the outside logs."""
+        self.logs.forward_lines()
 
     def begin_launch(self) -> None:
         """Note the start of a compiled model's process."""
@@ -209,12 +230,13 @@ class FileLedger:
     def check_inputs(self) -> None:
         """Check the inputs that were in use since the last call."""
         self._expiry_times.clear()
+        self.logs.save()
         if self._is_strict:
             self._inputs.check_used_files()
 
-    def restore(self, original: FileRecord | None) -> None:
-        """Continue from a piece. Forget the interrupted step."""
-        self._is_restored = True
+    def restore(self, original: FileRecord | None, step: int) -> None:
+        """Continue from a piece at `step`. Forget the interrupted step."""
+        self._is_restored, self._restored_step = True, step
         self._expiry_times.clear()
         self._updates.clear()
         self._diagnoses.clear()
@@ -224,8 +246,9 @@ class FileLedger:
             self._writes.restore(original.writes)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
+        self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
 
-    def _observe_open(self, request: FileRequest, path: bytes, proceed: Callable[[], None]) -> None:
+    def _observe_open(self, request: FileRequest, path: bytes, proceed: Proceed) -> None:
         flags, access_mode = request.flags, request.flags & os.O_ACCMODE
         if access_mode == os.O_RDONLY and path.endswith(b".pyc"):
             with contextlib.suppress(ValueError):  # Another node may read the source instead.
@@ -245,12 +268,6 @@ class FileLedger:
         if is_hidden:
             self._observe_hidden_write(path, real_path)
             return
-        if self._has_returned:
-            if flags & os.O_APPEND:
-                self.journal.append(real_path, None, is_erased=False)
-            else:
-                self.journal.replace(real_path)
-            return
         try:
             status = os.stat(path)
         except OSError:
@@ -259,7 +276,16 @@ class FileLedger:
         if is_failing or (status and not stat.S_ISREG(status.st_mode)):
             return
         is_append, is_readable = bool(flags & os.O_APPEND), access_mode == os.O_RDWR
-        if status is None or flags & os.O_TRUNC or not (status.st_size or is_append):
+        if flags & os.O_TRUNC or status is None:
+            self.logs.end_log(real_path)
+        size = status.st_size if status and not flags & os.O_TRUNC else 0
+        if self._has_returned:
+            if is_append:
+                self.journal.append(real_path, None, is_erased=False)
+                self._observe_log(request, real_path, size, proceed)
+            else:
+                self.journal.replace(real_path)
+        elif status is None or flags & os.O_TRUNC or not (status.st_size or is_append):
             if flags & os.O_EXCL and request.mode == PRIVATE_FILE_MODE:
                 self._writes.add_unique_path(real_path)
             if is_readable and path == self._probe[0]:
@@ -273,6 +299,7 @@ class FileLedger:
             self._writes.overwrite(real_path, is_append=is_append, is_readable=is_readable)
             if is_append:
                 self.journal.append(real_path, 0, is_erased=False)
+                self._observe_log(request, real_path, size, proceed)
             else:
                 self.journal.replace(real_path)
         elif is_append or not is_readable:
@@ -280,7 +307,9 @@ class FileLedger:
             self._observe_append(real_path, status.st_size)
             if not is_append:
                 self.journal.replace(real_path)
-            elif self._writes.is_log(real_path) and not self._writes.is_erased(real_path):
+            elif self._observe_log(request, real_path, size, proceed) and (
+                self._writes.is_log(real_path) and not self._writes.is_erased(real_path)
+            ):
                 self._skip_repetitions(request)
         else:
             self._writes.check_conflict(real_path, is_destructive=False)
@@ -291,7 +320,24 @@ class FileLedger:
                 self._inputs.check_open(path, request.thread_id)
             tail = _read_tail(path, status.st_size) if flags & os.O_CREAT else None
             self._updates.setdefault(path, _Update(real_path, status.st_size, tail))
-            self._observe_read(request, path, real_path, lambda: None)
+            self._observe_read(request, path, real_path, lambda _: None)
+
+    def _observe_log(
+        self, request: FileRequest, real_path: bytes, size: int, proceed: Proceed
+    ) -> bool:
+        """Observe an open with `O_APPEND`. Return False if it gets a substitute."""
+        if self._scope.is_compiled:
+            return True
+        self.logs.observe_append(real_path, size, may_repeat=self._may_repeat_lines(real_path))
+        path = self.logs.select_file(real_path, is_readable=bool(request.flags & os.O_RDWR))
+        if path != real_path:
+            proceed(path)
+        return path == real_path
+
+    def _may_repeat_lines(self, real_path: bytes) -> bool:
+        """A log with a copy in the output directory needs all lines, since the copy rolls back."""
+        is_copied = self._is_restored and self.journal.is_local(real_path)
+        return not (is_copied or self._writes.is_recreated(real_path))
 
     def _observe_append(self, real_path: bytes, size: int) -> None:
         self._writes.append(real_path)
@@ -304,7 +350,7 @@ class FileLedger:
             self._writes.record.step_files[hash_path(real_path)] = self._step
 
     def _observe_read(
-        self, request: FileRequest, path: bytes, real_path: bytes, proceed: Callable[[], None]
+        self, request: FileRequest, path: bytes, real_path: bytes, proceed: Proceed
     ) -> None:
         is_written = real_path in self._writes
         if self._has_returned and is_written:
@@ -334,7 +380,7 @@ class FileLedger:
         if self._writes.record.step_files.get(hash_path(real_path)) == self._step:
             self._inputs.record.cache_names.add(hash_name_pattern(path))
         if not is_scratch:
-            proceed()
+            proceed(None)
             self._inputs.add(path, request.thread_id, is_setup=self._step <= 0)
             if self._step >= 0 and path in self._inputs and not path.endswith(b".py"):
                 self._inputs.record.growing_paths.add(path)

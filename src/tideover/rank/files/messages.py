@@ -7,11 +7,12 @@ import msgspec
 from tideover.rank.files.kept_files import FileChange
 from tideover.rank.files.system_call_filter import FileRequest
 
-# The indices of four shared 64-bit words. The monitor sets the second to ask for an `end_step`,
+# The indices of five shared 64-bit words. The monitor sets the second to ask for an `end_step`,
 # and the third while another `check_inputs` would check nothing and return the same record.
-# It sets the fourth while `take_accesses` has anything to return.
-STEP, HAS_PENDING_CHECKS, IS_RECORD_CURRENT, HAS_ACCESSES = range(4)
-SHARED_BYTES = 32
+# It sets the fourth while `take_accesses` has anything to return, and the fifth once the rank has
+# an outside log.
+STEP, HAS_PENDING_CHECKS, IS_RECORD_CURRENT, HAS_ACCESSES, HAS_LOGS = range(5)
+SHARED_BYTES = 40
 
 
 class Register(msgspec.Struct, frozen=True):
@@ -37,12 +38,14 @@ class Register(msgspec.Struct, frozen=True):
     listed_directory: bytes | None = None
     tracked_directories: tuple[bytes, ...] = ()
     ignored_patterns: tuple[str, ...] = ()
+    is_setup_repeated: bool = False
 
 
 class Command(msgspec.Struct, frozen=True):
-    """Calls the `FileLedger` method `name`, except for the first five.
+    """Calls the `FileLedger` method `name`, except for the first six.
 
     "listen" has the filter's listener as a descriptor, and "get_violation" only asks for a reply.
+    "list_open_logs" gets the result of that `OutsideLogs` method as `log_paths`.
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     """
@@ -53,6 +56,7 @@ class Command(msgspec.Struct, frozen=True):
         "take_searches",
         "take_misses",
         "take_accesses",
+        "list_open_logs",
         "observe",
         "end_step",
         "check_open_files",
@@ -67,10 +71,12 @@ class Command(msgspec.Struct, frozen=True):
         "check_inputs",
         "restore",
         "finish_steps",
+        "forward_lines",
     ]
     request: FileRequest | None = None
     open_files: list[tuple[bytes, bool]] = []
     patterns: list[bytes] = []
+    step: int = 0
     record: bytes = b""
 
 
@@ -81,3 +87,4 @@ class Reply(msgspec.Struct, frozen=True):
     is_divergence: bool = False
     record: bytes = b""
     changes: list[FileChange] = []
+    log_paths: dict[int, bytes] = {}

@@ -30,6 +30,7 @@ from tideover.rank.files.ledger import FileLedger
 from tideover.rank.files.listings import ListingTracker, MissTracker
 from tideover.rank.files.original_inputs import OriginalInputs
 from tideover.rank.files.output_requests import OutputRequests
+from tideover.rank.files.outside_logs import OutsideLogs, get_substitute_directory
 from tideover.rank.files.outside_writes import OutsideWriteCheck
 from tideover.rank.files.record import FileRecord
 from tideover.rank.files.scope import FileScope
@@ -37,6 +38,7 @@ from tideover.rank.files.system_call_filter import (
     FileRequest,
     answer_request,
     answer_with_content,
+    answer_with_file,
     read_string,
     receive_request,
 )
@@ -128,6 +130,11 @@ class _Session:
             scope,
             InputFiles(scope, fingerprints, registration.rank, registration.pid),
             WrittenFiles(scope, self._original.writes if self._original else None),
+            OutsideLogs(
+                get_substitute_directory(registration.excluded_directories[0]),
+                registration.pid,
+                is_repeated=registration.is_setup_repeated,
+            ),
             is_strict=registration.is_strict,
         )
         self._original_inputs = OriginalInputs(self._original, scope, fingerprints)
@@ -139,6 +146,7 @@ class _Session:
         self._outside_writes = OutsideWriteCheck(scope, registration.pid) if directories else None
         self._output = OutputRequests(registration.rank, directory) if directory else None
         self._error: ProgramError | None = None
+        self._log_paths: dict[int, bytes] = {}
         self.listener = -1
         self._descriptor_count = 1
         self._tasks: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
@@ -151,6 +159,7 @@ class _Session:
 
     def release(self, close: Callable[[], None]) -> None:
         """Close the channel or the listener after the waiting tasks. The thread ends with both."""
+        self._tasks.put(self._forward_last_lines)
         self._tasks.put(close)
         self._descriptor_count -= 1
         if not self._descriptor_count:
@@ -197,6 +206,10 @@ class _Session:
         for task in iter(self._tasks.get, None):
             task()
 
+    def _forward_last_lines(self) -> None:
+        with contextlib.suppress(OSError):  # The agent has removed the rank's directories.
+            self._ledger.forward_lines()
+
     def _test_memory_access(self) -> None:
         try:
             read_string(self._registration.pid, self._registration.address)
@@ -216,10 +229,16 @@ class _Session:
                 is_answered = True
                 answer_request(self.listener, request, is_allowed=is_allowed)
 
+        def proceed(substitute: bytes | None) -> None:
+            nonlocal is_answered
+            if substitute is not None:
+                is_answered = answer_with_file(self.listener, request, substitute)
+            answer()
+
         def observe() -> None:
             if self._outside_writes and self._outside_writes.is_candidate(request):
                 self._outside_writes.observe(request)
-            self._ledger.observe(request, step, answer)
+            self._ledger.observe(request, step, proceed)
 
         answer(self._apply(observe))
 
@@ -235,6 +254,8 @@ class _Session:
             is_setup = command.name == "finish_setup"
             record = self._ledger.get_bootstrap_record() if is_setup else self._ledger.record
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
+        elif command.name == "list_open_logs":
+            self._send(messages.Reply(log_paths=self._log_paths))
         elif command.name in ("end_step", "take_changes"):
             changes = self._ledger.journal.take_erased_logs()
             if command.name == "take_changes":
@@ -253,17 +274,21 @@ class _Session:
         if command.request is not None:
             if self._output:
                 self._output.prepare(command.request, is_observed=False)
-            self._ledger.observe(command.request, self._words[messages.STEP], lambda: None)
+            self._ledger.observe(command.request, self._words[messages.STEP], lambda _: None)
         elif command.name == "check_open_files":
             self._ledger.check_open_files(command.open_files)
         elif command.name in ("add_lookups", "allow_growth"):
             getattr(self._ledger, command.name)(command.patterns)
         elif command.name == "select_local_files":
             self._ledger.journal.select_local_files(command.patterns[0])
+        elif command.name == "list_open_logs":
+            self._log_paths = self._ledger.logs.list_open_logs()
+        elif command.name == "finish_steps":
+            self._ledger.finish_steps(self._words[messages.STEP])
         elif command.name == "restore":
             # An imported piece has no record.
             original, self._original = _decode_record(command.record) or self._original, None
-            self._ledger.restore(original)
+            self._ledger.restore(original, command.step)
         else:
             getattr(self._ledger, command.name)()
 
@@ -280,6 +305,7 @@ class _Session:
             return False
         finally:
             has_checks = self._error is not None or self._ledger.has_pending_checks
+            self._words[messages.HAS_LOGS] = bool(self._ledger.logs.record.sizes)
             has_new_files = bool(self._outside_writes and self._outside_writes.has_new_files)
             self._words[messages.HAS_PENDING_CHECKS] = has_checks or has_new_files
         return True

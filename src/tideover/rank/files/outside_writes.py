@@ -3,7 +3,6 @@
 A rollback cannot undo such a change: a node that was declared lost may still write to the file.
 """
 
-import contextlib
 import os
 import stat
 
@@ -11,6 +10,7 @@ from tideover.errors import ProgramError
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, FileRequest
 from tideover.real_paths import resolve_path
+from tideover.system_calls import list_descriptor_paths
 
 # The modes with which mkstemp and mkdtemp create.
 PRIVATE_FILE_MODE, PRIVATE_DIRECTORY_MODE = 0o600, 0o700
@@ -58,7 +58,7 @@ class OutsideWriteCheck:
         open_paths = {
             path
             for thread_id in {thread_id for thread_id, _ in self._open_files.values()}
-            for path in _list_open_paths(thread_id)
+            for path in list_descriptor_paths(thread_id).values()
         }
         for path, (_, signature) in list(self._open_files.items()):
             if _read_signature(path) != signature:
@@ -137,12 +137,3 @@ def _read_signature(path: bytes) -> tuple[int, int] | None:
     except OSError:
         return None
     return status.st_size, status.st_mtime_ns
-
-
-def _list_open_paths(thread_id: int) -> list[bytes]:
-    paths = []
-    with contextlib.suppress(OSError), os.scandir(b"/proc/%d/fd" % thread_id) as entries:
-        for entry in entries:
-            with contextlib.suppress(OSError):
-                paths.append(os.readlink(entry))
-    return paths

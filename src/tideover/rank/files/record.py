@@ -6,6 +6,7 @@ import msgspec
 import xxhash
 
 from tideover.rank.files.fingerprints import Fingerprint
+from tideover.rank.files.outside_logs import LogRecord
 
 APPENDED = -1
 
@@ -50,11 +51,12 @@ class WriteRecord(msgspec.Struct):
 
 
 class FileRecord(msgspec.Struct):
-    """Both parts. Only a bootstrap log has `contents`; see `original_inputs`."""
+    """All parts. Only a bootstrap log has `contents`; see `original_inputs`."""
 
     inputs: InputRecord
     writes: WriteRecord
     contents: dict[bytes, bytes] = {}
+    logs: LogRecord = msgspec.field(default_factory=LogRecord)
 
 
 def hash_path(path: bytes) -> int:

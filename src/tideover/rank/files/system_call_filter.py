@@ -7,6 +7,7 @@ code and child processes. It guards against accidents and is no security boundar
 import ctypes
 import errno
 import fcntl
+import io
 import os
 import platform
 import re
@@ -204,12 +205,17 @@ def answer_request(listener: int, request: FileRequest, *, is_allowed: bool) -> 
 
 def answer_with_content(listener: int, request: FileRequest, content: bytes) -> bool:
     """Make an open return a file with `content`. Before Linux 5.14, return False instead."""
+    with open(create_memory_file("tideover-input"), "wb", buffering=0) as file:
+        file.write(content)
+        return answer_with_file(listener, request, b"/proc/self/fd/%d" % file.fileno())
+
+
+def answer_with_file(listener: int, request: FileRequest, path: bytes) -> bool:
+    """Make an open return the existing file `path`. Before Linux 5.14, return False instead."""
     try:
-        with open(create_memory_file("tideover-input"), "wb", buffering=0) as file:
-            file.write(content)
-            with open(f"/proc/self/fd/{file.fileno()}", "rb") as reader:
-                fields = (_ADD_AND_SEND, reader.fileno(), 0, request.flags & os.O_CLOEXEC)
-                fcntl.ioctl(listener, _ADD_DESCRIPTOR, _ADDITION.pack(request.request_id, *fields))
+        with io.FileIO(os.open(path, request.flags & (os.O_ACCMODE | os.O_APPEND))) as file:
+            fields = (_ADD_AND_SEND, file.fileno(), 0, request.flags & os.O_CLOEXEC)
+            fcntl.ioctl(listener, _ADD_DESCRIPTOR, _ADDITION.pack(request.request_id, *fields))
     except OSError:
         return False
     return True

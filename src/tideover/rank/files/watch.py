@@ -24,6 +24,7 @@ from tideover.rank.files.accesses import Access
 from tideover.rank.files.kept_files import FileKeeper
 from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
+from tideover.rank.files.open_logs import OpenLogs, reopen_logs
 from tideover.rank.files.signal_restarts import restart_filtered_calls
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.messages import RankSpecification
@@ -53,6 +54,7 @@ class FileWatch:
         self._record = b""
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
         self._has_local_files = False
+        self._logs = OpenLogs()
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
@@ -94,6 +96,7 @@ class FileWatch:
             listed_directory=os.fsencode(directories[0]) if tracks_listings else None,
             tracked_directories=tuple(map(os.fsencode, tracked_directories)),
             ignored_patterns=specification.ignored_files,
+            is_setup_repeated=specification.is_setup_repeated,
         )
         with _exit_with_monitor():
             with self._registry, monitor_end:
@@ -155,7 +158,8 @@ class FileWatch:
         self._call(Command("select_local_files", patterns=[prefix]))
 
     def keep_files(self) -> None:
-        """Copy the files that were written on this node's disk into the output directory."""
+        """Complete the outside logs, and copy the files on this node's disk to the output."""
+        self._call_with_logs(Command("forward_lines"), is_optional=True)
         if self._has_local_files and os.getpid() == self._pid:
             self._call(Command("take_changes"))
 
@@ -165,7 +169,7 @@ class FileWatch:
 
     def start_steps(self) -> None:
         """Call when all ranks have finished step 0."""
-        self._call(Command("start_steps"))
+        self._call_with_logs(Command("start_steps"))
 
     def begin_launch(self) -> None:
         """Call before a compiled model's process starts."""
@@ -200,12 +204,12 @@ class FileWatch:
 
     def restore(self, record: bytes, step: int) -> None:
         """Compare this process's inputs with a piece's `record`, and continue at `step`."""
-        self._call(Command("restore", record=record))
+        self._call_with_logs(Command("restore", record=record, step=step))
         self._words[STEP] = step
 
     def finish_steps(self) -> None:
         """Call before `job.run` returns."""
-        self._call(Command("finish_steps"))
+        self._call_with_logs(Command("finish_steps"))
 
     def _hold_listener(self, listener: int) -> None:
         """Without a listener, calls fail with ENOSYS between the monitor's death and this rank's.
@@ -214,7 +218,20 @@ class FileWatch:
         """
         os.register_at_fork(after_in_child=io.FileIO(listener).close)
 
+    def _call_with_logs(self, command: Command, *, is_optional: bool = False) -> None:
+        """`command` needs flushed logs, and may begin or end the use of their substitutes."""
+        has_logs = self._words[messages.HAS_LOGS] and os.getpid() == self._pid
+        if paths := self._request(Command("list_open_logs")).log_paths if has_logs else {}:
+            self._logs.flush_logs(paths)
+        if has_logs or not is_optional:
+            self._call(command)
+        if paths and self.is_filtered:
+            reopen_logs(self._request(Command("list_open_logs")).log_paths)
+
     def _call(self, command: Command, descriptors: Sequence[int] = ()) -> bytes:
+        return self._request(command, descriptors).record
+
+    def _request(self, command: Command, descriptors: Sequence[int] = ()) -> messages.Reply:
         with self._lock, _exit_with_monitor():
             self._is_calling = True
             try:
@@ -225,7 +242,7 @@ class FileWatch:
                 self._is_calling = False
         if reply.error is not None:
             raise (DivergenceError if reply.is_divergence else ProgramError)(reply.error)
-        return reply.record
+        return reply
 
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event not in _FILE_EVENTS or os.getpid() != self._pid:

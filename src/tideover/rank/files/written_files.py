@@ -66,6 +66,13 @@ class WrittenFiles:
         is_erased = path in self.record.truncated_paths or path in self._removed_paths
         return is_erased and path not in self._created_paths and not self.is_unique(path)
 
+    def is_recreated(self, path: bytes) -> bool:
+        """Return whether set-up or the current step has created, truncated or removed `path`."""
+        return any(
+            path in paths
+            for paths in (self.record.truncated_paths, self._removed_paths, self._created_paths)
+        )
+
     def append(self, path: bytes) -> None:
         """Observe a write that keeps the content. Raise `ProgramError` to prevent it."""
         self.check_conflict(path, is_destructive=False)

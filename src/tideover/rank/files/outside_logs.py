@@ -1,0 +1,240 @@
+"""Keeps a repeated set-up or step from appending its lines to an outside log a second time.
+
+A log is never truncated, since other ranks and programs may append to it. Instead, the repeated
+code appends to a substitute file, and only the lines that the log lacks are forwarded.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from tideover.output.background_writers import iterate_process_trees
+from tideover.system_calls import list_descriptor_paths, read_birth_time
+
+_SUBSTITUTE_DIRECTORY_NAME = b"log-substitutes"
+_BLOCK_BYTES = 1 << 20
+
+
+class LogRecord(msgspec.Struct):
+    """For each real path that the rank has appended to, its size at the time `saved_ns`."""
+
+    sizes: dict[bytes, int] = {}
+    saved_ns: int = 0
+
+
+def get_substitute_directory(output_directory: bytes) -> bytes:
+    """Return the directory below which each substitute of a rank has its log's absolute path."""
+    parent, name = os.path.split(os.path.realpath(output_directory))
+    return os.path.join(parent, _SUBSTITUTE_DIRECTORY_NAME, name)
+
+
+class _Substitute:
+    """It has the size that the log had, so `tell` is unchanged. A child process may keep it open.
+
+    Attributes:
+        is_discarded: Set-up is being repeated, and the log has all its lines.
+    """
+
+    def __init__(self, log_path: bytes, directory: bytes) -> None:
+        self.path, self.is_discarded = directory + log_path, False
+        self._log_path = log_path
+        self._tail, self._tail_offset = b"", 0
+        self._start_offset = self._forwarded_offset = 0
+        self._has_prefix = False
+        os.makedirs(os.path.dirname(self.path), exist_ok=True)
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the log may already have the next line."""
+        return self.is_discarded or self.remaining_bytes > 0
+
+    @property
+    def remaining_bytes(self) -> int:
+        return len(self._tail) - self._tail_offset
+
+    @property
+    def log_offset(self) -> int:
+        """The end of the repeated lines in the log."""
+        return self._start_offset + self._tail_offset
+
+    def begin(self, offset: int, *, is_discarded: bool = False) -> None:
+        """Start to repeat the log from `offset`."""
+        with open(self._log_path, "rb") as log, open(self.path, "wb") as substitute:
+            log.seek(offset)
+            self._tail, self._tail_offset = log.read(), 0
+            substitute.truncate(offset)
+        self._start_offset = self._forwarded_offset = offset
+        self.is_discarded, self._has_prefix = is_discarded, False
+
+    def end(self) -> None:
+        """Treat all further lines as new."""
+        self.forward_lines(is_complete=True)
+        self._tail, self._tail_offset, self.is_discarded = b"", 0, False
+
+    def copy_prefix(self) -> None:
+        """Give the substitute the log's earlier contents, for a descriptor that can read."""
+        if self._has_prefix:
+            return
+        with open(self._log_path, "rb") as log, open(self.path, "r+b") as substitute:
+            for offset in range(0, self._start_offset, _BLOCK_BYTES):
+                substitute.write(log.read(min(_BLOCK_BYTES, self._start_offset - offset)))
+        self._has_prefix = True
+
+    def forward_lines(self, *, is_complete: bool) -> None:
+        """Append the new lines to the log. Without `is_complete`, a buffer may split a line."""
+        with open(self.path, "rb") as substitute:
+            substitute.seek(self._forwarded_offset)
+            data = substitute.read()
+        if not is_complete and len(data) < self.remaining_bytes:
+            data = data[: data.rfind(b"\n") + 1]
+        self._forwarded_offset += len(data)
+        if not self.is_discarded and (data := data[self._count_repeated_bytes(data) :]):
+            with open(self._log_path, "ab") as log:
+                log.write(data)
+
+    def _count_repeated_bytes(self, data: bytes) -> int:
+        """Other writers' lines may lie in between. The first new line ends the repetition."""
+        tail, byte_count = self._tail, 0
+        while byte_count < len(data) and self.remaining_bytes:
+            line = data[byte_count : data.find(b"\n", byte_count) + 1 or len(data)]
+            line = line[: self.remaining_bytes]  # A loss may have interrupted the last write.
+            if tail.startswith(line, self._tail_offset):
+                self._tail_offset += len(line)
+            elif (index := tail.find(b"\n" + line, self._tail_offset)) >= 0:
+                self._tail_offset = index + 1 + len(line)
+            else:
+                self._tail_offset = len(tail)
+                break
+            byte_count += len(line)
+        return byte_count
+
+
+class OutsideLogs:
+    """The files outside the output directory that the process `pid` opens with `O_APPEND`.
+
+    Args:
+        directory: The result of `get_substitute_directory`.
+        is_repeated: The job has run set-up and step 0 before.
+    """
+
+    def __init__(self, directory: bytes, pid: int, *, is_repeated: bool) -> None:
+        self.record = LogRecord()
+        self._directory, self._pid, self._is_repeated = directory, pid, is_repeated
+        self._substitutes: dict[bytes, _Substitute] = {}
+        self._initial_sizes: dict[bytes, int] = {}
+        self._used_paths: set[bytes] = set()  # Open at any time since the last `save`.
+        self._restore_interval_ns = (0, 0)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether only a further open can change a log."""
+        return not self._used_paths
+
+    def observe_append(self, path: bytes, size: int, *, may_repeat: bool) -> None:
+        """Observe the opening of the log `path`. `may_repeat`: it has the lines of lost steps."""
+        if path not in self.record.sizes:
+            is_lost = may_repeat and size > 0 and self._is_from_lost_step(path)
+            self._initial_sizes[path] = self.record.sizes[path] = 0 if is_lost else size
+            if is_lost:
+                self._begin_repetition(path, 0)
+            elif self._is_repeated and may_repeat and size:
+                self._begin_repetition(path, size, is_discarded=True)
+        self._used_paths.add(path)
+
+    def select_file(self, path: bytes, *, is_readable: bool) -> bytes:
+        """Return the file to which the next lines of the log `path` must go."""
+        if (substitute := self._substitutes.get(path)) is None:
+            return path
+        substitute.forward_lines(is_complete=False)
+        if not substitute.is_active:
+            return path
+        if is_readable:
+            substitute.copy_prefix()
+        return substitute.path
+
+    def end_log(self, path: bytes) -> None:
+        """Observe that `path` is about to be truncated, renamed or removed."""
+        if substitute := self._substitutes.get(path):
+            substitute.end()
+        self.record.sizes.pop(path, None)
+        self._initial_sizes.pop(path, None)
+
+    def list_open_logs(self) -> dict[int, bytes]:
+        """Return for each descriptor of the process on a log the file that it should refer to."""
+        return {
+            descriptor: self.select_file(path, is_readable=bool(flags & os.O_RDWR))
+            for descriptor, path, flags in self._iterate_open_logs(self._pid)
+        }
+
+    def forward_lines(self) -> None:
+        """Call when the process's buffers are flushed, or when it has ended."""
+        for substitute in self._substitutes.values():
+            substitute.forward_lines(is_complete=True)
+
+    def save(self) -> None:
+        """Update `record`. Call when the process's buffers are flushed."""
+        self.forward_lines()
+        self.record.saved_ns = time.time_ns()
+        for path in self._used_paths & self.record.sizes.keys():
+            substitute = self._substitutes.get(path)
+            is_repeated = substitute is not None and substitute.is_active
+            size = substitute.log_offset if substitute and is_repeated else _get_size(path)
+            self.record.sizes[path] = size
+        self._used_paths = {
+            path
+            for process in iterate_process_trees([self._pid] if self._used_paths else [])
+            for _, path, _ in self._iterate_open_logs(process.pid)
+        }
+
+    def restore(self, original: LogRecord, may_repeat: Callable[[bytes], bool]) -> None:
+        """Continue from a piece. Call when the process's buffers are flushed."""
+        self.end_repetitions()
+        # A piece of an earlier release has no sizes.
+        sizes = self._initial_sizes if original.saved_ns else {}
+        sizes = {path: size for path, size in sizes.items() if path not in original.sizes}
+        self.record = LogRecord(
+            {path: _get_size(path) for path in self.record.sizes} | sizes | original.sizes,
+            original.saved_ns,
+        )
+        self._restore_interval_ns = (original.saved_ns, original.saved_ns and time.time_ns())
+        for path, size in self.record.sizes.items():
+            if may_repeat(path) and _get_size(path) > size:
+                self._begin_repetition(path, size)
+
+    def end_repetitions(self) -> None:
+        """Treat all further lines as new."""
+        self._is_repeated, self._restore_interval_ns = False, (0, 0)
+        for substitute in self._substitutes.values():
+            substitute.end()
+
+    def _begin_repetition(self, path: bytes, offset: int, *, is_discarded: bool = False) -> None:
+        substitute = self._substitutes.get(path) or _Substitute(path, self._directory)
+        with contextlib.suppress(PermissionError):  # The program may be allowed only to write.
+            substitute.begin(offset, is_discarded=is_discarded)
+            self._substitutes[path] = substitute
+
+    def _is_from_lost_step(self, path: bytes) -> bool:
+        """Return whether the file was created after the checkpoint, and before its restore."""
+        saved_ns, restored_ns = self._restore_interval_ns
+        return saved_ns < restored_ns and saved_ns < read_birth_time(path) < restored_ns
+
+    def _iterate_open_logs(self, pid: int) -> Iterator[tuple[int, bytes, int]]:
+        for descriptor, name in list_descriptor_paths(pid).items():
+            if (path := name.removeprefix(self._directory)) in self.record.sizes:
+                try:
+                    fields = Path(f"/proc/{pid}/fdinfo/{descriptor}").read_bytes().split()
+                except OSError:  # Closed since the listing.
+                    continue
+                if (flags := int(fields[fields.index(b"flags:") + 1], 8)) & os.O_APPEND:
+                    yield descriptor, path, flags
+
+
+def _get_size(path: bytes) -> int:
+    try:
+        return os.path.getsize(path)
+    except OSError:
+        return 0

@@ -1,0 +1,92 @@
+"""A log outside the output directory has each line once, whatever is repeated."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.rank.file_processes import RankProcess
+from tests.rank.test_files import enter_directory, wait_for_clock_tick  # noqa: F401
+from tideover.errors import ProgramError
+
+# Set-up, and the statement that appends the line `{0}`.
+WRITERS = {
+    "opened for each line": ("", "with open('log', 'a') as log: print({0}, file=log)"),
+    "buffered": ("log = open('log', 'a')", "print({0}, file=log)"),
+    "unbuffered": ("log = open('log', 'ab', 0)", "log.write(b'{0}\\n')"),
+    "readable": (
+        "",
+        "with open('log', 'a+') as log: log.seek(0); log.read(); print({0}, file=log)",
+    ),
+    "child process": ("", "shell('echo {0} >> log')"),
+}
+
+
+def append_text(text):
+    with open("log", "a") as log:
+        log.write(text)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("name", WRITERS)
+def test_repeated_steps_append_no_line_again(name, is_replaced):
+    setup, statement = WRITERS[name]
+    steps = [statement.format(step) for step in range(8)]
+    append_text("0\n1\n2\n3\n4\n5\n6\n7\n")  # From an earlier run.
+    process = RankProcess(setup, steps[0])
+    process.run_steps(steps[1])
+    piece = process.save()
+    process.run_steps(*steps[2:6])
+    for next_step in (2, 4):  # The second piece is from the middle of the repetition.
+        process = RankProcess(setup, steps[0], process) if is_replaced else process
+        process.restore(piece)
+        process.run_steps(*steps[next_step : next_step + 2])
+        piece = process.save()
+    process.run_steps(*steps[6:])
+    process.return_and_run("")
+    assert Path("log").read_text().split() == list("01234567" * 2)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_log_that_a_lost_step_created_is_continued(is_replaced):
+    process, step = RankProcess(), "write('log', 'a')"
+    piece = process.save()
+    wait_for_clock_tick()
+    process.run_steps(step, step)
+    wait_for_clock_tick()
+    process = RankProcess(original=process) if is_replaced else process
+    process.restore(piece)
+    process.run_steps(step, step, step)
+    process.return_and_run("")
+    assert Path("log").read_text() == "data" * 3
+
+
+def test_lines_of_other_writers_stay_and_a_partial_line_is_completed():
+    steps = [f"shell('echo step {step} >> log')" for step in range(4)]
+    process = RankProcess("", steps[0])
+    piece = process.save()
+    append_text("other step 1\n")
+    process.run_steps(steps[1])
+    append_text("other\nst")
+    process.restore(piece)
+    process.run_steps(steps[1])
+    process.save()
+    assert Path("log").read_text() == "step 0\nother step 1\nstep 1\nother\nst"
+    Path("log").write_text("step 0\nstep 1\nst")
+    process.restore(piece)
+    process.run_steps(*steps[1:])
+    assert Path("log").read_text() == "step 0\nstep 1\nstep 2\nstep 3\n"
+
+
+def test_line_that_differs_in_the_repeated_step_is_appended():
+    process = RankProcess("log = open('log', 'a')")
+    piece = process.save()
+    process.run_steps("print('10:00', file=log)")
+    process.restore(piece)
+    process.run_steps("print('10:05', file=log)")
+    process.save()
+    assert Path("log").read_text() == "10:00\n10:05\n"
+
+
+def test_open_compressed_log_is_refused():
+    with pytest.raises(ProgramError, match=r"compressed log .*log\.gz"):
+        RankProcess("import gzip; log = gzip.open('log.gz', 'at')")
