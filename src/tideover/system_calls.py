@@ -93,6 +93,15 @@ def list_descriptor_paths(pid: int) -> dict[int, bytes]:
     return paths
 
 
+def read_descriptor_flags(pid: int, descriptor: int) -> int:
+    """Return the flags with which `pid` has opened `descriptor`, or 0 if that is closed."""
+    try:
+        fields = Path(f"/proc/{pid}/fdinfo/{descriptor}").read_bytes().split()
+    except OSError:
+        return 0
+    return int(fields[fields.index(b"flags:") + 1], 8)
+
+
 def read_birth_time(path: bytes) -> int:
     """Return when the absolute `path` was created, in nanoseconds, or 0 if that is not recorded."""
     result = ctypes.create_string_buffer(_STATX_BIRTH_TIME.size)

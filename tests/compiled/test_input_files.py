@@ -21,6 +21,7 @@ from tideover.rank.files.ledger import FileLedger
 from tideover.rank.files.outside_logs import OutsideLogs
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import FileRequest
+from tideover.rank.files.temporary_files import TemporaryFiles
 from tideover.rank.files.written_files import WrittenFiles
 
 # Mode bits do not restrict root, whose inputs would therefore be copied and never linked.
@@ -107,7 +108,10 @@ def test_launch_may_read_a_cache_of_a_rolled_back_step_but_no_other_new_file(tmp
     scope = FileScope([], [])
     inputs = InputFiles(scope, Fingerprints(1), 0, os.getpid())
     logs = OutsideLogs(bytes(tmp_path / "substitutes"), os.getpid(), is_repeated=False)
-    ledger = FileLedger(scope, inputs, WrittenFiles(scope, None), logs, is_strict=True)
+    temporary_files = TemporaryFiles(scope, os.getpid())
+    ledger = FileLedger(
+        scope, inputs, WrittenFiles(scope, None), logs, temporary_files, is_strict=True
+    )
 
     def open_file(name, flags):
         ledger.observe(FileRequest("open", [bytes(tmp_path / name)], flags), 1, lambda _: None)

@@ -103,7 +103,6 @@ def run_model_with_reclaim(sandbox, *options, step=40, prefix=()):
     return launcher
 
 
-@pytest.mark.xfail(reason="PUB-1", strict=False)
 def test_snapshots_in_temporary_directory_are_all_merged_after_reclaim(sandbox):
     """Parcels 497 and 704: steps write temporary files, which the code after job.run merges."""
     sandbox.write_program(
@@ -122,11 +121,9 @@ def test_snapshots_in_temporary_directory_are_all_merged_after_reclaim(sandbox):
         """,
     )
     expected = sandbox.run_reference()
-    launcher = sandbox.run_with_reclaim()
-    sandbox.assert_output_or_error(launcher, expected, "temporary|output_directory")
+    sandbox.assert_output(sandbox.run_with_reclaim(), expected)
 
 
-@pytest.mark.xfail(reason="PUB-2", strict=False)
 def test_temporary_log_renamed_into_output_has_no_repeated_lines_after_rollback(sandbox):
     """CRIU 1282: a file grows between the checkpoint and the loss of the node."""
     sandbox.write_program(
@@ -152,7 +149,7 @@ def test_temporary_log_renamed_into_output_has_no_repeated_lines_after_rollback(
         send_signal(sandbox.list_node_processes(node), signal.SIGKILL)
     if launcher.wait_for_exit() == 0:
         sandbox.require_interruption()
-    sandbox.assert_output_or_error(launcher, expected, "temporary|output_directory")
+    sandbox.assert_output(launcher, expected)
 
 
 @pytest.mark.xfail(reason="PUB-5", strict=False)

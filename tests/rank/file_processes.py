@@ -122,7 +122,7 @@ class RankProcess:
             connection.send(result)
 
     def _set_up(self, setup, first_step, log, may_filter):
-        self._files.start(log, may_filter=may_filter)
+        self._files.start(log, may_filter=may_filter, tracks_listings=True)
         self._files.lookups.start()
         exec(setup, self._namespace)
         self._files.check_open_files()

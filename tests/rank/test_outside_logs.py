@@ -88,5 +88,5 @@ def test_line_that_differs_in_the_repeated_step_is_appended():
 
 
 def test_open_compressed_log_is_refused():
-    with pytest.raises(ProgramError, match=r"compressed log .*log\.gz"):
+    with pytest.raises(ProgramError, match=r"compressed file .*log\.gz"):
         RankProcess("import gzip; log = gzip.open('log.gz', 'at')")

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from tideover.errors import ProgramError
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.kept_files import FileChange, WriteJournal
@@ -18,6 +19,7 @@ from tideover.rank.files.outside_writes import PRIVATE_DIRECTORY_MODE, PRIVATE_F
 from tideover.rank.files.record import FileRecord, hash_name_pattern, hash_path
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, FileRequest
+from tideover.rank.files.temporary_files import TemporaryFiles
 from tideover.rank.files.written_files import WrittenFiles
 from tideover.real_paths import resolve_path
 
@@ -57,10 +59,12 @@ class FileLedger:
         inputs: InputFiles,
         writes: WrittenFiles,
         logs: OutsideLogs,
+        temporary_files: TemporaryFiles,
         *,
         is_strict: bool,
     ) -> None:
         self._scope, self._inputs, self._writes, self.logs = scope, inputs, writes, logs
+        self.temporary_files = temporary_files
         self._is_strict = is_strict
         self.journal = WriteJournal()
         self._step = -1
@@ -76,7 +80,17 @@ class FileLedger:
 
     @property
     def record(self) -> FileRecord:
-        return FileRecord(self._inputs.record, self._writes.record, logs=self.logs.record)
+        return FileRecord(
+            self._inputs.record,
+            self._writes.record,
+            logs=self.logs.record,
+            temporary_files=self.temporary_files.record,
+        )
+
+    @property
+    def has_logs(self) -> bool:
+        """Whether the process may have buffered data for a log or a temporary file."""
+        return bool(self.logs.record.sizes) or not self.temporary_files.is_idle
 
     @property
     def has_pending_checks(self) -> bool:
@@ -86,7 +100,7 @@ class FileLedger:
     @property
     def is_idle(self) -> bool:
         """Whether only a further call can change the record or the result of `check_inputs`."""
-        return self._inputs.is_idle and self.logs.is_idle
+        return self._inputs.is_idle and self.logs.is_idle and self.temporary_files.is_idle
 
     def can_skip(self, request: FileRequest) -> bool:
         """Return whether `observe` is needless. It does no I/O, and any thread may call it."""
@@ -107,6 +121,10 @@ class FileLedger:
             self._writes.begin_step(step)
             self._new_inputs.clear()
         paths = [_normalise(path) for path in request.paths]
+        if request.flags & (os.O_DIRECTORY | os.O_PATH):
+            if paths and not request.flags & os.O_PATH:
+                self._observe_directory(request, resolve_path(paths[0]))
+            return
         if request.action == "open" and paths:
             self._observe_open(request, self._scope.follow_links(paths[0]), proceed)
             return
@@ -120,11 +138,16 @@ class FileLedger:
                 continue
             if request.action == "create":
                 if request.mode == PRIVATE_DIRECTORY_MODE and not os.path.lexists(path):
-                    self._writes.add_unique_path(real_path)
+                    self._add_unique_path(real_path)
+                if self.temporary_files.is_private(real_path):
+                    self.temporary_files.observe_write(real_path, step, is_replaced=False)
                 continue
             if self._scope.is_hidden(path):
                 self._observe_hidden_write(path, real_path)
                 continue
+            if index:
+                self._check_move(path, real_path, paths[0])
+            self.temporary_files.observe_write(real_path, step, is_replaced=True)
             self.journal.replace(real_path)
             self.logs.end_log(real_path)
             if self._has_returned:
@@ -199,10 +222,12 @@ class FileLedger:
     def finish_setup(self) -> None:
         """Note the end of step 0."""
         self._inputs.finish_setup(self._writes.record.setup_paths)
+        self.temporary_files.finish_setup()
 
     def start_steps(self) -> None:
         """Note that all ranks have finished step 0."""
         self._inputs.start_steps()
+        self.temporary_files.start_steps()
         if not self._is_restored:
             self.logs.end_repetitions()
 
@@ -231,6 +256,7 @@ class FileLedger:
         """Check the inputs that were in use since the last call."""
         self._expiry_times.clear()
         self.logs.save()
+        self.temporary_files.save()
         if self._is_strict:
             self._inputs.check_used_files()
 
@@ -246,7 +272,14 @@ class FileLedger:
             self._writes.restore(original.writes)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
+        self.temporary_files.restore(original.temporary_files if original else [])
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
+
+    def _observe_directory(self, request: FileRequest, real_path: bytes) -> None:
+        if request.flags & os.O_TMPFILE == os.O_TMPFILE:
+            self.temporary_files.add_unnamed_file(real_path)
+        elif _read_command(request.thread_id) != b"rm\n":  # `shutil.rmtree` omits O_DIRECTORY.
+            self.temporary_files.check_listing(real_path)
 
     def _observe_open(self, request: FileRequest, path: bytes, proceed: Proceed) -> None:
         flags, access_mode = request.flags, request.flags & os.O_ACCMODE
@@ -258,7 +291,7 @@ class FileLedger:
         real_path = resolve_path(path)
         if self._scope.is_excluded(real_path):
             return
-        if _is_version_control(request.thread_id):
+        if _read_command(request.thread_id) in _VERSION_CONTROL_COMMANDS:
             return
         is_hidden = self._scope.is_hidden(path)
         if access_mode == os.O_RDONLY:
@@ -278,6 +311,15 @@ class FileLedger:
         is_append, is_readable = bool(flags & os.O_APPEND), access_mode == os.O_RDWR
         if flags & os.O_TRUNC or status is None:
             self.logs.end_log(real_path)
+        if flags & os.O_EXCL and request.mode == PRIVATE_FILE_MODE:
+            self._add_unique_path(real_path)
+        if is_readable and (diagnosis := self.temporary_files.diagnose_read(real_path)):
+            self._diagnoses[path] = diagnosis
+            if flags & os.O_TRUNC:  # An earlier read was a library's probe.
+                del self._diagnoses[path]
+        self.temporary_files.observe_write(
+            real_path, self._step, is_replaced=bool(flags & os.O_TRUNC)
+        )
         size = status.st_size if status and not flags & os.O_TRUNC else 0
         if self._has_returned:
             if is_append:
@@ -286,8 +328,6 @@ class FileLedger:
             else:
                 self.journal.replace(real_path)
         elif status is None or flags & os.O_TRUNC or not (status.st_size or is_append):
-            if flags & os.O_EXCL and request.mode == PRIVATE_FILE_MODE:
-                self._writes.add_unique_path(real_path)
             if is_readable and path == self._probe[0]:
                 read_bytes = _count_read_bytes(request.thread_id) - self._probe[1]
                 if read_bytes <= _MAX_PROBE_BYTES:
@@ -326,7 +366,7 @@ class FileLedger:
         self, request: FileRequest, real_path: bytes, size: int, proceed: Proceed
     ) -> bool:
         """Observe an open with `O_APPEND`. Return False if it gets a substitute."""
-        if self._scope.is_compiled:
+        if self._scope.is_compiled or self.temporary_files.is_private(real_path):
             return True
         self.logs.observe_append(real_path, size, may_repeat=self._may_repeat_lines(real_path))
         path = self.logs.select_file(real_path, is_readable=bool(request.flags & os.O_RDWR))
@@ -338,6 +378,31 @@ class FileLedger:
         """A log with a copy in the output directory needs all lines, since the copy rolls back."""
         is_copied = self._is_restored and self.journal.is_local(real_path)
         return not (is_copied or self._writes.is_recreated(real_path))
+
+    def _add_unique_path(self, real_path: bytes) -> None:
+        self._writes.add_unique_path(real_path)
+        if not self._scope.is_hidden(real_path):
+            self.temporary_files.add_root(real_path)
+
+    def _check_move(self, path: bytes, real_path: bytes, target: bytes) -> None:
+        """A rename into the output directory makes the contents a result, as a read does."""
+        if diagnosis := self.temporary_files.diagnose_read(real_path):
+            raise ProgramError(diagnosis)
+        if os.path.isdir(real_path):
+            self.temporary_files.check_listing(real_path)
+        if self._is_inexact_log(real_path) and not self._scope.includes(target):
+            raise ProgramError(self._describe_log_use("the program moves", path))
+
+    def _is_inexact_log(self, real_path: bytes) -> bool:
+        is_restored_log = self._is_restored and self._writes.is_log(real_path)
+        return is_restored_log and not self.temporary_files.is_private(real_path)
+
+    def _describe_log_use(self, use: str, path: bytes) -> str:
+        return (
+            f"{use} {self._scope.describe(path)}, to which steps appended outside "
+            "job.output_directory, so a fault may have repeated or lost lines. Write it below "
+            "job.output_directory" + self._scope.describe_exemption(path)
+        )
 
     def _observe_append(self, real_path: bytes, size: int) -> None:
         self._writes.append(real_path)
@@ -352,15 +417,12 @@ class FileLedger:
     def _observe_read(
         self, request: FileRequest, path: bytes, real_path: bytes, proceed: Proceed
     ) -> None:
+        if diagnosis := self.temporary_files.diagnose_read(real_path):
+            self._diagnoses[path] = diagnosis
         is_written = real_path in self._writes
         if self._has_returned and is_written:
-            if self._is_restored and self._writes.is_log(real_path):
-                self._diagnoses[path] = (
-                    f"the code after job.run reads {self._scope.describe(path)}, to which steps "
-                    "appended outside job.output_directory, so a fault may have repeated or lost "
-                    "lines. Write it below job.output_directory"
-                    + self._scope.describe_exemption(path)
-                )
+            if self._is_inexact_log(real_path):
+                self._diagnoses[path] = self._describe_log_use("the code after job.run reads", path)
             return
         is_scratch = is_written and self._writes.is_scratch(real_path)
         is_incomplete = self._step <= 0 and path in self._inputs.record.generated_paths
@@ -420,11 +482,11 @@ def _normalise(path: bytes) -> bytes:
     return os.path.normpath(b"/" + path.lstrip(b"/"))
 
 
-def _is_version_control(thread_id: int) -> bool:
+def _read_command(thread_id: int) -> bytes:
     try:
-        return Path(f"/proc/{thread_id}/comm").read_bytes() in _VERSION_CONTROL_COMMANDS
+        return Path(f"/proc/{thread_id}/comm").read_bytes()
     except OSError:
-        return False
+        return b""
 
 
 def _count_read_bytes(thread_id: int) -> int:

@@ -10,7 +10,7 @@ from tideover.rank.files.system_call_filter import FileRequest
 # The indices of five shared 64-bit words. The monitor sets the second to ask for an `end_step`,
 # and the third while another `check_inputs` would check nothing and return the same record.
 # It sets the fourth while `take_accesses` has anything to return, and the fifth once the rank has
-# an outside log.
+# an outside log or a temporary file.
 STEP, HAS_PENDING_CHECKS, IS_RECORD_CURRENT, HAS_ACCESSES, HAS_LOGS = range(5)
 SHARED_BYTES = 40
 
@@ -45,7 +45,8 @@ class Command(msgspec.Struct, frozen=True):
     """Calls the `FileLedger` method `name`, except for the first six.
 
     "listen" has the filter's listener as a descriptor, and "get_violation" only asks for a reply.
-    "list_open_logs" gets the result of that `OutsideLogs` method as `log_paths`.
+    "list_open_logs" gets the result of that `OutsideLogs` method as `log_paths`, and the
+    `temporary_descriptors`.
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     """
@@ -88,3 +89,4 @@ class Reply(msgspec.Struct, frozen=True):
     record: bytes = b""
     changes: list[FileChange] = []
     log_paths: dict[int, bytes] = {}
+    temporary_descriptors: list[int] = []

@@ -42,6 +42,7 @@ from tideover.rank.files.system_call_filter import (
     read_string,
     receive_request,
 )
+from tideover.rank.files.temporary_files import TemporaryFiles
 from tideover.rank.files.written_files import WrittenFiles
 
 _register_decoder = msgspec.msgpack.Decoder(messages.Register)
@@ -135,6 +136,7 @@ class _Session:
                 registration.pid,
                 is_repeated=registration.is_setup_repeated,
             ),
+            TemporaryFiles(scope, registration.pid),
             is_strict=registration.is_strict,
         )
         self._original_inputs = OriginalInputs(self._original, scope, fingerprints)
@@ -146,7 +148,7 @@ class _Session:
         self._outside_writes = OutsideWriteCheck(scope, registration.pid) if directories else None
         self._output = OutputRequests(registration.rank, directory) if directory else None
         self._error: ProgramError | None = None
-        self._log_paths: dict[int, bytes] = {}
+        self._open_logs = messages.Reply()
         self.listener = -1
         self._descriptor_count = 1
         self._tasks: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
@@ -176,9 +178,11 @@ class _Session:
         if self._misses and self._output and not self._output.is_shared:
             self._misses.observe(request, self._words[messages.STEP])
         is_write = self._outside_writes and self._outside_writes.is_candidate(request)
-        is_skipped = request.flags & (os.O_DIRECTORY | os.O_PATH) or (
-            not is_write and self._ledger.can_skip(request)
-        )
+        if request.flags & (os.O_DIRECTORY | os.O_PATH):
+            is_unnamed = request.flags & os.O_TMPFILE == os.O_TMPFILE
+            is_skipped = not (is_unnamed or self._ledger.temporary_files.may_be_incomplete)
+        else:
+            is_skipped = not is_write and self._ledger.can_skip(request)
         answer = partial(answer_request, self.listener, request, is_allowed=True)
         if not is_skipped:
             answer = partial(self._answer_request, request, self._words[messages.STEP])
@@ -255,7 +259,7 @@ class _Session:
             record = self._ledger.get_bootstrap_record() if is_setup else self._ledger.record
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
         elif command.name == "list_open_logs":
-            self._send(messages.Reply(log_paths=self._log_paths))
+            self._send(self._open_logs)
         elif command.name in ("end_step", "take_changes"):
             changes = self._ledger.journal.take_erased_logs()
             if command.name == "take_changes":
@@ -282,7 +286,10 @@ class _Session:
         elif command.name == "select_local_files":
             self._ledger.journal.select_local_files(command.patterns[0])
         elif command.name == "list_open_logs":
-            self._log_paths = self._ledger.logs.list_open_logs()
+            self._open_logs = messages.Reply(
+                log_paths=self._ledger.logs.list_open_logs(),
+                temporary_descriptors=list(self._ledger.temporary_files.list_descriptors()),
+            )
         elif command.name == "finish_steps":
             self._ledger.finish_steps(self._words[messages.STEP])
         elif command.name == "restore":
@@ -305,7 +312,7 @@ class _Session:
             return False
         finally:
             has_checks = self._error is not None or self._ledger.has_pending_checks
-            self._words[messages.HAS_LOGS] = bool(self._ledger.logs.record.sizes)
+            self._words[messages.HAS_LOGS] = self._ledger.has_logs
             has_new_files = bool(self._outside_writes and self._outside_writes.has_new_files)
             self._words[messages.HAS_PENDING_CHECKS] = has_checks or has_new_files
         return True

@@ -1,4 +1,7 @@
-"""A rank's side of `outside_logs`: the descriptors that it keeps open on outside logs."""
+"""A rank's side of `outside_logs`: the descriptors that it keeps open on outside logs.
+
+Temporary files that stay open are flushed in the same way.
+"""
 
 import fcntl
 import os
@@ -16,18 +19,25 @@ class OpenLogs(OpenFileTracker):
         super().__init__(Path("/"))
         self._descriptors: Collection[int] = ()
 
-    def flush_logs(self, paths: Mapping[int, bytes]) -> None:
-        """Flush the descriptors in `paths`. Raise `ProgramError` for a compressed stream."""
-        self._descriptors = paths.keys()
-        for file in self.flush_files() if paths else ():
+    def flush_logs(self, descriptors: Collection[int]) -> None:
+        """Flush `descriptors`. Raise `ProgramError` for a compressed stream."""
+        self._descriptors = descriptors
+        for file in self.flush_files() if descriptors else ():
             if file.descriptor in self._compressed_descriptors:
                 raise ProgramError(
-                    f"the compressed log {file.path!r} is open at a step boundary, so a fault "
+                    f"the compressed file {file.path!r} is open at a step boundary, so a fault "
                     "would corrupt it. Close it within the step, or name it with --ignore-file"
                 )
 
     def _list_files(self) -> list[WritableFile]:
         return [file for file in list_writable_files("") if file.descriptor in self._descriptors]
+
+
+def seek_to_end(descriptors: Collection[int]) -> None:
+    """Continue restored files at their end. `OpenInputs` has the position of a readable one."""
+    for descriptor in descriptors:
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+            os.lseek(descriptor, 0, os.SEEK_END)
 
 
 def reopen_logs(paths: Mapping[int, bytes]) -> None:

@@ -8,12 +8,11 @@ import contextlib
 import os
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
 import msgspec
 
 from tideover.output.background_writers import iterate_process_trees
-from tideover.system_calls import list_descriptor_paths, read_birth_time
+from tideover.system_calls import list_descriptor_paths, read_birth_time, read_descriptor_flags
 
 _SUBSTITUTE_DIRECTORY_NAME = b"log-substitutes"
 _BLOCK_BYTES = 1 << 20
@@ -224,13 +223,10 @@ class OutsideLogs:
 
     def _iterate_open_logs(self, pid: int) -> Iterator[tuple[int, bytes, int]]:
         for descriptor, name in list_descriptor_paths(pid).items():
-            if (path := name.removeprefix(self._directory)) in self.record.sizes:
-                try:
-                    fields = Path(f"/proc/{pid}/fdinfo/{descriptor}").read_bytes().split()
-                except OSError:  # Closed since the listing.
-                    continue
-                if (flags := int(fields[fields.index(b"flags:") + 1], 8)) & os.O_APPEND:
-                    yield descriptor, path, flags
+            path = name.removeprefix(self._directory)
+            flags = read_descriptor_flags(pid, descriptor) if path in self.record.sizes else 0
+            if flags & os.O_APPEND:
+                yield descriptor, path, flags
 
 
 def _get_size(path: bytes) -> int:

@@ -7,6 +7,7 @@ import xxhash
 
 from tideover.rank.files.fingerprints import Fingerprint
 from tideover.rank.files.outside_logs import LogRecord
+from tideover.rank.files.temporary_files import SavedRoot
 
 APPENDED = -1
 
@@ -57,6 +58,7 @@ class FileRecord(msgspec.Struct):
     writes: WriteRecord
     contents: dict[bytes, bytes] = {}
     logs: LogRecord = msgspec.field(default_factory=LogRecord)
+    temporary_files: list[SavedRoot] = []
 
 
 def hash_path(path: bytes) -> int:

@@ -24,7 +24,7 @@ from tideover.rank.files.accesses import Access
 from tideover.rank.files.kept_files import FileKeeper
 from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
-from tideover.rank.files.open_logs import OpenLogs, reopen_logs
+from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
 from tideover.rank.files.signal_restarts import restart_filtered_calls
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.messages import RankSpecification
@@ -165,6 +165,7 @@ class FileWatch:
 
     def finish_setup(self) -> bytes:
         """Call after step 0. Return the record for the bootstrap log."""
+        self._call_with_logs(Command("forward_lines"), is_optional=True)
         return self._call(Command("finish_setup"))
 
     def start_steps(self) -> None:
@@ -221,11 +222,13 @@ class FileWatch:
     def _call_with_logs(self, command: Command, *, is_optional: bool = False) -> None:
         """`command` needs flushed logs, and may begin or end the use of their substitutes."""
         has_logs = self._words[messages.HAS_LOGS] and os.getpid() == self._pid
-        if paths := self._request(Command("list_open_logs")).log_paths if has_logs else {}:
-            self._logs.flush_logs(paths)
+        files = self._request(Command("list_open_logs")) if has_logs else messages.Reply()
+        self._logs.flush_logs({*files.log_paths, *files.temporary_descriptors})
         if has_logs or not is_optional:
             self._call(command)
-        if paths and self.is_filtered:
+        if command.name == "restore":
+            seek_to_end(files.temporary_descriptors)
+        if files.log_paths and self.is_filtered:
             reopen_logs(self._request(Command("list_open_logs")).log_paths)
 
     def _call(self, command: Command, descriptors: Sequence[int] = ()) -> bytes:

@@ -1,0 +1,155 @@
+"""Temporary files that steps leave for the code after job.run are complete, or it is stopped."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.rank.file_processes import RankProcess
+from tests.rank.test_files import enter_directory  # noqa: F401
+from tideover.errors import ProgramError
+from tideover.rank.files.temporary_files import MAX_SAVED_BYTES
+
+DIRECTORY_SETUP = "directory = tempfile.mkdtemp()"
+MERGE = "result = b''.join(map(read, sorted(glob.glob(f'{directory}/*'))))"
+LARGE_WRITE = f"Path(directory, 'large').write_bytes(bytes({MAX_SAVED_BYTES + 1}))"
+# Set-up, the step `{0}`, and the code that assigns all records to `result`.
+PROGRAMS = {
+    "snapshots": (DIRECTORY_SETUP, "Path(directory, '{0}').write_text('{0}')", MERGE),
+    "links": (
+        f"{DIRECTORY_SETUP}; os.symlink(os.devnull, f'{{directory}}/a')",
+        "Path(directory, '.{0}').write_text('{0}'); os.symlink('.{0}', directory + '/{0}')",
+        f"os.readlink(f'{{directory}}/a'); {MERGE}",
+    ),
+    "child process": (DIRECTORY_SETUP, "shell('printf {0} >> ' + directory + '/log')", MERGE),
+    "fixed names": (
+        "directory = tempfile.gettempdir()",
+        "Path(directory, '{0}').write_text('{0}')",
+        MERGE,
+    ),
+    "open file": (
+        f"{DIRECTORY_SETUP}; file = open(f'{{directory}}/log', 'w')",
+        "file.write('{0}')",
+        f"file.close(); {MERGE}",
+    ),
+    "named file": (
+        "file = tempfile.NamedTemporaryFile()",
+        "file.write(b'{0}')",
+        "file.flush(); result = read(file.name)",
+    ),
+    "unnamed file": (
+        "file = tempfile.TemporaryFile()",
+        "file.write(b'{0}')",
+        "file.seek(0); result = file.read()",
+    ),
+}
+
+
+def create_replacement(setup, original, first_step=""):
+    """Start it on a node with an empty temporary directory."""
+    shutil.rmtree(tempfile.gettempdir())
+    os.mkdir(tempfile.gettempdir())
+    return RankProcess(setup, first_step, original)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_records_are_complete_after_faults(name, is_replaced):
+    setup, statement, merge = PROGRAMS[name]
+    steps = [statement.format(step) for step in range(8)]
+    process = RankProcess(setup, steps[0])
+    for step in (1, 3):
+        process.run_steps(*steps[step : step + 2])
+        piece = process.save()
+        process.run_steps(*steps[step + 2 :])
+        process = create_replacement(setup, process, steps[0]) if is_replaced else process
+        process.restore(piece)
+    process.run_steps(*steps[5:])
+    process.return_and_run(merge)
+    assert process.evaluate("result") == b"01234567"
+
+
+def test_file_of_a_later_step_keeps_its_path_and_may_be_moved_to_the_output():
+    original = RankProcess()
+    original.run_steps("path = tempfile.mkstemp()[1]", "write(path, 'a')")
+    piece, path = original.save(), original.evaluate("path")
+    original.run_steps("write(path, 'a')")
+    replacement = RankProcess(original=original)
+    replacement.restore(piece)
+    replacement.run_steps(f"write('{path}', 'a')", f"shutil.move('{path}', 'output/log')")
+    assert Path("output/log").read_text() == "datadata"
+
+
+def test_other_log_may_not_be_moved_to_the_output_after_a_fault():
+    process = RankProcess()
+    process.run_steps("write('log', 'a')", "os.rename('log', 'output/a')", "write('log', 'a')")
+    process.restore(process.save())
+    with pytest.raises(ProgramError, match="moves 'log'"):
+        process.run_steps("os.rename('log', 'output/b')")
+
+
+@pytest.mark.parametrize(
+    "use", [MERGE, "read(f'{directory}/large')", "os.rename(directory, 'output/all')"]
+)
+def test_use_of_a_lost_large_file_is_an_error(use):
+    process = RankProcess(DIRECTORY_SETUP)
+    process.run_steps(LARGE_WRITE)
+    for _ in range(2):
+        piece, process = process.save(), create_replacement(DIRECTORY_SETUP, process)
+        process.restore(piece)
+    with pytest.raises(ProgramError, match="large', which a fault has lost"):
+        process.return_and_run(use)
+
+
+@pytest.mark.parametrize(
+    "end",
+    [
+        "shutil.rmtree(directory)",
+        "shell(f'rm -r {directory}')",
+        f"{LARGE_WRITE}; {MERGE}",
+        f"netCDF4.Dataset(f'{{directory}}/large', 'w').close(); {MERGE}",
+    ],
+)
+def test_large_scratch_file_may_be_lost(end):
+    original = RankProcess(DIRECTORY_SETUP)
+    original.run_steps(LARGE_WRITE)
+    piece, replacement = original.save(), create_replacement(DIRECTORY_SETUP, original)
+    replacement.restore(piece)
+    replacement.return_and_run(end)
+    assert len(piece[0]) < 10_000
+
+
+@pytest.mark.parametrize("is_written_early", [False, True])
+def test_listing_that_lacks_the_file_of_another_rank_is_an_error(is_written_early):
+    original = RankProcess(DIRECTORY_SETUP)
+    path = Path(original.evaluate("directory"), "part")
+    if is_written_early:
+        path.touch()
+    piece = original.save()
+    path.touch()
+    original.restore(piece)
+    original.run_steps("assert os.listdir(directory) == ['part']")
+    replacement = RankProcess(DIRECTORY_SETUP, original=original)
+    if is_written_early:
+        path.unlink()
+    replacement.restore(piece)
+    with pytest.raises(ProgramError, match="part' of another process"):
+        replacement.return_and_run(MERGE)
+
+
+def test_dataset_that_stays_open_may_not_be_moved_after_a_fault():
+    setup = f"{DIRECTORY_SETUP}; dataset = netCDF4.Dataset(f'{{directory}}/a.nc', 'w')"
+    original = RankProcess(setup, "dataset.sync()")
+    replacement = RankProcess(setup, "dataset.sync()", original)
+    replacement.restore(original.save())
+    with pytest.raises(ProgramError, match=r"a\.nc', which a fault has lost"):
+        replacement.return_and_run("dataset.close(); os.rename(f'{directory}/a.nc', 'output/a')")
+
+
+def test_open_file_that_grows_beyond_the_limit_prevents_the_checkpoint():
+    process = RankProcess("file = tempfile.TemporaryFile()")
+    process.run_steps(f"file.write(bytes({MAX_SAVED_BYTES + 1}))")
+    with pytest.raises(ProgramError, match="steps extend the open temporary file"):
+        process.save()
