@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 from contextlib import nullcontext
 from pathlib import Path
@@ -10,6 +11,7 @@ from tideover.cluster import preparation
 from tideover.cluster.preparation import discard_idle_job, find_next_node_index, prepare_job
 from tideover.errors import ConfigurationError
 from tideover.node.startup import registration
+from tideover.node.startup.cpu_features import RECIPROCAL_KEY
 from tideover.node.startup.runs import join_run
 from tideover.protocol.history import NodeStarted
 from tideover.protocol.records import Commit, Leader, Outcome
@@ -155,3 +157,15 @@ def test_other_cpu_features_are_listed_with_the_supported_levels(settings, monke
     message = 'OpenBLAS core: expected "SkylakeX", found "Haswell"\n.*--cpu-level.*x86-64-v2'
     with pytest.raises(ConfigurationError, match=message):
         prepare_on("Haswell")
+
+
+@pytest.mark.parametrize("is_recorded", [True, False])
+def test_other_approximate_reciprocals_are_refused_at_a_common_level(settings, is_recorded):
+    def prepare_with(digests):
+        cpu_features = {"--cpu-level": "x86-64-v3", **digests}
+        prepare_job(replace(settings, node=replace(settings.node, cpu_features=cpu_features)))
+
+    prepare_with({RECIPROCAL_KEY: "first"} if is_recorded else {})
+    refusal = pytest.raises(ConfigurationError, match="CPU of the job's vendor")
+    with refusal if is_recorded else contextlib.nullcontext():
+        prepare_with({RECIPROCAL_KEY: "second"})

@@ -3,11 +3,16 @@ import platform
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 from tideover.errors import ConfigurationError
 from tideover.node.startup import rank_environment
-from tideover.node.startup.cpu_features import probe_cpu_features
+from tideover.node.startup.cpu_features import (
+    RECIPROCAL_KEY,
+    approximate_reciprocals,
+    probe_cpu_features,
+)
 from tideover.node.startup.rank_environment import get_rank_environment, list_supported_levels
 
 V2_FLAGS = {"cx16", "lahf_lm", "pni", "popcnt", "sse4_1", "sse4_2", "ssse3"}
@@ -89,3 +94,11 @@ def test_numba_cache_is_not_shared_between_levels(tmp_path):
 def test_variable_that_changes_results_is_compared(monkeypatch, variable):
     monkeypatch.setenv(variable, "3")
     assert probe_cpu_features("native")[variable] == "3"
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
+def test_description_has_the_approximate_reciprocals_of_the_cpu():
+    arguments = np.linspace(1, 4, 64, dtype=np.float32)
+    results, exact_results = approximate_reciprocals(arguments), [1 / arguments, arguments**-0.5]
+    assert np.allclose(results, exact_results, rtol=2**-11) and (results != exact_results).any()
+    assert probe_cpu_features("x86-64-v2")[RECIPROCAL_KEY]

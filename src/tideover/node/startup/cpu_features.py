@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import xxhash
+from numpy.typing import NDArray
 
 from tideover.errors import ConfigurationError
 from tideover.node.startup.rank_environment import (
@@ -23,10 +24,23 @@ from tideover.node.startup.rank_environment import (
 from tideover.rank.affinity.reservation import THREAD_COUNT_VARIABLES
 
 LEVEL_KEY = "--cpu-level"
+RECIPROCAL_KEY = "approximate reciprocal digest (differs between CPU vendors)"
 # LLVM's floating-point and vector extensions for x86-64 and AArch64.
 _ARITHMETIC_FEATURE = re.compile(r"\+(s?sse|avx|fma|f16c|xop|neon|sve|fp|fullfp16|bf16)")
 _CPUS_WITHOUT_NUMBA_AVX = ("core-avx-i", "corei7-avx", "ivybridge", "nocona", "sandybridge")
 _NUMBA_FILE = Path(".numba_config.yaml")
+_RECIPROCAL_MODULE = """
+declare <4 x float> @llvm.x86.sse.rcp.ps(<4 x float>)
+declare <4 x float> @llvm.x86.sse.rsqrt.ps(<4 x float>)
+define void @approximate(<4 x float>* %reciprocals, <4 x float>* %roots) {
+  %arguments = load <4 x float>, <4 x float>* %reciprocals, align 4
+  %first = call <4 x float> @llvm.x86.sse.rcp.ps(<4 x float> %arguments)
+  %second = call <4 x float> @llvm.x86.sse.rsqrt.ps(<4 x float> %arguments)
+  store <4 x float> %first, <4 x float>* %reciprocals, align 4
+  store <4 x float> %second, <4 x float>* %roots, align 4
+  ret void
+}
+"""
 _OPENBLAS_CORE_SYMBOLS = [
     f"{prefix}openblas_get_corename{suffix}" for prefix in ("scipy_", "") for suffix in ("64_", "")
 ]
@@ -82,6 +96,7 @@ def describe_cpu_features() -> dict[str, str]:
         "BLAS sample digest": _compute_blas_digest(),
         "libm FMA variant": _get_libm_variant(),
         "libm sample digest": _compute_libm_digest(),
+        RECIPROCAL_KEY: _compute_reciprocal_digest(),
     }
 
 
@@ -142,6 +157,34 @@ def _compute_libm_digest() -> str:
     functions = (math.exp, math.log, math.sin, math.cos, math.tan, math.atan, lambda x: x**1.3)
     results = [list(map(function, arguments)) for function in functions]
     return xxhash.xxh3_64_hexdigest(np.array(results).tobytes())
+
+
+def _compute_reciprocal_digest() -> str:
+    if platform.machine() != "x86_64":  # Arm's specification defines every bit of its estimates.
+        return ""
+    arguments = np.linspace(1, 4, 1024, dtype=np.float32)
+    return xxhash.xxh3_64_hexdigest(approximate_reciprocals(arguments).tobytes())
+
+
+def approximate_reciprocals(arguments: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return RCPPS and RSQRTPS of `arguments`, whose size is a multiple of 4.
+
+    x86-64 only bounds their error, and compilers use them for fast float32 division and roots.
+    """
+    from llvmlite import binding
+
+    binding.initialize_native_target()
+    binding.initialize_native_asmprinter()
+    machine = binding.Target.from_default_triple().create_target_machine()
+    results = np.stack([arguments, arguments])
+    module = binding.parse_assembly(_RECIPROCAL_MODULE)
+    with binding.create_mcjit_compiler(module, machine) as engine:
+        engine.finalize_object()
+        prototype = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
+        approximate = prototype(engine.get_function_address("approximate"))
+        for index in range(0, len(arguments), 4):
+            approximate(*(row[index:].ctypes.data for row in results))
+    return results
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.node.settings import NodeSettings
-from tideover.node.startup.cpu_features import LEVEL_KEY
+from tideover.node.startup.cpu_features import LEVEL_KEY, RECIPROCAL_KEY
 from tideover.node.startup.preflight import check_address
 from tideover.node.startup.program import compute_identity, describe_differences
 from tideover.node.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
@@ -110,6 +110,8 @@ def _is_unstarted(log: CommitLog, tail: Record) -> bool:
 
 
 def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
+    if RECIPROCAL_KEY not in expected:  # Format version 1 does not record it.
+        actual = {key: value for key, value in actual.items() if key != RECIPROCAL_KEY}
     differences = describe_differences(expected, actual)
     if not differences:
         return
@@ -117,6 +119,8 @@ def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> Non
     advice = "Use a machine with the job's CPU type, system libraries and environment variables."
     if job_level != actual.get(LEVEL_KEY, NATIVE_LEVEL):
         advice = f"Pass the job's --cpu-level {job_level}."
+    elif expected.get(RECIPROCAL_KEY) != actual.get(RECIPROCAL_KEY):
+        advice = "Use a CPU of the job's vendor. No --cpu-level makes two vendors' results equal."
     elif job_level == NATIVE_LEVEL and (levels := list_supported_levels()):
         advice += (
             " To mix CPU types, start a new job (another --job, or --fresh) with the same "
