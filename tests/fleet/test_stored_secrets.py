@@ -1,14 +1,10 @@
 """The token and the text of commands never reach the store."""
 
 import json
-from contextlib import closing
 
 import pytest
 
 from tests.sandbox.harness import PYTHON, read_files
-from tests.sandbox.jobs import start_file_server
-from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket
-from tideover.store.file_server.client import FileServerStore
 
 
 @pytest.mark.parametrize("option", ["--request-command", "--release-command", "--fallback-command"])
@@ -48,21 +44,3 @@ def test_random_bytes_of_setup_cannot_be_computed_from_store(sandbox):
     reader = sandbox.start_command(PYTHON, "reader.py")
     assert reader.wait_for_exit() == 0
     assert reader.stdout_path.read_text() != launcher.stdout_path.read_text()
-
-
-@pytest.mark.xfail(reason="K36: the file server executes a repeated request again", strict=True)
-def test_repeated_request_does_not_restore_old_content(sandbox):
-    server, requests = RemoteBucket(start_file_server(sandbox)), []
-
-    def handle_request(request):
-        requests.append(request)
-        return server.send_request(request)
-
-    with closing(LoopbackServer(handle_request)) as proxy:
-        store = FileServerStore(proxy.url, "job", sandbox.environment["TIDEOVER_TOKEN"])
-        store.create_root()
-        store.put_stream("file", [b"old"])
-        old_request = requests[-1]
-        store.put_stream("file", [b"new"])
-    server.send_request(old_request)
-    assert (sandbox.root / "store" / "job" / "file").read_bytes() == b"new"

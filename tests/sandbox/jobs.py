@@ -13,7 +13,7 @@ with_control = pytest.mark.parametrize("has_fault", [True, False], ids=["fault",
 
 def start_file_server(sandbox, *options):
     """Serve the sandbox's store, and make later commands use it. Return the server's port."""
-    sandbox.store.mkdir()
+    sandbox.store.mkdir(exist_ok=True)
     server = sandbox.start_command(
         TIDEOVER, "store", "serve", sandbox.store, "--listen", "127.0.0.1:0", *options
     )

@@ -125,7 +125,6 @@ def test_upload_of_a_killed_writer_leaves_no_bytes_after_a_cleanup(versioned_buc
     assert list_versions(name, client) == []
 
 
-@pytest.mark.xfail(reason="OPS-10: a suspended bucket counts as unversioned", strict=False)
 def test_deletion_frees_versions_after_versioning_is_suspended(versioned_bucket):
     name, client = versioned_bucket
     open_store(f"s3://{name}", "job").put("output/a", b"1")

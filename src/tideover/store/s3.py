@@ -49,6 +49,8 @@ class RequestLimits:
 SMALL_LIMITS = RequestLimits(read_timeout_seconds=5, retry_count=3, retry_window_seconds=8)
 BULK_LIMITS = RequestLimits(read_timeout_seconds=30, retry_count=3, retry_window_seconds=45)
 LONG_LIMITS = RequestLimits(read_timeout_seconds=30, retry_count=8, retry_window_seconds=100)
+# For a store that has answered before, so its address is right. Only the window ends these retries.
+OUTAGE_LIMITS = replace(LONG_LIMITS, retry_count=1_000_000)
 
 
 class S3Store(Store):
@@ -64,6 +66,7 @@ class S3Store(Store):
         self._prefix = f"{prefix}/" if prefix else ""
         self._settings = settings
         self._clients: dict[RequestLimits, obstore.store.S3Store] = {}
+        self._long_limits = LONG_LIMITS
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}({self.name!r})"
@@ -194,13 +197,15 @@ class S3Store(Store):
             self.has_long_timeouts
             and limits.read_timeout_seconds <= BULK_LIMITS.read_timeout_seconds
         ):
-            limits = replace(LONG_LIMITS, is_pooled=limits.is_pooled)
+            limits = replace(self._long_limits, is_pooled=limits.is_pooled)
         self._prepare_request()
         try:
             yield self._get_client(limits)
+            self._long_limits = OUTAGE_LIMITS
         except (exceptions.BaseError, OSError) as error:
             code = _find_element("Code", error)
             if may_be_absent and code == "NoSuchKey":
+                self._long_limits = OUTAGE_LIMITS
                 raise FileNotFoundError(errno.ENOENT, "no such object", key) from None
             reason = _find_element("Message", error) or code or _summarize_error(error)
             message = f"cannot {action} {key!r} in {self.name}: {reason}"

@@ -22,7 +22,7 @@ from tideover.store.bucket.sdk import RequestFailure, SdkClient, SdkLimits
 from tideover.store.bucket.uploads import MultipartUpload
 from tideover.store.bucket.versions import VersionPruner
 from tideover.store.keys import STAGING_DIRECTORY_NAME, KeyTooLongError
-from tideover.store.s3 import LONG_LIMITS, SMALL_LIMITS, S3Store, split_into_chunks
+from tideover.store.s3 import LONG_LIMITS, OUTAGE_LIMITS, SMALL_LIMITS, S3Store, split_into_chunks
 from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
 from tideover.store.staging import create_guarded_name
 
@@ -72,7 +72,7 @@ class BucketStore(S3Store):
                     retry_count=limits.retry_count,
                 ),
             )
-            for limits in (SMALL_LIMITS, LONG_LIMITS)
+            for limits in (SMALL_LIMITS, LONG_LIMITS, OUTAGE_LIMITS)
         }
         self._may_have_expired = credentials.has_exported_session
         self._pruner = VersionPruner(self._cleanup_client)
@@ -173,10 +173,12 @@ class BucketStore(S3Store):
         paths = [self._prefix + key for key in self.list_keys(prefix)]
         super()._delete_paths(prefix, paths)
         self._detect_versioning()
+        self._pruner.detect_suspension()
         self._pruner.prune_deleted(self._get_prefix_path(prefix))
 
     def delete_old_versions(self, prefix: str) -> None:
         self._detect_versioning()
+        self._pruner.detect_suspension()
         # Of thousands of throttled requests, one would exceed the retries of `_cleanup_client`.
         self._pruner.prune_deleted(self._get_prefix_path(prefix), client=self._upload_client)
 
@@ -191,10 +193,13 @@ class BucketStore(S3Store):
 
     def _list_pages(self, prefix_path: str, **parameters: str) -> Iterator[Any]:
         self._prepare_request()
-        client = self._listing_clients[LONG_LIMITS if self.has_long_timeouts else SMALL_LIMITS]
+        client = self._listing_clients[
+            self._long_limits if self.has_long_timeouts else SMALL_LIMITS
+        ]
         with self._translate_failure("list", prefix_path):
             while True:
                 yield (page := client.call("list_objects_v2", Prefix=prefix_path, **parameters))
+                self._long_limits = OUTAGE_LIMITS
                 if not page.get("IsTruncated"):
                     return
                 if not (token := page.get("NextContinuationToken")):

@@ -4,7 +4,7 @@ import logging
 import threading
 from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -31,6 +31,7 @@ class VersionPruner:
 
     def __init__(self, client: SdkClient) -> None:
         self.is_versioned: bool | None = None
+        self._is_suspended: bool | None = None
         self._client = client
         self._lock = threading.Lock()
         self._written_versions: dict[str, str] = {}
@@ -39,6 +40,14 @@ class VersionPruner:
     def note_version(self, version: str | None) -> None:
         """Learn from the reply to a write whether the bucket is versioned."""
         self.is_versioned = version not in (None, "", "null")
+
+    def detect_suspension(self) -> None:
+        """A bucket whose versioning is suspended keeps its versions, and no write shows that."""
+        if not self.is_versioned and self._is_suspended is None:
+            self._is_suspended = False
+            with suppress(RequestFailure, StoreError):  # s3:GetBucketVersioning is optional.
+                status = self._client.call("get_bucket_versioning").get("Status")
+                self._is_suspended = status == "Suspended"
 
     def take_written_version(self, path: str) -> str | None:
         """Return the version that this process wrote last. A write that starts now replaces it."""
@@ -64,7 +73,7 @@ class VersionPruner:
         self, prefix: str, paths: Collection[str] | None = None, client: SdkClient | None = None
     ) -> None:
         """Follow a delete of `paths`, or of everything that starts with `prefix`."""
-        if self.is_versioned:
+        if self.is_versioned or self._is_suspended:
             with self._report_failure():
                 _prune(client or self._client, prefix, paths)
 

@@ -1,8 +1,11 @@
 """The S3 client configured for the file server, where each job is a bucket."""
 
+import secrets
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime
+from typing import Any
 from urllib.parse import urlsplit
 
 from tideover.errors import StoreError
@@ -29,16 +32,21 @@ class FileServerStore(S3Store):
     """The directory `job_name` on the file server at `url`."""
 
     def __init__(self, url: str, job_name: str, token: str) -> None:
-        credential = {
-            "access_key_id": ACCESS_KEY_ID,
-            "secret_access_key": derive_secret_key(token),
-            "token": None,
-            "expires_at": None,
-        }
+        secret_key = derive_secret_key(token)
+
+        def create_credential() -> dict[str, Any]:
+            """The session token is a nonce: only a request and its retries share a signature."""
+            return {
+                "access_key_id": ACCESS_KEY_ID,
+                "secret_access_key": secret_key,
+                "token": secrets.token_hex(16),
+                "expires_at": datetime.fromtimestamp(0, UTC),  # obstore would otherwise cache it.
+            }
+
         # These override AWS_* variables that the user has set for another service. Unlike static
         # keys, a provider also keeps AWS_SESSION_TOKEN out of the requests.
         config = {
-            "credential_provider": lambda: credential,
+            "credential_provider": create_credential,
             "endpoint": url,
             "aws_endpoint_url_s3": url,
             "region": "us-east-1",

@@ -24,7 +24,8 @@ from aiohttp import web
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.commit_log import LOG_PREFIX
 from tideover.store.directory import MissingRootError
-from tideover.store.file_server.signature import AuthenticationError, verify_signature
+from tideover.store.file_server.replies import Reply, ReplyLog
+from tideover.store.file_server.signature import NONCE_HEADER, AuthenticationError, verify_signature
 from tideover.store.file_server.storage import (
     MAX_PART_COUNT,
     BodyWriter,
@@ -56,6 +57,7 @@ class ServerState:
     secret_key: str = field(repr=False)
     throttle: FairThrottle
     is_available: Callable[[], bool]
+    replies: ReplyLog
     buckets: dict[str, Bucket] = field(default_factory=dict)
     uploads: dict[str, MultipartUpload] = field(default_factory=dict)
     # Separate pools, so that a small request never queues behind bulk disk operations.
@@ -67,6 +69,11 @@ class ServerState:
     )
 
 
+class _RepeatedRequestError(Exception):
+    def __init__(self, reply: Reply) -> None:
+        self.reply = reply
+
+
 class RequestHandler:
     """Serves one request. All disk access runs in the server's thread pools."""
 
@@ -74,13 +81,14 @@ class RequestHandler:
         self._state = state
         self._request = request
         self._is_small = True
+        self._signature = ""
         self._streamed_response: web.StreamResponse | None = None
 
     async def respond(self) -> web.StreamResponse:
         """Return the response, which is an S3 error document if the request fails."""
         request = self._request
         try:
-            verify_signature(
+            self._signature = verify_signature(
                 self._state.secret_key,
                 request.method,
                 request.raw_path,
@@ -88,7 +96,15 @@ class RequestHandler:
                 time.time(),
             )
             self._check_available()
-            return await self._dispatch()
+            self._check_repetition()
+            response = await self._dispatch()
+            await self._record_reply(response)
+            return response
+        except _RepeatedRequestError as error:
+            reply = error.reply
+            return web.Response(
+                status=reply.status, headers=reply.headers, body=reply.body.encode()
+            )
         except AuthenticationError as error:
             failure = RequestError(403, "AccessDenied", str(error))
         except RequestError as error:
@@ -108,7 +124,23 @@ class RequestHandler:
                 request.transport.abort()
             return self._streamed_response
         content = _format_elements(Code=failure.code, Message=str(failure))
-        return _create_document("Error", content, failure.status)
+        response = _create_document("Error", content, failure.status)
+        if failure.status == 412:  # A repetition must not create the object after its deletion.
+            await self._record_reply(response)
+        return response
+
+    def _check_repetition(self) -> None:
+        if reply := self._state.replies.get_reply(self._signature):
+            raise _RepeatedRequestError(reply)
+
+    async def _record_reply(self, response: web.StreamResponse) -> None:
+        """Without a nonce, as from version 0.1.0, two equal requests can share a signature."""
+        if NONCE_HEADER in self._request.headers and self._request.method != "GET":
+            assert isinstance(response, web.Response)
+            body, headers = response.text or "", dict(response.headers)
+            reply = Reply(self._signature, time.time(), response.status, headers, body)
+            with suppress(OSError):  # The write has succeeded, and a full disk must allow deletes.
+                await self._run(partial(self._state.replies.add_reply, reply))
 
     async def _dispatch(self) -> web.StreamResponse:
         request = self._request
@@ -261,6 +293,7 @@ class RequestHandler:
             await self._run(partial(writer.write, chunks))
         await self._run(lambda: writer.finish(self._get_signed_digest()))
         self._check_available()
+        self._check_repetition()  # Another attempt may have finished during a slow body.
 
     async def _receive_blocks(self) -> AsyncIterator[list[bytes]]:
         """Yield the body at the throttled rate, in blocks that are worth a disk operation."""

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
 from aiohttp import web
@@ -11,6 +11,7 @@ from aiohttp import web
 from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
 from tideover.store.directory import DirectoryStore
+from tideover.store.file_server.replies import ReplyLog
 from tideover.store.file_server.requests import RequestHandler, ServerState
 from tideover.store.file_server.signature import derive_secret_key
 from tideover.store.throttle import FairThrottle
@@ -61,8 +62,14 @@ class FileServer:
         async with AsyncExitStack() as stack:
             listener = stack.enter_context(await asyncio.to_thread(create_listener, host, port))
             await asyncio.to_thread(DirectoryStore(self._directory).create_root)
+            replies = ReplyLog(self._directory)
+            await asyncio.to_thread(replies.load_replies)
             state = ServerState(
-                self._directory, self._secret_key, self._throttle, lambda: self.is_available
+                self._directory,
+                self._secret_key,
+                self._throttle,
+                lambda: self.is_available,
+                replies,
             )
             stack.push_async_callback(asyncio.to_thread, _release_state, state)
             stack.callback(asyncio.create_task(_expire_uploads(state)).cancel)
@@ -87,9 +94,11 @@ class FileServer:
 
 
 async def _expire_uploads(state: ServerState) -> None:
-    """Discard the multipart uploads of clients that were killed."""
+    """Discard the multipart uploads of clients that were killed, and old replies."""
     while True:
         await asyncio.sleep(_EXPIRY_INTERVAL_SECONDS)
+        with suppress(OSError):
+            await asyncio.to_thread(state.replies.delete_expired_replies)
         for upload_id, upload in list(state.uploads.items()):
             if time.monotonic() - upload.last_use_time > _UPLOAD_IDLE_SECONDS:
                 state.uploads.pop(upload_id, None)

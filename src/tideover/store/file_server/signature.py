@@ -9,13 +9,14 @@ from urllib.parse import parse_qsl, quote
 
 ACCESS_KEY_ID = "tideover"
 MAX_CLOCK_SKEW_SECONDS = 900
+NONCE_HEADER = "x-amz-security-token"
 
 _AUTHORIZATION = re.compile(
     rf"AWS4-HMAC-SHA256 Credential={ACCESS_KEY_ID}/([0-9]{{8}}/[a-z0-9-]+/s3/aws4_request), ?"
     r"SignedHeaders=([a-z0-9;-]+), ?Signature=([0-9a-f]{64})"
 )
 _REQUIRED_HEADERS = {"host", "x-amz-date", "x-amz-content-sha256"}
-_HEADERS_SIGNED_IF_PRESENT = {"if-none-match", "range", "x-amz-copy-source"}
+_HEADERS_SIGNED_IF_PRESENT = {"if-none-match", "range", "x-amz-copy-source", NONCE_HEADER}
 
 
 class AuthenticationError(Exception):
@@ -29,8 +30,8 @@ def derive_secret_key(token: str) -> str:
 
 def verify_signature(
     secret_key: str, method: str, target: str, headers: Mapping[str, str], now: float
-) -> None:
-    """Raise `AuthenticationError` unless the request was signed with `secret_key` near `now`.
+) -> str:
+    """Return the signature. Raise `AuthenticationError` unless `secret_key` made it near `now`.
 
     `target` is the undecoded path and query, and `headers` is case-insensitive. The caller must
     compare the body with the header x-amz-content-sha256.
@@ -79,6 +80,7 @@ def verify_signature(
             f"the clocks of the client and the server differ by {skew_seconds:.0f} s, and the "
             f"limit is {MAX_CLOCK_SKEW_SECONDS} s"
         )
+    return signature
 
 
 def _encode(text: str) -> bytes:
