@@ -82,7 +82,8 @@ class AgentState:
             case events.NoticeWithdrawn() if self.deadline is not None:
                 self._end_notice()
             case events.StopRequested():
-                self._is_stop_requested = True
+                self._stopped_run_index = self.directive.run_index
+                self._is_stop_requested = self._stopped_run_index is None
             case events.DrainRequested() if event.is_cancelled == self._is_draining:
                 self._is_draining = not event.is_cancelled
                 self._output.append(history.DrainChanged(is_draining=self._is_draining))
@@ -93,8 +94,8 @@ class AgentState:
         """Accept a directive, with the plan that preceded it if there is a new one."""
         self.directive, self._ballot = directive, ballot
         self._interrupted_step = max(self._interrupted_step, directive.interrupted_step)
-        if directive.stopped_run_index is not None:
-            self._is_stop_requested, self._stopped_run_index = False, directive.stopped_run_index
+        if self._is_stop_requested or directive.stopped_run_index is not None:
+            self._is_stop_requested, self._stopped_run_index = False, directive.run_index
         if plan is not None:
             self.plan = plan
             self._owned_groups = [

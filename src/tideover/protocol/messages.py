@@ -161,6 +161,7 @@ class Directive(Message, frozen=True):
         quarantined_ids: The evicted nodes that may still be alive.
         background_work: What may slow the job's steps. Only the node of group 0 is told.
         failure: The current `Record.run_index` and its decided failure.
+        run_index: The current `Record.run_index`; None before the first directive.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -184,6 +185,7 @@ class Directive(Message, frozen=True):
     contingency: Contingency | None = None
     background_work: BackgroundWork | None = None
     failure: tuple[int, JobFailure] | None = None
+    run_index: int | None = None
 
 
 class CaptureSummary(Value, frozen=True):
@@ -337,14 +339,14 @@ class NodeState(Value, frozen=True):
         corrupt_in_store: Bundles whose copy in the store failed verification.
         unusable_ids: Checkpoints that refer to output data of which no valid copy is left.
         notice_seconds: The length of the notice that this node received.
-        is_stop_requested: This node took a stop request that no directive has confirmed yet.
+        is_stop_requested: This node took a stop request before its first directive.
         error: A failure on this node that must stop the job.
         is_store_unreachable: This node's store requests keep failing, or get no answer.
         is_draining: The user asked this node to leave as soon as the job can do without it.
         interrupted_step: The highest step at which a rollback interrupted a rank of any node.
             Every node repeats it, so that it outlives takeovers and coordinators.
-        stopped_run_index: The last one that a directive had. Every node repeats it likewise. It
-            names the run, so that a node that was paused meanwhile does not stop the next one.
+        stopped_run_index: The run that this node was asked to stop, or else the last directive's.
+            It names the run, so that a node that was paused meanwhile does not stop the next one.
         quarantined_ids: Those of the last directive, for the next coordinator.
         failure: That of the last directive, likewise, since the store may be unreachable.
         digest_mismatch: One that no load has explained yet. It outlives its instance.

@@ -71,6 +71,7 @@ class Directives:
             log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
             quarantined_ids=tuple(sorted(self._departures.quarantined_ids)),
             failure=(tail.run_index, failure) if failure else None,
+            run_index=tail.run_index,
         )
         pinned_id = self._log.get_pinned_id()
         order_inputs = (plan.header, common.committed_id, self._termination.outcome)
