@@ -104,6 +104,14 @@ def test_stop_saves_current_step_despite_fault(fault):
         assert select_entries(world, history.JobEnded)[0].time < 100
 
 
+def test_stop_saves_current_step_if_coordinator_and_successor_are_warned():
+    notices = [Fault(8, "reclaim", f"node-{index}", 120) for index in range(3)]
+    faults = (Fault(6, "stop", "follower"), *notices)
+    for world in run_seeds(*faults, group_count=4, settings=RARE_CHECKPOINTS, transfer_seconds=4.0):
+        stop = next(record for record in world.store.records if record.outcome)
+        assert stop.newest_store_commit.step > 10
+
+
 def test_checkpoint_request_during_stop_is_not_answered_with_older_step():
     faults = (Fault(1, "save_request"), Fault(8, "stop", "coordinator"))
     world = World(Scenario(faults=faults, settings=RARE_CHECKPOINTS, transfer_seconds=1.0))

@@ -119,3 +119,22 @@ def test_revocation_falls_back_to_flush_that_has_lost_no_bundle(seed):
     world.run()
     assert select_entries(world, history.RecoveryFinished)[1].step == step
     assert not any(verdict.violations for verdict in check_world(world))
+
+
+@pytest.mark.parametrize("spare_count", [1, 2])
+def test_notice_to_all_but_a_few_nodes_repeats_no_step_if_one_upload_fits(spare_count):
+    run_seeds(
+        Fault(1, "save_request"),
+        Fault(59, "capacity_outage", duration=60),
+        *(Fault(60, "reclaim", f"node-{index}", 24) for index in range(8)),
+        group_count=8,
+        spare_count=spare_count,
+        step_count=250,
+        store_bundle_seconds=1.8,
+        transfer_seconds=7.0,
+        time_spread=0.05,
+        is_link_shared=True,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 20.0, "max_loss_seconds": 600},
+        forbidden_counts=("revocation_count", "recomputed_step_count"),
+        seed_count=3,
+    )

@@ -422,12 +422,17 @@ class Redirect(Message, frozen=True):
 
 
 class Hold(Value, frozen=True):
-    """A cut at which the ranks stay, with what each group has captured so far."""
+    """A cut at which the ranks stay, with what each group has captured so far.
+
+    Attributes:
+        is_released: The ranks have left the cut or ended, so only its commit remains to be done.
+    """
 
     cut: Cut
     summaries: dict[int, CaptureSummary]
     digests: dict[int, str]
     has_record: bool
+    is_released: bool = False
 
 
 class TakeoverState(Value, frozen=True):
@@ -438,6 +443,14 @@ class TakeoverState(Value, frozen=True):
     shadow_id: str | None
 
 
+class FaultCounts(Value, frozen=True):
+    """The evictions for local faults and for store access since the commit of `committed_step`."""
+
+    committed_step: int | None = None
+    attempt_count: int = 0
+    store_eviction_count: int = 0
+
+
 class Delegation(Message, frozen=True):
     """Hands the coordinator role to the receiver.
 
@@ -445,6 +458,7 @@ class Delegation(Message, frozen=True):
         pending: The append that is still undecided.
         hosts: The nodes to wait for, which a receiver that has just joined cannot know.
         hold: Stays in force, since ranks that left it could lose their node before the next cut.
+        fault_counts: The coordinator may be among the nodes that it has evicted for a fault.
     """
 
     leader: Leader
@@ -454,6 +468,7 @@ class Delegation(Message, frozen=True):
     hold: Hold | None = None
     quarantined_ids: tuple[str, ...] = ()
     takeovers: dict[int, TakeoverState] = msgspec.field(default_factory=dict)
+    fault_counts: FaultCounts = FaultCounts()
 
 
 ControlMessage = (

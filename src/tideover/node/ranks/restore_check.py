@@ -6,30 +6,57 @@ step waits for that. A mismatch is kept there too, so that no resume continues f
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
+import xxhash
 
+from tideover.errors import CorruptDataError
 from tideover.node.context import NodeContext
 from tideover.protocol import history
 from tideover.protocol.messages import Failure
 from tideover.rank import messages
 from tideover.rank.state.value_digests import find_different_key
 from tideover.store.commit_log import CommitLog
+from tideover.store.verified_reads import repeat_failed_read
 
 DIGEST_DIRECTORY = "digests"
 MIN_WRITE_INTERVAL_SECONDS = 0.5
 # The digests of this many checkpoints are kept, and those of the older ones that the log names.
 RECENT_CHECKPOINT_COUNT = 8
+_CHECKSUM_BYTES = 16
 
 # The rank, the checkpoint, the step and the stride.
 _Key = tuple[int, str, int, int]
 
 
 class _GroupDigests(msgspec.Struct):
-    """`mismatch` has the first step that differed, and the diagnosis."""
+    """`mismatch` has the first step that differed, and the diagnosis.
+
+    `checksum` is the last field, and the digest of all bytes before it. Format version 1 has none.
+    """
 
     digests: list[messages.StepDigest] = []
     mismatch: tuple[int, str] | None = None
+    checksum: bytes = b""
+
+
+def _encode_digests(stored: _GroupDigests) -> bytes:
+    stored.checksum = bytes(_CHECKSUM_BYTES)
+    data = msgspec.msgpack.encode(stored)[:-_CHECKSUM_BYTES]
+    return data + xxhash.xxh3_128_digest(data)
+
+
+def _decode_digests(data: bytes | None) -> _GroupDigests:
+    if data is None:
+        return _GroupDigests()
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        stored = msgspec.msgpack.decode(data, type=_GroupDigests)
+        if stored.checksum in (b"", xxhash.xxh3_128_digest(data[:-_CHECKSUM_BYTES])):
+            return stored
+    raise CorruptDataError(
+        f"the object with the digest {xxhash.xxh3_128_hexdigest(data)} is corrupt"
+    )
 
 
 class RestoreCheck:
@@ -90,11 +117,11 @@ class RestoreCheck:
 
     def _merge(self, batch: list[messages.DigestComputed]) -> tuple[_GroupDigests, list[bool]]:
         store = self._context.store
-        data = store.get(self._key)
         try:
-            stored = msgspec.msgpack.decode(data or b"", type=_GroupDigests)
-        except (msgspec.DecodeError, UnicodeDecodeError):  # A restore works without the digests.
+            stored = repeat_failed_read(lambda: _decode_digests(store.get(self._key)))
+        except CorruptDataError:  # A restore works without the digests.
             stored = _GroupDigests()
+        data = _encode_digests(stored)
         digests = {_get_key(digest): digest for digest in stored.digests}
         has_originals = []
         for digest in (message.digest for message in batch):
@@ -104,7 +131,7 @@ class RestoreCheck:
             if key and stored.mismatch is None:
                 stored.mismatch = (digest.step, _describe_mismatch(digest, key))
         stored.digests = self._drop_obsolete(list(digests.values()))
-        if (encoded := msgspec.msgpack.encode(stored)) != data:
+        if (encoded := _encode_digests(stored)) != data:
             store.put(self._key, encoded)
         return stored, has_originals
 

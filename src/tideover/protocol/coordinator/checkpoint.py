@@ -111,10 +111,14 @@ class Checkpoints:
         hold, attempt = self.hold, self.attempt
         if self._termination.outcome and attempt and not attempt.is_output:
             hold = attempt  # Its ranks have ended, so it cannot be repeated.
+        is_released = hold is None
+        if is_released and attempt and attempt.is_hold:
+            hold = attempt  # Likewise, while this coordinator has yet to derive the outcome.
         if hold is None:
             return None
         cut = Cut(hold.checkpoint_id, hold.step, is_hold=True)
-        return Hold(cut, dict(hold.summaries), dict(hold.digests), hold is not self.attempt)
+        has_record = hold is not self.attempt
+        return Hold(cut, dict(hold.summaries), dict(hold.digests), has_record, is_released)
 
     def adopt_hold(self, hold: Hold) -> None:
         """Continue the hold of the coordinator that delegated its role."""
@@ -128,6 +132,8 @@ class Checkpoints:
             is_captured=len(hold.summaries) == len(self._environment.groups),
         )
         self.attempt = None if hold.has_record else self.hold
+        if hold.is_released:
+            self.hold = None
 
     def start_attempt(self, *, is_hold: bool) -> None:
         """Start an attempt, in place of any other."""

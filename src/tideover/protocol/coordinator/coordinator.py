@@ -156,7 +156,7 @@ class Coordinator:
             takeovers, flush, transfers, Hedges(environment, members, costs, transfers),
             termination,
         )  # fmt: skip
-        self._evacuation = Evacuation(environment, members, log, inventory, checkpoints)
+        self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         self._finish = Finish(
             environment, members, log, rank_map, checkpoints, takeovers, recovery, requests,
             transfers, termination,
@@ -314,6 +314,7 @@ class Coordinator:
             self._log.start_append(delegation.pending)
         if delegation.hold:
             self._checkpoints.adopt_hold(delegation.hold)
+        self._node_faults.adopt_counts(delegation.fault_counts)
         self._takeovers.adopt_states(delegation.takeovers)
         self._departures.quarantine_nodes(delegation.quarantined_ids)
 
@@ -350,6 +351,7 @@ class Coordinator:
             self._checkpoints.export_hold(),
             tuple(sorted(self._departures.quarantined_ids)),
             self._takeovers.export_states(),
+            self._node_faults.export_counts(),
         )
         environment.output.append(Send(member.connection_id, delegation))
         return True

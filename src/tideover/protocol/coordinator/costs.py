@@ -24,6 +24,7 @@ class Costs:
         highest: The highest costs that the members measured.
         first_copy_rounds: How many bundles of departing nodes one node has to receive. Only safe
             nodes that are not slow receive them.
+        lacks_copy_targets: No node is safe, or too few to receive those bundles within the notice.
     """
 
     _parameters: Parameters
@@ -31,7 +32,7 @@ class Costs:
     _log: Log
     highest: Measurements = field(default_factory=Measurements)
     first_copy_rounds: int = 1
-    has_safe_member: bool = True
+    lacks_copy_targets: bool = False
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
     _slow_ids: set[str] = field(default_factory=set)
@@ -57,9 +58,16 @@ class Costs:
         max_seconds = SLOW_TRANSFER_FACTOR * self._median_transfer_seconds
         targets = [seconds for seconds in target_times if seconds <= max_seconds] or target_times
         warned_count = sum(len(member.instances) for member in members if member.departure)
-        self.has_safe_member = bool(targets)
         self.first_copy_rounds = max(1, math.ceil(warned_count / len(targets))) if targets else 1
         self._target_transfer_seconds = max([self._median_transfer_seconds, *targets])
+        notice_seconds = min(
+            filter(None, (item.state.notice_seconds for item in members)), default=math.inf
+        )
+        # The copies of the newest commit precede those of the hold.
+        copy_seconds = 2 * self.first_copy_rounds * self._target_transfer_seconds
+        self.lacks_copy_targets = not targets or (
+            self.first_copy_rounds > 1 and copy_seconds > notice_seconds
+        )
 
     def is_slow(self, member: Member) -> bool:
         """Return whether the member's link is too slow for the copies of a departing node."""
@@ -100,7 +108,7 @@ class Costs:
         """Return the time from the member's last safe moment to its deadline."""
         latency_seconds = compute_commit_latency(self.get_node_costs(member))
         notice_seconds = member.state.notice_seconds or 0.0
-        if not self.has_safe_member:
+        if self.lacks_copy_targets:
             # Only the store can save a checkpoint. An unmeasured upload may take all of the notice.
             latency_seconds += self._log.upload_seconds or notice_seconds
         # The cut may have to wait for a long step, such as one that writes a periodic output.

@@ -65,7 +65,7 @@ class CutSchedule:
         if attempt is None or attempt.is_saved or not attempt.is_captured:
             return False
         # A hold that starts now can still leave a node that is about to go.
-        if not costs.has_safe_member and (owners := self._takeovers.list_warned_owners()):
+        if costs.lacks_copy_targets and (owners := self._takeovers.list_warned_owners()):
             return now + costs.latency_seconds + self._log.upload_seconds >= owners[0][1].deadline
         for owner in self._takeovers.list_urgent_owners():
             copy_seconds = costs.first_copy_rounds * costs.compute_first_copy_latency(owner)

@@ -1,13 +1,15 @@
-"""Chooses the checkpoint that gets the store's whole bandwidth when every node is about to go."""
+"""Chooses the checkpoint that gets the store's whole bandwidth when too few nodes stay."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tideover.protocol.coordinator.checkpoint import Checkpoints
+from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
+from tideover.protocol.coordinator.redundancy import MIN_COPY_COUNT
 
 
 @dataclass(eq=False)
@@ -18,13 +20,14 @@ class Evacuation:
     _members: Members
     _log: Log
     _inventory: Inventory
+    _costs: Costs
     _checkpoints: Checkpoints
     _chosen_id: str | None = None
 
     def choose_checkpoint(self) -> str | None:
         """Return the newest that fits into the notice, else the most complete. None allows all."""
         members = self._members.by_node.values()
-        shares = {} if any(item.is_safe for item in members) else self._find_unstored_shares()
+        shares = self._find_unstored_shares() if self._needs_store() else {}
         seconds = min((member.deadline for member in members), default=0.0) if shares else 0.0
         seconds -= self._environment.now
         previous_id = self._chosen_id
@@ -38,6 +41,12 @@ class Evacuation:
             fallback_id,
         )
         return self._chosen_id
+
+    def _needs_store(self) -> bool:
+        members = self._members.by_node.values()
+        is_warned = any(member.state.notice_seconds for member in members)
+        safe_count = sum(member.is_safe for member in members)
+        return self._costs.lacks_copy_targets or (is_warned and safe_count < MIN_COPY_COUNT)
 
     def _find_unstored_shares(self) -> dict[str, float]:
         """Return the share of the bundles that the store lacks, by checkpoint, newest first."""

@@ -10,7 +10,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.termination import Termination
-from tideover.protocol.messages import NodeFault
+from tideover.protocol.messages import FaultCounts, NodeFault
 from tideover.protocol.records import Outcome
 
 # The failure timeouts for which the job waits for one node's store access, with and without a
@@ -37,6 +37,15 @@ class NodeFaults:
     _attempt_count: int = 0
     _store_eviction_count: int = 0
     _blocking_since: dict[Member, float] = field(default_factory=dict)
+
+    def export_counts(self) -> FaultCounts:
+        """Return the counts in the form that a successor adopts."""
+        return FaultCounts(self._committed_step, self._attempt_count, self._store_eviction_count)
+
+    def adopt_counts(self, counts: FaultCounts) -> None:
+        """Continue the counts of the coordinator that delegated its role."""
+        self._committed_step, self._attempt_count = counts.committed_step, counts.attempt_count
+        self._store_eviction_count = counts.store_eviction_count
 
     def replace_faulty_nodes(self) -> None:
         """Evict them, or fail the job if their replacements would have the same fault."""

@@ -147,6 +147,7 @@ class Transfers:
             return
         targets = self._targets[key] = self._choose_targets(key, digest, target_count)
         lacks_nodes = target_count < 2 or any(self._lacks_room(item, key) for item in targets)
+        lacks_nodes |= key[0] == self._sole_upload_id
         if holders and (lacks_nodes or all(member.is_quarantined for member in holders)):
             self._has_urgent_upload = True
             self._assign_worker("upload", key, holders, self.uploads)
