@@ -113,7 +113,6 @@ def test_open_file_that_rank_0_replaces_in_a_shared_directory_survives_reclaim(s
     sandbox.assert_output(run_job_with_reclaim(sandbox, *options, rank=1), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-21", strict=False)
 def test_file_in_a_directory_of_rank_0_is_written_or_reported(sandbox):
     build_model(
         sandbox,
@@ -172,7 +171,6 @@ def test_threadprivate_data_of_a_shared_library_is_saved_or_reported(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "thread")
 
 
-@pytest.mark.xfail(reason="EXEC-3", strict=False)
 def test_empty_directory_of_an_input_exists_in_the_working_directory(sandbox):
     (sandbox.current_directory / "RESTART").mkdir()
     (sandbox.current_directory / "data").write_text("parameters\n")
@@ -190,7 +188,6 @@ def test_empty_directory_of_an_input_exists_in_the_working_directory(sandbox):
     sandbox.assert_output(run_job(sandbox, "--input", "."), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-4", strict=False)
 def test_missed_namelist_with_default_open_status_is_read_or_reported(sandbox):
     """Without STATUS='OLD', gfortran opens the file with O_CREAT."""
     (sandbox.current_directory / "physics.nml").write_text("&physics viscosity=0.25 /\n")
@@ -215,7 +212,6 @@ def test_missed_namelist_with_default_open_status_is_read_or_reported(sandbox):
     sandbox.assert_output_or_error(run_job(sandbox), expected, r"physics\.nml")
 
 
-@pytest.mark.xfail(reason="EXEC-5", strict=False)
 def test_missed_directory_is_listed_or_reported(sandbox):
     """`--input observations` puts the files at the top level, without their directory."""
     (sandbox.current_directory / "observations").mkdir()
@@ -241,7 +237,6 @@ def test_missed_directory_is_listed_or_reported(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "observations")
 
 
-@pytest.mark.xfail(reason="EXEC-6", strict=False)
 def test_input_that_rank_0_removed_is_absent_on_rank_1_or_reported(sandbox):
     (sandbox.current_directory / "apply_increment").write_text("")
     build_model(
@@ -288,7 +283,6 @@ def test_mkstemp_scratch_file_from_setup_survives_reclaim(sandbox):
     sandbox.assert_output(run_job_with_reclaim(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-8", strict=False)
 def test_launcher_log_in_the_input_directory_survives_reclaim(sandbox):
     """The command is `tideover run --input . --exec model > run.log 2>&1`.
 
@@ -453,7 +447,6 @@ def test_library_constructor_may_call_mpi_initialized(sandbox):
     sandbox.assert_output(run_job(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-2", strict=False)
 def test_input_that_a_client_model_removed_stays_removed_after_reclaim(sandbox):
     """The model's restart is exact: it applies the increment once, and then removes the file."""
     (sandbox.current_directory / "increment.txt").write_text("2.5\n")
@@ -494,7 +487,6 @@ def test_input_that_a_client_model_removed_stays_removed_after_reclaim(sandbox):
     sandbox.assert_output_or_error(launcher, expected, r"increment\.txt")
 
 
-@pytest.mark.xfail(reason="EXEC-7", strict=False)
 def test_newest_of_two_alternating_restart_files_survives_reclaim(sandbox):
     """The model alternates between two restart files, and reads the one that was modified last."""
     build_model(
@@ -531,7 +523,6 @@ def test_newest_of_two_alternating_restart_files_survives_reclaim(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-18", strict=False)
 def test_absolute_link_to_a_restart_file_survives_resume(sandbox):
     build_model(
         sandbox,
@@ -604,7 +595,6 @@ def test_history_record_right_after_the_marker_survives_reclaim(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "history")
 
 
-@pytest.mark.xfail(reason="EXEC-27", strict=False)
 def test_kept_restart_file_that_the_hook_renames_is_published_or_reported(sandbox):
     build_model(
         sandbox,
@@ -638,7 +628,6 @@ def test_kept_restart_file_that_the_hook_renames_is_published_or_reported(sandbo
     sandbox.assert_output_or_error(launcher, expected, "hook")
 
 
-@pytest.mark.xfail(reason="EXEC-28", strict=False)
 def test_absolute_link_to_an_own_file_is_published(sandbox):
     build_model(
         sandbox,

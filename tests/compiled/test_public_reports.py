@@ -65,7 +65,10 @@ def find_program(name):
 
 def run_compiler(sandbox, *arguments):
     command = [find_program("mpicc"), "-O1", "-w", *arguments]
-    result = subprocess.run(command, cwd=sandbox.current_directory, capture_output=True, text=True)
+    environment = {**os.environ, "PATH": f"{os.environ['PATH']}:{CONDA_PROGRAMS}"}
+    result = subprocess.run(
+        command, cwd=sandbox.current_directory, env=environment, capture_output=True, text=True
+    )
     require_precondition(result.returncode == 0, f"mpicc succeeds; {result.stderr}")
 
 
@@ -195,7 +198,6 @@ def test_open_file_whose_first_name_was_unlinked_keeps_later_records(sandbox):
     sandbox.assert_output_or_error(start_model(sandbox), expected, r"series_\d")
 
 
-@pytest.mark.xfail(reason="PUB-9", strict=False)
 def test_modification_time_of_input_survives_reclaim(sandbox):
     """janus-core 668: a copy changes modification times. The model reloads a modified input."""
     (sandbox.current_directory / "control.txt").write_text("5\n")
@@ -320,7 +322,6 @@ def test_open_output_file_without_write_permission_survives_reclaim(sandbox):
     sandbox.assert_output(run_model_with_reclaim(sandbox, prefix=prefix), expected)
 
 
-@pytest.mark.xfail(reason="PUB-17", strict=False)
 def test_directory_path_from_child_process_stays_valid_after_reclaim(sandbox):
     """DMTCP 339: the model keeps the absolute path of a directory that a restore moves."""
     expected = build_model(

@@ -118,7 +118,9 @@ def get_client_flags():
 
 def run_reference(sandbox, rank_count=2):
     """Run mpiexec in a copy of the current directory. Return the files that the model wrote."""
-    directory = shutil.copytree(sandbox.current_directory, sandbox.root / "reference")
+    directory = shutil.copytree(
+        sandbox.current_directory, sandbox.root / "reference", symlinks=True
+    )
     inputs = read_files(directory)
     sandbox.environment.update(COLLECTIVE_VARIABLES)
     arguments = (CONDA_PROGRAMS / "mpiexec", "-n", rank_count, sandbox.root / "model")

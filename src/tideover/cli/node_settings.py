@@ -13,6 +13,7 @@ from tideover.cli.options import DEFAULT_RESTART_DIRECTORY, JobOptions
 from tideover.errors import ConfigurationError
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.file_systems import select_work_directory
+from tideover.node.startup.log_paths import list_log_paths
 from tideover.node.startup.preflight import (
     check_descriptor_limit,
     check_kernel,
@@ -117,6 +118,7 @@ def create_node_settings(
     settings = NodeSettings(
         program=program,
         input_files=tuple(str(path.absolute()) for path in options.input_files or ()),
+        log_paths=_list_own_paths(options),
         cpu_level=options.cpu_level,
         parameters=parameters,
         store_location=resolve_location(options.store),
@@ -144,6 +146,13 @@ def create_node_settings(
     check_memory(settings, local_node_count)
     check_descriptor_limit(settings, options.nodes + options.spares)
     return settings
+
+
+def _list_own_paths(options: JobOptions) -> tuple[str, ...]:
+    if not (options.is_executable or options.input_files):
+        return ()
+    locations = filter(None, (options.summary, options.store))
+    return (*sorted(list_log_paths()), *(os.path.realpath(str(item)) for item in locations))
 
 
 def _parse_origin(text: str | None) -> tuple[str | None, int | None]:

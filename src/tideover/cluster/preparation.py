@@ -42,7 +42,7 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         if previous is None and previous_log.read_job():
             raise create_running_error(node.store_location, node.job_name)
         discard_job(store, previous_log, lock)
-    job = register_job(store, proposed)
+    job = register_job(store, proposed, node)
     if lock:
         lock.hold_lease(store)
     share_output(store, node.output_umask)
@@ -94,7 +94,7 @@ def _is_discardable(
     _check_not_replacement(settings, store, job, tail)
     if not tail.commits and not tail.outcome:
         with contextlib.suppress(ConfigurationError):
-            if register_job(store, proposed).origin == proposed.origin:
+            if register_job(store, proposed, settings).origin == proposed.origin:
                 return False
     return not is_job_running(store, settings.token, get_deletion_silence(store, None))
 

@@ -34,7 +34,8 @@ from tideover.node.progress import ProgressClock
 from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.rank_supervisor import RankSupervisor
 from tideover.node.settings import NodeSettings
-from tideover.node.startup.program import compute_identity, describe_differences
+from tideover.node.startup.input_comparison import compare_identities
+from tideover.node.startup.program import compute_identity
 from tideover.node.startup.store_identity import has_nonce
 from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
@@ -386,8 +387,10 @@ class Agent:
         settings = self._settings
         try:
             paths = [Path(path) for path in settings.input_files]
-            identity = await run_in_thread(compute_identity, settings.program, paths)
-            differences = describe_differences(self._job.identity, identity)
+            identity = await run_in_thread(
+                compute_identity, settings.program, paths, settings.log_paths
+            )
+            differences = compare_identities(self._job, identity, settings)
         except ConfigurationError as error:
             differences = [str(error)]
         if differences:

@@ -31,6 +31,7 @@ from tideover.node.startup.program import (
     Program,
     find_versions,
     list_imported_packages,
+    list_input_names,
 )
 from tideover.node.startup.registration import describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
@@ -224,13 +225,15 @@ def _join_job(
             store = open_store(
                 settings.store_location, settings.job_name, settings.token, create=not is_supervised
             )
-            job = register_job(store, add_origin(proposed, settings, store))
+            job = register_job(store, add_origin(proposed, settings, store), settings)
             share_output(store, settings.output_umask)
             lease_seconds = settings.parameters.failure_timeout_seconds
             step = import_origin(
                 settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice
             )
-            settings, outcome = replace(settings, seed=job.seed, imported_step=step), None
+            names = list_input_names(job.identity) if settings.program.model else ()
+            settings = replace(settings, seed=job.seed, imported_step=step, input_names=names)
+            outcome = None
             if is_supervised:
                 return store, job, settings, outcome
             tail = CommitLog(store).read_tail()

@@ -53,6 +53,7 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     shared_directory: str | None = None  # As of the job's first start; used only for its deletion.
     secret_seed: str = ""  # Unlike job_id, it is in no path or handshake. Version 0.1.0 has none.
     initial_format_version: int = 1  # Decides the keys of the job's receipts and claims.
+    log_names: tuple[str, ...] = ()  # The first command's logs in its `--input` directories.
     is_deleted: bool = False  # Set before the first object is deleted.
 
     @property

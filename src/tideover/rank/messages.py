@@ -17,6 +17,8 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
         is_loopback: All nodes of the job are on this machine.
         may_bind: The rank may bind itself to a core.
         is_setup_repeated: Another process of the rank has run set-up and step 0.
+        input_names: The `--input` files that a compiled model gets.
+        log_paths: Those of `NodeSettings`.
     """
 
     job_id: str
@@ -36,6 +38,8 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     is_loopback: bool = False
     may_bind: bool = True
     is_setup_repeated: bool = False
+    input_names: tuple[str, ...] = ()
+    log_paths: tuple[str, ...] = ()
 
 
 class ChannelMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -93,6 +93,9 @@ class Descriptors:
         """Point the process's descriptors and its current directory at a copy of its directory."""
         entries, current = self.capture(process), get_current_directory(process, self._root)
         self._root, moved_numbers = root, set[int | None]()
+        # First, since the file monitor redirects the paths of any other copy to this descriptor.
+        number = process.open_file(bytes(root), os.O_PATH)
+        process.invoke_all([(Call.DUP3, number, DIRECTORY_DESCRIPTOR, 0), (Call.CLOSE, number)])
         for entry in entries:
             if entry.file and not os.path.isabs(entry.file.path):
                 self._reopen(process, entry)
@@ -103,8 +106,6 @@ class Descriptors:
             else:
                 continue
             moved_numbers.add(entry.number)
-        number = process.open_file(bytes(root), os.O_PATH)
-        process.invoke_all([(Call.DUP3, number, DIRECTORY_DESCRIPTOR, 0), (Call.CLOSE, number)])
         process.invoke(Call.CHDIR, process.write_scratch(bytes(root / current) + b"\0"))
         self._finish_restore(process, entries, self.restore_count)
 

@@ -7,6 +7,7 @@
 #include <errno.h>
 #include <limits.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -15,7 +16,8 @@
 
 /* <unistd.h>, <fcntl.h> and <sys/stat.h> would declare or redirect the functions below. */
 long syscall(long number, ...);
-enum { CURRENT_DIRECTORY = -100, NO_FOLLOW = 0x100, READ_NONBLOCKING = 04000, RESTORE_COUNT_SHIFT = 40 };
+enum { CURRENT_DIRECTORY = -100, NO_FOLLOW = 0x100, RESTORE_COUNT_SHIFT = 40 };
+enum { GET_FLAGS = 3, ACCESS_MODE_MASK = 3, READ_WRITE = 2, EMPTY_READ_FLAGS = 014400 };
 enum { UNFILTERED_MARK = 0x7D1DE0FE };
 
 struct identity { /* The start of struct stat. */
@@ -42,28 +44,44 @@ static int translate_identity(long result, struct identity *status) {
     return 0;
 }
 
-/* Another rank may have the file; see foreign_files.py. The file monitor must not delay the other
- * queries, so they carry the mark of system_call_filter.py. */
-static long report_missing_file(long result, int directory, const char *path) {
-    if (result && errno == ENOENT && (*path != '/' || strstr(path, DIRECTORY_PATH) == path)) {
-        long descriptor = syscall(SYS_openat, directory, path, READ_NONBLOCKING);
-        if (descriptor >= 0) syscall(SYS_close, descriptor);
-        errno = ENOENT;
-    }
-    return result;
+/* Another rank may have written or removed a file of the working directory; see foreign_files.py. The
+ * file monitor must not delay the other queries, so they carry the mark of system_call_filter.py. */
+static long get_filter_mark(const char *path) {
+    if (!path || !*path) return UNFILTERED_MARK;
+    int may_be_real_path = strstr(path, "/output-") || strstr(path, "/tideover-"); /* See former_paths.py. */
+    return *path != '/' || strstr(path, DIRECTORY_PATH) == path || may_be_real_path ? 0 : UNFILTERED_MARK;
 }
 
 static int stat_path(int directory, const char *path, void *status, int flags) {
     char buffer[PROC_PATH_SIZE];
     path = tideover_translate_proc_path(path, buffer);
-    long result = syscall(SYS_newfstatat, directory, path, status, flags, 0, UNFILTERED_MARK);
-    return translate_identity(report_missing_file(result, directory, path), status);
+    long result = syscall(SYS_newfstatat, directory, path, status, flags, 0, get_filter_mark(path));
+    return translate_identity(result, status);
 }
 
 EXPORT int access(const char *path, int mode) {
     char buffer[PROC_PATH_SIZE];
     path = tideover_translate_proc_path(path, buffer);
-    return report_missing_file(syscall(SYS_access, path, mode, 0, 0, 0, UNFILTERED_MARK), CURRENT_DIRECTORY, path);
+    return syscall(SYS_access, path, mode, 0, 0, 0, get_filter_mark(path));
+}
+
+/* Fortran's OPEN creates a missing file by default, so only a read shows that the model expects an
+ * input there. accesses.py recognises the flags of this open. */
+static void report_empty_read(int descriptor) {
+    char link[PROC_PATH_SIZE], path[PATH_MAX] = "";
+    if ((syscall(SYS_fcntl, descriptor, GET_FLAGS) & ACCESS_MODE_MASK) != READ_WRITE) return;
+    if (syscall(SYS_lseek, descriptor, 0L, SEEK_CUR)) return;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    syscall(SYS_readlink, link, path, sizeof path - 1, 0, 0, (long)UNFILTERED_MARK);
+    long copy = syscall(SYS_openat, CURRENT_DIRECTORY, path, EMPTY_READ_FLAGS);
+    if (copy >= 0) syscall(SYS_close, copy);
+}
+
+EXPORT long read(int descriptor, void *buffer, size_t size) {
+    long result = NEXT(read)(descriptor, buffer, size);
+    int error_number = errno;
+    if (!result && size) report_empty_read(descriptor);
+    return errno = error_number, result;
 }
 
 /* glibc before 2.33 has the __x forms instead. */

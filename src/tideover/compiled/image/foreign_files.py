@@ -3,8 +3,9 @@
 Each rank has a working directory of its own, so it would miss that file or read an old copy.
 """
 
+import fnmatch
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from tideover.compiled.image.working_directory import WorkingDirectory
 from tideover.errors import ProgramError
@@ -25,7 +26,7 @@ class ForeignFileCheck:
         self._world = world
         self._directory = directory
         self._accesses: list[tuple[str, int]] = []
-        # A directory that this rank has listed, the step, and the directories that it then had.
+        # A directory and a pattern that this rank has listed, the step, and its subdirectories.
         self._listings: list[tuple[str, int, set[str]]] = []
         # The step from which a path has been written, and the periods of those that are removed.
         self._first_steps: dict[str, int] = {}
@@ -47,20 +48,23 @@ class ForeignFileCheck:
         self._directory_steps = {f"{name}/": -1 for name in tree}
 
     def add_accesses(
-        self, accesses: Iterable[Access], missed_names: Iterable[str], step: int
+        self, accesses: Sequence[Access], missed_names: Iterable[str], step: int
     ) -> None:
         """Call at the end of `step`, with the relative paths that it has used, and has missed."""
-        self._accesses += [(f"{name}/", step) for name in missed_names]
-        for name, is_listing in {(os.fsdecode(name), use == "listing") for name, use in accesses}:
+        # A message within the step can order another rank's mkdir before a write that has failed.
+        parents = {os.path.dirname(os.fsdecode(name)) for name, use in accesses if use == "change"}
+        self._accesses += [(f"{name}/", step + (name in parents)) for name in missed_names]
+        for name, use in ((os.fsdecode(name), use) for name, use in accesses):
             path = self._directory.path / name
             if name.partition("/")[0] == "..":
                 continue
-            if is_listing:
-                subdirectories = {item.name for item in path.glob("*/")}
-                self._listings.append(("" if name == "." else name, step, subdirectories))
-            elif path.is_dir() and not path.is_symlink():  # It may have been renamed.
+            if use == "listing":
+                subdirectories = {item.name for item in path.parent.glob("*/")}
+                self._listings.append((name, step, subdirectories))
+            elif path.is_dir() and not path.is_symlink():
                 self._directory_steps.setdefault(f"{name}/", step)
-                self._update_periods((f"{name}/{item}" for item in list_tree(path)), step)
+                if use == "change":  # It may have been renamed.
+                    self._update_periods((f"{name}/{item}" for item in list_tree(path)), step)
             else:
                 self._accesses.append((name, step))
                 self._update_periods([name], step)
@@ -77,19 +81,22 @@ class ForeignFileCheck:
                         f"rank {rank} uses the file {name!r}, {_REMEDY}, or let the model use one "
                         "file for each rank"
                     )
-            for directory, step, subdirectories in listings:
-                if name := self._find_missed_entry(directory, step, subdirectories):
+            for search, step, subdirectories in listings:
+                directory, pattern = os.path.split(search)
+                if name := self._find_missed_entry(directory, pattern, step, subdirectories):
                     raise ProgramError(
                         f"rank {rank} lists the directory {directory or '.'!r} and misses "
                         f"{name!r}, {_REMEDY}, or let the model name its files without a wildcard"
                     )
         self._accesses, self._listings, self._ended_periods = [], [], {}
 
-    def _find_missed_entry(self, directory: str, step: int, subdirectories: set[str]) -> str | None:
+    def _find_missed_entry(
+        self, directory: str, pattern: str, step: int, subdirectories: set[str]
+    ) -> str | None:
         for name in (*self._first_steps, *self._ended_periods, *self._directory_steps):
             parent, base_name = os.path.split(name.removesuffix("/"))
             is_missed = parent == directory and base_name not in subdirectories
-            if is_missed and self._was_written(name, step):
+            if is_missed and fnmatch.fnmatch(base_name, pattern) and self._was_written(name, step):
                 return name
         return None
 

@@ -10,6 +10,7 @@ from typing import Any, Literal
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.rank.compiled.inputs import InputState
 
 # Covers this index and what the client's code in an image assumes: control.h and the channel.
 IMAGE_VERSION = 1
@@ -126,6 +127,7 @@ class ImageIndex(msgspec.Struct, frozen=True):
 
     Attributes:
         input_names: The inputs that are present and unchanged. The output section omits them.
+        input_states: Those of `input_names`. Format 1 has none.
         run_seconds: How long the model has run.
     """
 
@@ -133,6 +135,7 @@ class ImageIndex(msgspec.Struct, frozen=True):
     input_names: tuple[str, ...] = ()
     is_final: bool = False
     run_seconds: float = 0.0
+    input_states: dict[str, InputState] = {}
 
 
 def encode_index(index: ImageIndex) -> bytes:

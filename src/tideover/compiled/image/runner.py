@@ -14,7 +14,7 @@ from tideover.compiled.image.affinity import CoreBinding
 from tideover.compiled.image.boundaries import BoundaryTimeout, choose_distance
 from tideover.compiled.image.foreign_files import ForeignFileCheck
 from tideover.compiled.image.format import ImageIndex, ProcessImage, decode_section, encode_index
-from tideover.compiled.image.launch_inputs import LaunchInputs
+from tideover.compiled.image.launch_inputs import LaunchInputs, resolve_links
 from tideover.compiled.image.model import Capture, Launch, Model, prepare_restore
 from tideover.compiled.image.working_directory import SharedWorkingDirectory, WorkingDirectory
 from tideover.errors import ProgramError
@@ -22,6 +22,7 @@ from tideover.mpi import api
 from tideover.mpi.install import install_mpi4py
 from tideover.output.manifest import OutputSection
 from tideover.rank.agent_link import AgentLink
+from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.verification_schedule import VerificationSchedule
 from tideover.rank.files.scope import FileScope
@@ -78,7 +79,8 @@ class ImageRunner:
         self._marker = marker
         self._watch = watch
         self._timeout = BoundaryTimeout(link, settings.boundary_timeout_seconds)
-        self._inputs = LaunchInputs(settings, specification.rank)
+        is_exempt = FileScope([], []).exclude([], [], specification.ignored_files).is_exempt
+        self._inputs = LaunchInputs(specification, settings, command[0], is_exempt)
         self._binding = CoreBinding(specification)
         self._world = world = install_mpi4py(link.endpoint)
         self._launch = Launch(
@@ -88,7 +90,7 @@ class ImageRunner:
             self._handle_collective,
             settings.boundary_timeout_seconds / 2,
             self._inputs.open_stdin,
-            FileScope([], []).exclude([], [], specification.ignored_files).is_exempt,
+            is_exempt,
         )
         self._verification = VerificationSchedule(specification.rank)
         self._is_shared = settings.shared_directory is not None
@@ -158,10 +160,10 @@ class ImageRunner:
         """Describe the process, its files and the unfinished line. The piece is valid inside."""
         specification = self._specification
         with self._capture_model() as capture:
-            input_names, output = self._directory.snapshot()
+            inputs, output = self._directory.snapshot()
             image = capture.image if capture else None
             run_seconds = self._timeout.run_seconds
-            index = ImageIndex(image, input_names, self.is_final, run_seconds)
+            index = ImageIndex(image, tuple(inputs), self.is_final, run_seconds, inputs)
             yield PieceWriter(
                 PieceLabel(specification.job_id, checkpoint_id, specification.rank),
                 self.step,
@@ -182,7 +184,8 @@ class ImageRunner:
         """Raise `CorruptDataError` if output data of `piece` has no valid copy."""
         index, pages = decode_section(piece.state)
         self._watch.restore(piece.header.files, piece.header.step + 1)
-        self._directory.restore(OutputSection(piece.output), index.input_names)
+        inputs = dict.fromkeys(index.input_names, InputState()) | index.input_states
+        self._directory.restore(OutputSection(piece.output), inputs)
         if index.process and self._directory.is_model_directory:
             self._restore_model(index.process, pages, self._directory.path)
         elif index.process:
@@ -283,6 +286,7 @@ class ImageRunner:
         accesses = self._watch.take_accesses()
         if not accesses or self.model is None:
             return []
+        accesses = resolve_links(accesses, self.model.directory)
         missed_names = self._inputs.find_missed_names(accesses, self.model.directory)
         if self._has_other_directories:
             self._foreign_files.add_accesses(accesses, missed_names, self.step)

@@ -3,7 +3,7 @@
 import os
 import shutil
 import stat
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from tideover.compiled.image.model import Model
@@ -12,10 +12,10 @@ from tideover.errors import ProgramError
 from tideover.mpi.communicator import Comm
 from tideover.output.directory import OutputSnapshot
 from tideover.output.manifest import OutputSection
-from tideover.output.scanner import list_tree
+from tideover.output.scanner import list_tree, read_symbolic_link
 from tideover.output.write_errors import is_disk_full
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.compiled.inputs import add_input, get_signature, iterate_inputs
+from tideover.rank.compiled.inputs import InputState, InputSupply, get_signature, remove_inputs
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.shared_directory import SharedDirectory
 from tideover.rank.loading import restore_output
@@ -29,8 +29,10 @@ class WorkingDirectory:
         self, specification: RankSpecification, settings: ModelSettings, link: AgentLink
     ) -> None:
         self._specification = specification
-        self._inputs = dict(iterate_inputs(settings.input_files))
         self._link = link
+        self._supply = InputSupply(settings.input_files, specification.input_names)
+        self._inputs = self._supply.list_states(self.path)
+        self._states: dict[str, InputState] = {}
         self._signatures: dict[str, tuple[int, ...]] = {}
 
     @property
@@ -54,7 +56,7 @@ class WorkingDirectory:
 
     def prepare_start(self) -> None:
         """Call before `enter` in step 0."""
-        self._add_inputs(list(self._inputs))
+        self._add_inputs(self._inputs)
 
     def enter(self, prepare_model: Callable[[Path], Model]) -> Model:
         """Call `prepare_model` with the model's directory. All ranks do so after each boundary."""
@@ -78,32 +80,44 @@ class WorkingDirectory:
             name
         )
 
-    def snapshot(self) -> tuple[tuple[str, ...], OutputSnapshot]:
-        """Return the names of the unchanged inputs, and all other files."""
+    def snapshot(self) -> tuple[dict[str, InputState], OutputSnapshot]:
+        """Return the unchanged inputs, and all other files."""
         if is_disk_full(self.path):  # Many models ignore write errors.
             raise ProgramError(
                 f"the file system of {self.path} is full, so files there may be incomplete; see "
                 "--work-directory"
             )
         names = self._list_unchanged_inputs()
-        return names, self._link.output.snapshot(set(names))
+        return {name: self._states[name] for name in names}, self._link.output.snapshot(set(names))
 
-    def restore(self, section: OutputSection, input_names: Sequence[str]) -> None:
+    def restore(self, section: OutputSection, inputs: Mapping[str, InputState]) -> None:
         """Raise `CorruptDataError` if output data has no valid copy."""
         restore_output(self._specification, self._link, section)
-        self._add_inputs(input_names)
+        self._add_inputs(inputs)
 
     def finish(self) -> None:
         """Leave only what is to be published."""
-        for name in self._list_unchanged_inputs():
-            (self.path / name).unlink()
+        for name, status in list_tree(self.path).items():
+            if stat.S_ISLNK(status.st_mode):
+                self._make_link_relative(name)
+        remove_inputs(self.path, self._list_unchanged_inputs())
 
-    def _add_inputs(self, names: Sequence[str]) -> None:
-        for name in names:
-            if name not in self._inputs:
-                raise ProgramError(f"{name!r} has been removed from its --input directory")
-            add_input(self._inputs[name], self.path / name)
-        self._signatures = {name: get_signature((self.path / name).lstat()) for name in names}
+    def _make_link_relative(self, name: str) -> None:
+        link, path = read_symbolic_link(self.path, name), self.path / name
+        if link.is_rooted or Path(link.target).is_relative_to(DIRECTORY_PATH):
+            target = self.path / link.target.removeprefix(DIRECTORY_PATH).lstrip("/")
+            path.unlink()
+            path.symlink_to(os.path.relpath(target, path.parent))
+
+    def _add_inputs(self, states: Mapping[str, InputState]) -> None:
+        self._states = {
+            name: self._supply.add_input(self.path, name, state) for name, state in states.items()
+        }
+        self._signatures = {
+            name: get_signature(status)
+            for name in states
+            if not stat.S_ISDIR((status := (self.path / name).lstat()).st_mode)
+        }
 
     def _list_unchanged_inputs(self) -> tuple[str, ...]:
         return tuple(name for name in self._signatures if not self.is_written(name))
@@ -151,15 +165,15 @@ class SharedWorkingDirectory(WorkingDirectory):
             shutil.rmtree(path, ignore_errors=True)
         return model
 
-    def snapshot(self) -> tuple[tuple[str, ...], OutputSnapshot]:
+    def snapshot(self) -> tuple[dict[str, InputState], OutputSnapshot]:
         for name, status in list_tree(self.path).items():
             if stat.S_ISREG(status.st_mode):  # An open makes NFS discard its cached size and time.
                 os.close(os.open(self.path.absolute() / name, os.O_RDONLY, dir_fd=-1))
         return super().snapshot()
 
-    def restore(self, section: OutputSection, input_names: Sequence[str]) -> None:
+    def restore(self, section: OutputSection, inputs: Mapping[str, InputState]) -> None:
         self._renew()
-        super().restore(section, input_names)
+        super().restore(section, inputs)
 
     def finish(self) -> None:
         super().finish()

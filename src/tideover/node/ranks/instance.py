@@ -278,6 +278,8 @@ class Instance:
                 restart_directory=str(self._restart_directory / str(rank)),
                 is_loopback=context.settings.is_loopback,
                 is_setup_repeated=self._is_setup_repeated,
+                input_names=context.settings.input_names,
+                log_paths=context.settings.log_paths,
             )
             self.ranks.append(
                 RankProcess(

@@ -7,7 +7,7 @@ import pkgutil
 import re
 import shlex
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from importlib import machinery, metadata
 from itertools import starmap
 from pathlib import Path
@@ -26,6 +26,7 @@ RUNTIME_PACKAGE = "tideover"
 SCANNED_PACKAGES = ("tideover.examples", "tideover.veros")
 # A rank gets the runtime's implementation under this name, whatever is installed.
 REPLACED_PACKAGE = "mpi4py"
+INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
 
 
 class Program(msgspec.Struct, frozen=True):
@@ -47,17 +48,33 @@ def get_default_job_name(program: Program) -> str:
     return program.target.rpartition(".")[2] if program.is_module else Path(program.target).stem
 
 
-def compute_identity(program: Program, input_files: Sequence[Path]) -> dict[str, str]:
+def compute_identity(
+    program: Program, input_files: Sequence[Path], log_paths: Container[str] = ()
+) -> dict[str, str]:
     """Describe the code, arguments, inputs and libraries, independently of their locations.
 
-    Nothing of the program is imported. Raise `ConfigurationError` if the program or an input file
-    is missing, or if a scanned source file has a syntax error.
+    The real paths `log_paths` are no inputs. Nothing of the program is imported. Raise
+    `ConfigurationError` if the program or an input file is missing, or if a scanned source file has
+    a syntax error.
     """
     model = program.model
     identity = _describe_executable(program, model) if model else _describe_script(program)
-    for index, (name, path) in enumerate(iterate_inputs(input_files), start=1):
-        identity[f"input file {index} ({name})"] = _hash_file(path, "input file")
+    inputs = [
+        item for item in iterate_inputs(input_files) if os.path.realpath(item[1]) not in log_paths
+    ]
+    for index, (name, path) in enumerate(inputs, start=1):
+        identity[format_input_key(index, name)] = _hash_file(path, "input file")
     return dict(sorted(identity.items()))
+
+
+def format_input_key(index: int, name: str) -> str:
+    """Return the key of an input file in an identity. `INPUT_KEY_PATTERN` matches it."""
+    return f"input file {index} ({name})"
+
+
+def list_input_names(identity: dict[str, str]) -> tuple[str, ...]:
+    """Return the names of the input files of `identity`."""
+    return tuple(match["name"] for key in identity if (match := INPUT_KEY_PATTERN.fullmatch(key)))
 
 
 def _describe_executable(program: Program, model: ModelSettings) -> dict[str, str]:

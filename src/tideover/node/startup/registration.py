@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.cpu_features import LEVEL_KEY, RECIPROCAL_KEY
+from tideover.node.startup.input_comparison import compare_identities, list_log_names
 from tideover.node.startup.preflight import check_address
 from tideover.node.startup.program import compute_identity, describe_differences
 from tideover.node.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
@@ -34,6 +35,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
     """
     check_address(settings)
     model = settings.program.model
+    input_paths = [Path(path) for path in settings.input_files]
     return JobDescription(
         format_version=FORMAT_VERSION,
         initial_format_version=FORMAT_VERSION,
@@ -41,17 +43,21 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         secret_seed=secrets.token_hex(32),
         group_count=settings.parameters.group_count,
         group_size=settings.parameters.group_size,
-        identity=compute_identity(settings.program, [Path(path) for path in settings.input_files]),
+        identity=compute_identity(settings.program, input_paths, settings.log_paths),
+        log_names=list_log_names(settings),
         cpu_features=settings.cpu_features,
         shared_directory=model.shared_directory if model else None,
     )
 
 
 @refuse_rejected_requests()
-def register_job(store: Store, proposed: JobDescription) -> JobDescription:
+def register_job(
+    store: Store, proposed: JobDescription, settings: NodeSettings | None = None
+) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
     A job from `--restart-from` that has ended before it saved a step takes the proposed program.
+    With the node's `settings`, logs and the like in an `--input` directory may differ.
 
     Raises:
         ConfigurationError: The job has another origin, program, rank layout or CPU features,
@@ -78,7 +84,13 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
     tail = log.read_tail() if job.origin else None
     identity = tail.identity if tail and tail.identity else job.identity
     is_correctable = proposed.origin is not None and tail is not None and _is_unstarted(log, tail)
-    differences = [] if is_correctable else describe_differences(identity, proposed.identity)
+    job = replace(job, identity=identity)
+    if is_correctable:
+        differences = []
+    elif settings:
+        differences = compare_identities(job, proposed.identity, settings)
+    else:
+        differences = describe_differences(identity, proposed.identity)
     if job.group_count != proposed.group_count:
         differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
     if job.group_size != proposed.group_size:
@@ -95,10 +107,11 @@ def register_job(store: Store, proposed: JobDescription) -> JobDescription:
             + ("" if IMAGE_KEY in identity else f" {advice}")
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    if tail and identity != proposed.identity:
+    if tail and is_correctable and identity != proposed.identity:
         log.append(tail.with_identity(proposed.identity))
-        return register_job(store, proposed)  # Another node's record may have taken the slot.
-    return replace(job, identity=identity)
+        # Another node's record may have taken the slot.
+        return register_job(store, proposed, settings)
+    return job
 
 
 def _is_unstarted(log: CommitLog, tail: Record) -> bool:

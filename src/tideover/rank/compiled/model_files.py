@@ -64,6 +64,7 @@ class ModelFiles:
     def record_deletions(self) -> None:
         """Call when a model waits in `MPI_Init`."""
         self._history.record_deletions(self._link.output.path)
+        self.run_directory.record_present_inputs()
 
     def check_restart(self, model: ModelProcess | None) -> None:
         """Call at a launch's first boundary, or at its exit if there was none."""
@@ -109,7 +110,8 @@ class ModelFiles:
         run_files, output = self.run_directory.snapshot(step, is_beginning)
         files = (*describe_files("restart", root, list_tree(root)), *run_files)
         tails = tuple(self._history.tails.values())
-        index = RestartIndex(is_beginning, is_final, files, tails, startup_searches)
+        inputs = self.run_directory.input_states
+        index = RestartIndex(is_beginning, is_final, files, tails, startup_searches, inputs)
         return output, RestartSection(index, self._get_roots())
 
     def restore_output(self, piece: PieceReader) -> None:
@@ -121,6 +123,9 @@ class ModelFiles:
         """Call after `clear_restart_directory` and `restore_output`."""
         index = extract_files(piece.state, self._get_roots())
         self._history = self._create_history_monitor(index.tails)
+        # The job that `--restart-from` extends had other inputs.
+        is_import = 0 < piece.header.step == self._specification.imported_step
+        self.run_directory.input_states = None if is_import else index.inputs
         return index
 
     def finish(self, step: int) -> None:

@@ -17,7 +17,9 @@ import msgspec
 from tideover.alignment import round_up
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.manifest import is_valid_path
+from tideover.output.scanner import read_symbolic_link
 from tideover.rank.compiled.history_files import FileTail
+from tideover.rank.compiled.inputs import InputState
 from tideover.store.digests import PartDigests, fill_and_hash
 
 _MAGIC = b"TDFILES\x01"  # The last byte is the format version.
@@ -28,19 +30,25 @@ Location = Literal["restart", "run"]
 
 
 class RestartFile(msgspec.Struct, frozen=True, array_like=True):
-    """A file, directory or symbolic link. `mode` includes its type."""
+    """A file, directory or symbolic link. `mode` includes its type.
+
+    `is_rooted` is that of `SymbolicLinkEntry`.
+    """
 
     location: Location
     path: str
     mode: int
     size: int
     link_target: str | None
+    modified_ns: int | None = None
+    is_rooted: bool = False
 
 
 class RestartIndex(msgspec.Struct, frozen=True):
     """`is_beginning`: the model starts without restart files. `is_final`: no step follows.
 
-    `startup_searches` is `ModelSearches.startup_patterns`.
+    `startup_searches` is `ModelSearches.startup_patterns`, and `inputs` is
+    `RunDirectory.input_states`.
     """
 
     is_beginning: bool
@@ -48,6 +56,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     files: tuple[RestartFile, ...] = ()
     tails: tuple[FileTail, ...] = ()
     startup_searches: tuple[bytes, ...] = ()
+    inputs: dict[str, InputState] | None = None
 
 
 def describe_files(
@@ -61,8 +70,11 @@ def describe_files(
         if not is_valid_path(path):
             raise ProgramError(f"restart file {path!r} has a name that cannot be stored")
         size = status.st_size if stat.S_ISREG(status.st_mode) else 0
-        link_target = os.readlink(root / path) if is_link else None
-        yield RestartFile(location, path, status.st_mode, size, link_target)
+        link = read_symbolic_link(root, path) if is_link else None
+        target, is_rooted = (link.target, link.is_rooted) if link else (None, False)
+        yield RestartFile(
+            location, path, status.st_mode, size, target, status.st_mtime_ns, is_rooted
+        )
 
 
 class RestartSection:
@@ -124,7 +136,7 @@ def extract_files(
             path.parent.mkdir(parents=True, exist_ok=True)
         if file.link_target is not None:
             if has_links:
-                path.symlink_to(file.link_target)
+                path.symlink_to(f"{roots[file.location]}/" * file.is_rooted + file.link_target)
         elif stat.S_ISDIR(file.mode):
             path.mkdir()
         else:
@@ -132,6 +144,10 @@ def extract_files(
                 target.write(section[offset : offset + file.size])
             path.chmod(stat.S_IMODE(file.mode))
         offset += _get_padded_size(file)
+    for file in index.files:
+        if file.modified_ns is not None and (file.link_target is None or has_links):
+            times = file.modified_ns, file.modified_ns
+            os.utime(roots[file.location] / file.path, ns=times, follow_symlinks=False)
     return index
 
 

@@ -1,15 +1,23 @@
 """The model's working directory, and which of its files are input, restart state and output."""
 
+import contextlib
 import os
+import shutil
 import stat
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.scanner import list_tree
-from tideover.rank.compiled.inputs import add_input, get_signature, iterate_inputs, report_read
+from tideover.rank.compiled.inputs import (
+    InputState,
+    InputSupply,
+    get_signature,
+    remove_inputs,
+    report_read,
+)
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.patterns import fill_placeholders, match_paths
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
@@ -22,6 +30,9 @@ class RunDirectory:
 
     The inputs and the files that the hook creates are *temporary*: they are neither
     saved nor published, unless the model changes them.
+
+    Attributes:
+        input_states: The inputs that the model has not removed; None before the first launch.
     """
 
     def __init__(
@@ -32,19 +43,21 @@ class RunDirectory:
         self._link = link
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
         self._linked_inputs: set[Path] = set()
+        self._supply = InputSupply(settings.input_files, specification.input_names)
+        self._present_names: set[str] = set()
+        self.input_states: dict[str, InputState] | None = None
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         """Add the inputs and run the hook. Return the model's working directory."""
         root = self._link.output.path
+        self._record_removed_inputs()
         self._remove_temporary_files()
         saved_paths = list_tree(root).keys()
-        for name, path in iterate_inputs(self._settings.input_files):
-            if name not in saved_paths:
-                is_restart_file = self._match_restart_paths({name: path.stat()}, restart_step or 0)
-                if add_input(path, root / name, may_link=not is_restart_file):
-                    self._linked_inputs.add(path)
+        self._add_inputs(saved_paths, restart_step or 0)
         if restart_step is not None and self._settings.restart_hook:
-            self._run_hook(restart_step, environment)
+            with self._keep_restart_files(saved_paths, restart_step):
+                self._run_hook(restart_step, environment)
+        self.record_present_inputs()
         self._temporary_signatures = {
             path: get_signature(status)
             for path, status in list_tree(root).items()
@@ -52,9 +65,17 @@ class RunDirectory:
         }
         return root
 
+    def record_present_inputs(self) -> None:
+        """Call in `MPI_Init`. An input that the hook or a wrapper removes is in the next launch."""
+        root = self._link.output.path
+        self._present_names = {
+            name for name in self.input_states or () if os.path.lexists(root / name)
+        }
+
     def prepare_restore(self) -> None:
         """Call after the model's process has ended, and before the files are restored."""
         self._temporary_signatures.clear()
+        self._present_names.clear()
 
     def synchronize(self, key: str) -> None:
         """Wait for the other ranks that use the directory."""
@@ -63,6 +84,7 @@ class RunDirectory:
         """Divide the files into restart state, which includes symbolic links, and output."""
         output = self._link.output
         tree = list_tree(output.path)
+        self._record_removed_inputs()
         for input_path in self._linked_inputs:
             report_read(input_path)
         temporary_paths = set(self._iterate_temporary_paths(tree))
@@ -94,10 +116,32 @@ class RunDirectory:
     def finish(self) -> None:
         """Leave only what is to be published, after the model has exited."""
         root = self._link.output.path
-        self._remove_temporary_files()
+        kept_paths = remove_inputs(root, self._iterate_temporary_paths(list_tree(root)))
+        kept_paths &= self._present_names
         for path, status in list_tree(root).items():
-            if stat.S_ISLNK(status.st_mode):
+            if stat.S_ISLNK(status.st_mode) and path not in kept_paths:
                 (root / path).unlink()
+
+    def _add_inputs(self, saved_paths: Collection[str], step: int) -> None:
+        root = self._link.output.path
+        if self.input_states is None:
+            self.input_states = self._supply.list_states(root)
+        states = self.input_states
+        restart_names = match_paths(states, self._settings.restart_patterns, step, self._rank)
+        for name in (name for name in states if name not in saved_paths):
+            may_link = name not in restart_names
+            states[name] = self._supply.add_input(root, name, states[name], may_link=may_link)
+            if (root / name).is_symlink() and not states[name].link_target:
+                self._linked_inputs.add((root / name).readlink())
+
+    def _record_removed_inputs(self) -> None:
+        previous_names = self._present_names
+        self.record_present_inputs()
+        self._present_names &= previous_names
+        if self.input_states and (removed_names := previous_names - self._present_names):
+            self.input_states = {
+                name: item for name, item in self.input_states.items() if name not in removed_names
+            }
 
     def _match_restart_paths(self, tree: dict[str, os.stat_result], step: int) -> set[str]:
         paths = [path for path, status in tree.items() if not stat.S_ISDIR(status.st_mode)]
@@ -112,6 +156,37 @@ class RunDirectory:
         root = self._link.output.path
         for path in self._iterate_temporary_paths(list_tree(root)):
             (root / path).unlink()
+
+    @contextlib.contextmanager
+    def _keep_restart_files(self, saved_paths: Collection[str], step: int) -> Iterator[None]:
+        """Put back those that the block renames, and the removed ones whose name has the step.
+
+        A run without a restart would publish them.
+        """
+        root = self._link.output.path
+        tree = {
+            path: status
+            for path, status in list_tree(root).items()
+            if path in saved_paths and stat.S_ISREG(status.st_mode)
+        }
+        reused_paths = self._match_restart_paths(tree, step + 1)
+        with contextlib.ExitStack() as stack:
+            descriptors = {}
+            for path in self._match_restart_paths(tree, step):
+                descriptors[path] = os.open(root / path, os.O_PATH)
+                stack.callback(os.close, descriptors[path])
+            yield
+            for path, descriptor in descriptors.items():
+                status = os.fstat(descriptor)
+                if os.path.lexists(root / path) or (path in reused_paths and not status.st_nlink):
+                    continue
+                if get_signature(status) != get_signature(tree[path]):
+                    raise ProgramError(
+                        f"--restart-hook renamed and changed the restart file {path!r}, which is "
+                        "also an output file; let it change a copy. The checkpoint is intact"
+                    )
+                (root / path).parent.mkdir(parents=True, exist_ok=True)
+                shutil.copy2(f"/proc/self/fd/{descriptor}", root / path)
 
     def _run_hook(self, step: int, environment: dict[str, str]) -> None:
         program, *templates = self._settings.restart_hook

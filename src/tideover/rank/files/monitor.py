@@ -25,6 +25,7 @@ from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import AccessTracker
 from tideover.rank.files.fingerprints import Fingerprints
+from tideover.rank.files.former_paths import FormerPaths
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.ledger import FileLedger
 from tideover.rank.files.listings import ListingTracker, MissTracker
@@ -145,6 +146,7 @@ class _Session:
         self._misses = MissTracker(directory) if directory else None
         directories = registration.tracked_directories
         self._accesses = AccessTracker(directories, registration.pid) if directories else None
+        self._former_paths = FormerPaths(directories, registration.pid) if directories else None
         self._outside_writes = OutsideWriteCheck(scope, registration.pid) if directories else None
         self._output = OutputRequests(registration.rank, directory) if directory else None
         self._error: ProgramError | None = None
@@ -168,6 +170,8 @@ class _Session:
             self._tasks.put(None)
 
     def submit_request(self, request: FileRequest) -> None:
+        if self._former_paths:
+            request = self._former_paths.redirect(request)
         if self._accesses and self._accesses.observe(request):
             self._words[messages.HAS_ACCESSES] = True
         if request.action in ("stat", "list"):

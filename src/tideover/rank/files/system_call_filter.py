@@ -118,7 +118,8 @@ class FileRequest(NamedTuple):
     """A waiting call of the thread `thread_id`.
 
     `paths` are absolute and not normalised. Those of "replace" are the target and the source. The
-    list is empty if the caller's memory or directory cannot be read.
+    list is empty if the caller's memory or directory cannot be read. `addresses` are those of the
+    arguments.
     """
 
     action: Action
@@ -127,6 +128,7 @@ class FileRequest(NamedTuple):
     mode: int = 0
     thread_id: int = 0
     request_id: int = 0
+    addresses: tuple[int, ...] = ()
 
 
 def read_kernel_version() -> list[int]:
@@ -186,7 +188,8 @@ def receive_request(listener: int) -> FileRequest | None:
             flags, mode = _OPEN_HOW.unpack_from(_read_memory(thread_id, arguments[2]))
     except OSError:
         paths = []
-    return FileRequest(call.action, paths, flags, mode & 0o777, thread_id, request_id)
+    addresses = tuple(arguments[index] for index, _ in call.paths)
+    return FileRequest(call.action, paths, flags, mode & 0o777, thread_id, request_id, addresses)
 
 
 def is_filtered(call_number: int) -> bool:

@@ -1,0 +1,15 @@
+# EXEC-4 and EXEC-5: a missed input was not reported
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** Under images a model ran with its defaults, with exit code 0, after Fortran's `OPEN` had created a missed
+  namelist, or after a directory, a wildcard or a rename had found nothing.
+- **Cause:** Only a regular file that was still absent at the end of the step counted as missed.
+- **Fix:** Any missed name or ancestor is compared with the launch directory, and so is each listing. The file monitor
+  notes a read of a missing file when it happens, and the client reports a read of a file that `OPEN` has just created.
+- **Failed attempts:** To count every open with `O_CREAT`, or every `stat` before a creation, would stop each Fortran
+  model beside the output of an earlier run. So `INQUIRE` followed by the file's creation in the same step is still not
+  reported.
+- **Cost:** A model that lists its directory is stopped if the launch directory has files that are no inputs.
+- **Tests:** `test_missed_namelist_with_default_open_status_is_read_or_reported`,
+  `test_missed_directory_is_listed_or_reported`, `test_missed_file_of_the_launch_directory_is_reported`,
+  `test_output_of_an_earlier_run_is_no_missed_input`

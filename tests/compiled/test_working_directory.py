@@ -1,0 +1,197 @@
+"""A model finds in its working directory what it would under mpiexec, or the job names the file."""
+
+import os
+
+import pytest
+
+from tests.sandbox.compiled_models import (
+    JOB_TIMEOUT_SECONDS,
+    build_model,
+    get_client_flags,
+    run_job,
+    run_reference,
+    start_job,
+)
+
+# From step 60 on, each step takes a second while the file $GATE_PATH exists.
+GATE = 'if (step > 60 && getenv("GATE_PATH") && !access(getenv("GATE_PATH"), F_OK)) sleep(1);'
+CLIENT_SETUP = """
+const char *directory = tideover_get_restart_directory();
+if (directory) {
+    sprintf(path, "%s/state", directory);
+    if (fscanf(file = fopen(path, "r"), "%d %la", &step, &u) != 2) return 1;
+    fclose(file);
+}
+"""
+CLIENT_STEP = """
+if ((directory = tideover_begin_checkpoint(step, step == 100))) {
+    sprintf(path, "%s/state", directory);
+    fprintf(file = fopen(path, "w"), "%d %a", step, u);
+    fclose(file);
+    tideover_end_checkpoint();
+}
+"""
+with_modes = pytest.mark.parametrize("uses_client", [False, True], ids=["images", "client"])
+
+
+def build_gated_model(sandbox, uses_client, setup="", step="", end=""):
+    build_model(
+        sandbox,
+        "c",
+        step_count=100,
+        step_seconds=0.01,
+        declarations='#include "tideover.h"' * uses_client,
+        setup=setup + CLIENT_SETUP * uses_client,
+        step=GATE + step + CLIENT_STEP * uses_client,
+        end=end,
+        flags=get_client_flags(),
+    )
+
+
+def run_with_resume(sandbox, *options, prefixes=((), ()), before_resume=lambda: None):
+    (gate_path := sandbox.root / "gate").touch()
+    sandbox.environment["GATE_PATH"] = str(gate_path)
+    options += ("--ignore-file", gate_path)
+    launcher = start_job(sandbox, *options, prefix=prefixes[0])
+    assert sandbox.wait_for_step(40), launcher.describe_result()
+    sandbox.run_tideover("stop")
+    launcher.wait_for_exit()
+    gate_path.unlink()
+    before_resume()
+    launcher = start_job(sandbox, *options, prefix=prefixes[1])
+    launcher.wait_for_exit(JOB_TIMEOUT_SECONDS)
+    return launcher
+
+
+def assert_error(launcher, text):
+    assert launcher.returncode == 1, launcher.describe_result()
+    assert text in launcher.stderr_path.read_text()
+
+
+@with_modes
+def test_logs_and_later_files_of_the_run_directory_are_no_inputs(sandbox, uses_client):
+    (sandbox.current_directory / "data").write_text("parameters\n")
+    build_gated_model(sandbox, uses_client, step='u += access("notes.txt", F_OK) * (step < 0);')
+    expected = run_reference(sandbox)
+    launcher = run_with_resume(
+        sandbox,
+        *("--input", ".", "--ignore-file", "notes.txt"),
+        prefixes=[
+            ("bash", "-o", "pipefail", "-c", f'"$@" 2>&1 | cat | tee {name}', "bash")
+            for name in ("first.log", "second.log")
+        ],
+        before_resume=(sandbox.current_directory / "plot.png").touch,
+    )
+    sandbox.assert_output(launcher, expected)
+
+
+@with_modes
+def test_input_keeps_its_time_if_the_original_gets_another(sandbox, uses_client):
+    """A node's own copy of the original would have another time too."""
+    (path := sandbox.current_directory / "control.txt").write_text("5\n")
+    os.utime(path, (1000, 1000))
+    step = 'struct stat status; stat("control.txt", &status); u += status.st_mtime;'
+    build_gated_model(sandbox, uses_client, step=step)
+    expected = run_reference(sandbox)
+    launcher = run_with_resume(sandbox, "--input", path, before_resume=path.touch)
+    sandbox.assert_output(launcher, expected)
+
+
+@with_modes
+def test_links_between_inputs_stay_links(sandbox, uses_client):
+    directory = sandbox.current_directory
+    (directory / "case").mkdir()
+    (directory / "current").symlink_to("case")
+    (directory / "case" / "mask").write_text("1\n")
+    for rank in range(2):
+        (directory / f"wind.{rank}").write_text("0\n")
+        (directory / f"forcing.{rank}").symlink_to(f"wind.{rank}")
+    step = r"""
+        double wind, mask;
+        sprintf(path, "wind.%d", rank);
+        fprintf(file = fopen(path, "w"), "%d\n", step);
+        fclose(file);
+        sprintf(path, "forcing.%d", rank);
+        if (fscanf(file = fopen(path, "r"), "%lf", &wind) != 1 || fclose(file)) return 1;
+        if (fscanf(file = fopen("current/mask", "r"), "%lf", &mask) != 1 || fclose(file)) return 1;
+        u += wind * mask;
+    """
+    build_gated_model(sandbox, uses_client, step=step)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "."), expected)
+
+
+def test_wrapper_script_gets_again_the_input_that_it_removes(sandbox):
+    (sandbox.current_directory / "data.in").write_text("parameters\n")
+    build_gated_model(sandbox, uses_client=True)
+    expected = run_reference(sandbox)
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    model_path.write_text(f"#!/bin/sh\nrm data.in && exec {program_path}\n")
+    model_path.chmod(0o755)
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "data.in"), expected)
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
+def test_real_path_of_the_directory_stays_valid(sandbox, is_shared):
+    setup = r"""
+        char directory[2048];
+        if (fscanf(file = popen("pwd -P", "r"), "%2047[^\n]", directory) != 1) return 1;
+        pclose(file);
+    """
+    step = r"""
+        struct stat status;
+        sprintf(path, "echo %d >> %s/series.%d", step, directory, rank);
+        if (step % 20 == 0 && system(path)) return 1;
+        sprintf(path, "%s/series.%d", directory, rank);
+        if (!stat(path, &status)) u += status.st_size;
+    """
+    build_gated_model(sandbox, uses_client=False, setup=setup, step=step)
+    expected = run_reference(sandbox)
+    options = ("--shared-directory", sandbox.root / "shared") * is_shared
+    sandbox.assert_output(run_with_resume(sandbox, *options), expected)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'u += system("cat *.txt 2> /dev/null");',
+        'rename("river.txt", "used.dat");',
+        'u += !fopen("river.txt", "r"); if (!rank) fclose(fopen("river.txt", "w"));',
+    ],
+    ids=["wildcard", "rename", "read and rewrite"],
+)
+def test_missed_file_of_the_launch_directory_is_reported(sandbox, statement):
+    (sandbox.current_directory / "river.txt").write_text("2.5\n")
+    build_model(sandbox, "c", setup=f"if (!rank) {{ {statement} }}")
+    assert_error(run_job(sandbox), "river.txt")
+
+
+def test_output_of_an_earlier_run_is_no_missed_input(sandbox):
+    (sandbox.current_directory / "final.0").write_text("earlier\n")
+    build_model(sandbox, "f90")
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox), expected)
+
+
+def test_wildcard_that_matches_no_foreign_file_is_allowed(sandbox):
+    (sandbox.current_directory / "Makefile").write_text("all:\n")
+    step = """
+        sprintf(path, "touch history.%d old_%d_0; rm -f old_%d_*", rank, rank, rank);
+        if (system(path)) return 1;
+    """
+    build_model(sandbox, "c", step=step)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox), expected)
+
+
+def test_ranks_may_read_one_file_through_their_own_links(sandbox):
+    (sandbox.root / "data").mkdir()
+    (sandbox.root / "data" / "mask").write_text("2.5\n")
+    setup = f"""
+        if (symlink("{sandbox.root}/data", "INPUT") && access("INPUT", F_OK)) return 1;
+        if (fscanf(file = fopen("INPUT/mask", "r"), "%lf", &u) != 1 || fclose(file)) return 1;
+    """
+    build_model(sandbox, "c", setup=setup)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox), expected)
