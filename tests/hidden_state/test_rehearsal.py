@@ -81,3 +81,17 @@ def test_rehearsal_memory_is_bounded_by_state_size(sandbox):
     )
     assert peak <= reference_peak + 200
     assert "a step receives more than 128 MiB" in launcher.stderr_path.read_text()
+
+
+def test_rehearsal_replays_steps_that_write_netcdf(sandbox):
+    sandbox.write_program(
+        setup="import netCDF4\nos.call_count = 0",
+        step="""
+        with netCDF4.Dataset(output_directory / f"latest_{comm.rank}.nc", "w") as file:
+            file.createDimension("x", 4)
+            file.createVariable("u", "f8", ("x",))[:] = state["u"]
+        os.call_count += 1
+        state["u"] += os.call_count
+        """,
+    )
+    assert_hidden_state_is_found(sandbox)

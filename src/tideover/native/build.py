@@ -19,6 +19,7 @@ SOURCE_PATTERNS = (
     "transport/engine/*.py",
     "transport/messages.py",
     "mpi/fast_calls/*.py",
+    "rank/libraries/allocations.py",
     "compiled/calls/protocol.py",
     "compiled/calls/record_loop.py",
     "compiled/calls/prepared_transfers.py",

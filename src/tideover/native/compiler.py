@@ -63,7 +63,8 @@ def _register_functions() -> None:
     for index, function in enumerate(functions.declarations):
         symbol = function.__name__
         if not _is_external(function):
-            symbol = f"{symbol}.{index}"
+            is_callback = functions.declarations[function] == "callback"
+            symbol = functions.get_entry_symbol(function) if is_callback else f"{symbol}.{index}"
             binding.add_symbol(symbol, 1)  # numba loads what it compiles, but nothing calls that.
         _symbols[function] = symbol
         lowering.register_function(function, symbol, _is_external(function))

@@ -12,7 +12,7 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 METH_KEYWORDS, METH_FASTCALL = 0x2, 0x80
 
-# Each declared function's kind: "native", "exported", "method" or "external".
+# Each declared function's kind: "native", "exported", "method", "callback" or "external".
 declarations: dict[Callable[..., Any], str] = {}
 # While the library is compiled, there is none to load.
 is_compiling = build.COMPILER_VARIABLE in os.environ
@@ -49,6 +49,12 @@ def external(function: Function) -> Function:
 def method(function: Function) -> Function:
     """Declare the fast path of a method. See `methods.install_method`."""
     declarations[function] = "method"
+    return function
+
+
+def callback(function: Function) -> Function:
+    """Declare a function that C code calls, through the address of `get_entry_symbol`."""
+    declarations[function] = "callback"
     return function
 
 

@@ -38,6 +38,7 @@ class StaticMemory(Structure):
 
     none: PyObject
     constants: int
+    allocations: int
 
 
 @exported

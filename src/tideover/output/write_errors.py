@@ -55,13 +55,18 @@ def flush_c_streams() -> None:
         raise create_write_error(", ".join(map(repr, paths)), os.strerror(error_number))
 
 
-def iterate_failed_descriptors() -> Iterator[int]:
-    """Yield the descriptor of each C stream whose error indicator is set."""
+def iterate_c_streams() -> Iterator[tuple[int, int]]:
+    """Yield the address and the descriptor of each C stream of a file."""
     address = ctypes.c_void_p.in_dll(_libc, "_IO_list_all").value
     while address:
-        if _libc.ferror(address) and (descriptor := _libc.fileno(address)) >= 0:
-            yield descriptor
+        if (descriptor := _libc.fileno(address)) >= 0:
+            yield address, descriptor
         address = ctypes.c_void_p.from_address(address + 8 * _CHAIN).value
+
+
+def iterate_failed_descriptors() -> Iterator[int]:
+    """Yield the descriptor of each C stream whose error indicator is set."""
+    return (descriptor for address, descriptor in iterate_c_streams() if _libc.ferror(address))
 
 
 def create_write_error(name: str, reason: str) -> ProgramError:

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from tideover.rank.libraries.shared_objects import SharedObject
 from tideover.rank.native_generators import NativeGenerators, NativeStates
 from tideover.rank.variables import is_installed, is_program_module
 
@@ -76,6 +77,11 @@ def seed_default_generators(seed: str, rank: int) -> None:
     os.register_at_fork(after_in_child=_leave_job_streams)
     random.seed()
     np.random.seed()
+
+
+def add_library_generators(library: SharedObject) -> None:
+    """Call when `library` has been loaded."""
+    _native_generators.add_library(library)
 
 
 def use_system_entropy() -> None:

@@ -22,13 +22,15 @@ from tideover.output.write_errors import flush_c_streams, report_finalizer_error
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.files.offsets.open_inputs import OpenInputs
 from tideover.rank.files.watch import FileWatch
-from tideover.rank.global_generators import seed_default_generators
+from tideover.rank.global_generators import add_library_generators, seed_default_generators
 from tideover.rank.job import set_current_job
+from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.messages import RankSpecification
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import PROCESS_ID, SharedWords
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.stepper import Stepper
+from tideover.rank.variables import is_program_module
 from tideover.rank.verification import DIRECTORY_VARIABLE
 
 # The agent sends this to a rank that makes no progress, which then prints its stack.
@@ -69,6 +71,8 @@ def run_rank(
     atexit.register(_release_globals, main_module)
     _report_write_errors(job, output)
     try:
+        if not is_module or is_program_module(target):  # Not the driver of a compiled model.
+            LibraryLoader(add_library_generators)
         stepper.environment.start()
         job.start_setup(log_descriptor)
         files.lookups.start()

@@ -1,4 +1,4 @@
-"""The generators that compiled code uses: numba's, in each of its threads, and the C library's."""
+"""The generators of compiled code: numba's in each thread, the C library's and gfortran's."""
 
 import ctypes
 import hashlib
@@ -11,6 +11,9 @@ from collections.abc import Callable
 from typing import Any
 
 import msgspec
+
+from tideover.rank.libraries.fortran_generators import FortranGenerator, uses_fortran_generator
+from tideover.rank.libraries.shared_objects import SharedObject
 
 # numba/_random.c: the size of `rnd_state_t` without `is_initialized`.
 _NUMBA_STATE_BYTES = 2512
@@ -41,14 +44,28 @@ class NativeStates(msgspec.Struct, array_like=True):
     rand_table: bytes
     rand48_parameters: bytes
     numba_states: dict[int, list[bytes]]
+    fortran_states: dict[str, tuple[bytes, int]] = {}
 
 
 class NativeGenerators:
-    """`seed` determines the numba generators that the program leaves unseeded."""
+    """`seed` determines the generators of numba and gfortran that the program leaves unseeded."""
 
     def __init__(self, seed: str) -> None:
         self._seed = seed
         self._seed_counts: Counter[int] = Counter()
+        self._fortran_generators: dict[str, FortranGenerator] = {}
+        self._restored_fortran_states: dict[str, tuple[bytes, int]] = {}
+
+    def add_library(self, library: SharedObject) -> None:
+        """Seed and save gfortran's generators, if `library` is the first to use them."""
+        if not uses_fortran_generator(library):
+            return
+        generator = FortranGenerator(library)
+        if all(item.address != generator.address for item in self._fortran_generators.values()):
+            self._fortran_generators[library.name] = generator
+            generator.seed(f"{self._seed} fortran")
+            self._restored_fortran_states.setdefault(library.name, generator.save())
+            generator.restore(self._restored_fortran_states[library.name])
 
     def save(self) -> NativeStates:
         """Return all states. An unused generator of numba is seeded first."""
@@ -60,12 +77,22 @@ class NativeGenerators:
             ]
 
         self._visit_numba_threads(read_states)
-        return NativeStates(_read_rand_table(), _read_rand48(), dict(sorted(numba_states.items())))
+        fortran_states = {name: item.save() for name, item in self._fortran_generators.items()}
+        return NativeStates(
+            _read_rand_table(),
+            _read_rand48(),
+            dict(sorted(numba_states.items())),
+            self._restored_fortran_states | fortran_states,
+        )
 
     def restore(self, states: NativeStates) -> None:
         """Invert `save`."""
         _write_rand_table(states.rand_table)
         _libc.lcong48(ctypes.create_string_buffer(states.rand48_parameters))
+        # Either process may have loaded a library in a later step.
+        self._restored_fortran_states |= states.fortran_states
+        for name, generator in self._fortran_generators.items():
+            generator.restore(self._restored_fortran_states[name])
 
         def write_states(thread_id: int, addresses: list[int]) -> None:
             for address, data in zip(

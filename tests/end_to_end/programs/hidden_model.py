@@ -7,6 +7,7 @@ that cannot be saved, or a thread.
 import collections
 import ctypes
 import dataclasses
+import decimal
 import functools
 import itertools
 import operator
@@ -82,7 +83,7 @@ peak, loaded_period, forcing = -1.0, -1, None
 executed_steps, spinner, total_seconds = [], itertools.cycle("|/"), 0.0
 labels = (index**2 for index in itertools.count())
 solver = scipy.integrate.RK23(lambda t, y: np.cos(t), 0, [0.0], 1e9, max_step=0.1)
-library_count = ctypes.c_int()
+library_count, saved_count = decimal.Context(), ctypes.c_int()
 libc, pool = ctypes.CDLL(None), ThreadPoolExecutor(1)
 
 
@@ -108,12 +109,13 @@ def advance(state, step):
     u[:4] += noise.random(4) + dice.random() + filter_value(u[5]) + hidden_helper.count_call()
     u %= 3 + comm.allreduce(step % 3) + sum(window) % 1
     solver.step()
-    u[0] += solver.y[0]
+    saved_count.value += 1
+    u[0] += solver.y[0] + saved_count.value
     if variant == "generator":
         u[0] += next(labels)
     elif variant == "library":
-        library_count.value += 1
-        u[0] += library_count.value
+        library_count.prec += 1
+        u[0] += library_count.prec
     elif variant == "native" or (variant == "late" and step and os.path.exists("late")):
         native_count = ctypes.c_int.in_dll(libc, "optind")
         native_count.value += 1

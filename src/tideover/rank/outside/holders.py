@@ -133,6 +133,13 @@ def format_name(name: str) -> str:
     return "`" + name.replace("\0", "").removeprefix("__main__.").rstrip("'") + "`"
 
 
+def format_names(names: Iterable[str], max_count: int = 8) -> str:
+    """Join the first distinct names."""
+    distinct = list(dict.fromkeys(names))
+    rest = f" and {len(distinct) - max_count} more" if len(distinct) > max_count else ""
+    return ", ".join(distinct[:max_count]) + rest
+
+
 class Namespace(Holder):
     """The attributes of a module, class, function or instance for which `is_tracked` is true."""
 

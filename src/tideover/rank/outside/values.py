@@ -6,6 +6,7 @@ rank has after step 0 become references, so that a restore keeps the aliasing.
 
 import contextlib
 import csv
+import ctypes
 import enum
 import functools
 import gc
@@ -30,6 +31,7 @@ from tideover.output.streams import (
     exclude_held_streams,
     reopen_stream,
 )
+from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve_value
 from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
@@ -90,9 +92,10 @@ class ValueEncoder:
         list_state_objects: Callable[[], list[Any]],
         output_directory: Path,
         packages: Container[str],
+        handles: NativeHandles | None,
     ) -> None:
         self._packages = packages
-        self._objects = objects
+        self._objects, self._handles = objects, handles
         self._list_state_objects = list_state_objects
         self._output_directory = str(output_directory)
         self._nodes: dict[int, tuple[Any, Any]] = {}
@@ -112,6 +115,9 @@ class ValueEncoder:
         kind = type(value)
         if kind is str and self._output_directory in value:
             return ("text", *value.split(self._output_directory))
+        if kind is int and self._handles and self._handles.is_block(value):
+            self._handles.saved.add(value)
+            return ("address", value)
         if kind in SCALAR_TYPES or isinstance(value, np.number | np.bool_):
             return value
         if value is UNBOUND:
@@ -153,7 +159,7 @@ class ValueEncoder:
         return ("known", self._names[id(value)]) if id(value) in self._names else None
 
     def _encode_items(self, items: Any) -> list[Any]:
-        if _NUMBER_TYPES.issuperset(map(type, items)):
+        if not self._handles and _NUMBER_TYPES.issuperset(map(type, items)):
             return list(items)
         return list(map(self.encode, items))
 
@@ -163,6 +169,8 @@ class ValueEncoder:
             return ("lost", kind.__name__, value._message)
         if kind in STALE_KEY_TYPES.values():
             return ("stale", self.encode(kind.__bases__[1](value)))
+        if kind is ctypes.c_void_p and self._handles and self._handles.is_block(value.value or 0):
+            return ("pointer", self.encode(value.value))
         if kind is CurrentItem:
             return ("current",)
         if kind is types.CellType:
@@ -282,10 +290,11 @@ class ValueDecoder:
         list_state_objects: Callable[[], list[Any]],
         output_directory: Path,
         packages: Container[str],
+        handles: NativeHandles | None,
         errors: list[str],
     ) -> None:
         self._packages, self._errors = packages, errors
-        self._objects = objects
+        self._objects, self._handles = objects, handles
         self._list_state_objects = functools.cache(list_state_objects)
         self._output_directory = str(output_directory)
         self._values: dict[int, Any] = {}
@@ -295,6 +304,8 @@ class ValueDecoder:
         match node if type(node) is tuple else None:
             case ("text", *parts):
                 return self._output_directory.join(parts)
+            case ("address", address):
+                return (self._handles.restored if self._handles else {})[address]
             case ("unbound",):
                 return UNBOUND
             case ("state", index):
@@ -315,6 +326,8 @@ class ValueDecoder:
                 return _LOST_TYPES[class_name](message, self._errors)
             case ["stale", node]:
                 return STALE_KEY_TYPES[type(value := self.decode(node))](value)
+            case ["pointer", address]:
+                return ctypes.c_void_p(self.decode(address))
             case ["current"]:
                 return CurrentItem()
             case ["cell", items]:

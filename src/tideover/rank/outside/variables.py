@@ -21,6 +21,9 @@ import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
+from tideover.rank.libraries.handles import NativeHandles
+from tideover.rank.libraries.loader import LibraryLoader
+from tideover.rank.libraries.native_memory import NativeMemory
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.factorizations import record_factorizations
 from tideover.rank.outside.holders import (
@@ -33,6 +36,7 @@ from tideover.rank.outside.holders import (
     Variable,
     WeakValue,
     format_name,
+    format_names,
     resolve_value,
 )
 from tideover.rank.outside.late_imports import IMPORT_OBSERVER
@@ -65,6 +69,7 @@ from tideover.rank.state.encoder import (
 )
 from tideover.rank.state.format import Array
 from tideover.rank.state.memory import find_base
+from tideover.rank.variables import walk_own_variables
 
 # The smallest arrays, up to this total, are copied after step 0.
 COPIED_BYTES = 8 << 20
@@ -113,6 +118,13 @@ class OutsideVariables:
         self._aliases: list[tuple[Variable, Any]] = []
         self._arrays: dict[int, ArrayContent] = {}
         self._copied_bytes = 0
+        self._native_memory: NativeMemory | None = None
+        if loader := LibraryLoader.current:
+            loader.finish_setup()
+            variables = walk_own_variables(advance, state)
+            self._native_memory = NativeMemory(
+                loader, variables, output_directory, report, is_strict=is_strict
+            )
         self._search = search = Search(advance)
         self._holders, self._objects = search.holders, search.objects
         roots = [*search.add_new_modules(), ("advance", "", advance), ("state", "", state)]
@@ -228,6 +240,8 @@ class OutsideVariables:
     def save(self, state_arrays: Iterable[ArrayEntry] | None = None) -> EncodedState:
         """Return a piece's section. Raise `DivergenceError` if a result would be lost."""
         encoder = self._create_encoder()
+        if handles := self._get_handles():
+            handles.start_piece()
         if self.are_unchanged:
             self._check_future_changes(encoder)
         changed = self.list_changed(state_arrays)
@@ -265,6 +279,9 @@ class OutsideVariables:
             "values": {variable.label: node for variable, node in nodes.items()},
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
+            "initial": [
+                x.label for x in nodes if x.key and x.holder.get_initial(x.key) is not UNBOUND
+            ],
             "resized": [item.label for item in nodes if _is_resized(item)],
             "recomputations": [
                 _encode_recomputation(item, encoder)
@@ -277,12 +294,32 @@ class OutsideVariables:
             "reported": sorted(self._reported_labels),
             "rehearsal_count": self.rehearsal_count,
             "is_unverified": self.is_unverified,
+            "native_memory": self._save_native_memory(),
         }
         return encode_state(fields)
 
+    def _save_native_memory(self) -> Array | None:
+        arrays = (entry.array for entry in self._iterate_state_entries())
+        if not (section := self._native_memory and self._native_memory.save(arrays)):
+            return None
+        section.write_to((data := np.zeros(section.byte_count, np.uint8)).data)
+        return data
+
+    def _iterate_state_entries(self) -> Iterator[ArrayEntry]:
+        yield from self._walk_state().arrays
+
+    def _get_handles(self) -> NativeHandles | None:
+        """Return None unless checkpoints hold the memory of a library."""
+        loader, memory = LibraryLoader.current, self._native_memory
+        return memory.handles if memory and loader and loader.libraries else None
+
     def _create_encoder(self) -> ValueEncoder:
         return ValueEncoder(
-            self._objects, self._list_state_objects, self._output_directory, self._search.packages
+            self._objects,
+            self._list_state_objects,
+            self._output_directory,
+            self._search.packages,
+            self._get_handles(),
         )
 
     def _create_substitution(self, changed: list[Variable], encoder: ValueEncoder) -> Substitution:
@@ -293,6 +330,7 @@ class OutsideVariables:
                 search.opaque_identifiers[name]
                 for name, value in self.list_opaque_objects()
                 if _get_package(value) not in _OUTPUT_PACKAGES
+                and not (self._get_handles() and is_own_native_code(value))
             }
         )
         return substitution
@@ -318,6 +356,13 @@ class OutsideVariables:
                     for name in names:
                         importlib.import_module(name)
                 self.are_unchanged = False  # An import may change variables, and the state.
+                reload_state()
+        if self._native_memory:
+            section = record.get("native_memory")
+            self._native_memory.restore(
+                memoryview(b"" if section is None else section), is_import=is_import
+            )
+            if section is not None:  # The state may have arrays in that memory.
                 reload_state()
         if not is_import:
             self._reported_labels.update(record["reported"])
@@ -383,6 +428,7 @@ class OutsideVariables:
             self._list_state_objects,
             self._output_directory,
             self._search.packages,
+            self._get_handles(),
             self._errors,
         )
         # An object can be both a container and a namespace.
@@ -411,6 +457,12 @@ class OutsideVariables:
                     is_resized or _has_layout(node, holder)
                 ):
                     raise KeyError(holder.name)
+                is_missing = bool(variable.key) and holder.get_initial(variable.key) is UNBOUND
+                is_unknown = (
+                    not holder.library_name and variable.key not in self._search.code.assigned
+                )
+                if is_import and is_missing and is_unknown and label in record.get("initial", ()):
+                    raise KeyError(f"{holder.name}.{variable.key}")
                 value = decoder.decode(node)
                 if is_import and (constants := record.get("constants", {}).get(label)) is not None:
                     value = merge_constants(variable, value, constants)
@@ -618,13 +670,6 @@ class OutsideVariables:
     def _list_state_objects(self) -> list[Any]:
         encoder = self._walk_state()
         return [*encoder.mutables, *(entry.array for entry in encoder.arrays)]
-
-
-def format_names(names: Iterable[str], max_count: int = 8) -> str:
-    """Join the first distinct names."""
-    distinct = list(dict.fromkeys(names))
-    rest = f" and {len(distinct) - max_count} more" if len(distinct) > max_count else ""
-    return ", ".join(distinct[:max_count]) + rest
 
 
 def _encode_content(variable: Variable, value: Any, encoder: ValueEncoder) -> Any:

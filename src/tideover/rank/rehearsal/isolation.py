@@ -1,6 +1,6 @@
 """Keeps a forked copy of a rank from changing anything outside itself.
 
-Files that Python code writes go to memory. Any other system call with an effect ends the process.
+Output files that it writes go to memory. Any other system call with an effect ends the process.
 This guards against accidents and is no security boundary.
 """
 
@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 from tideover.rank.mappings import AlignedMemory, map_file_at, move_pages
+from tideover.rank.rehearsal.native_writes import redirect_native_writes
 from tideover.system_calls import create_memory_file
 
 # The numbers on x86-64 and on AArch64.
@@ -46,13 +47,15 @@ _ALLOWED_CALLS = {
     "getgid": (104, 176), "getegid": (108, 177), "statfs": (137, 43), "fstatfs": (138, 44),
     "umask": (95, 166),
 }  # fmt: skip
+# These succeed without an effect.
+_IGNORED_CALLS = {"flock": (73, 32), "unlink": (87, None), "unlinkat": (263, 35)}
 # The column above, the AUDIT_ARCH value, and the numbers of seccomp(2), openat(2) and futex(2).
 _ARCHITECTURES = {"x86_64": (0, 0xC000003E, 317, 257, 202), "aarch64": (1, 0xC00000B7, 277, 56, 98)}
 # From linux/filter.h, linux/seccomp.h and linux/prctl.h.
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _OPERATION_OFFSET, _FLAGS_OFFSET = 0, 4, 24, 32
 _FUTEX_WAKE_PRIVATE = 129
-_ALLOW, _TRAP = 0x7FFF0000, 0x00030000
+_ALLOW, _TRAP, _SUCCEED = 0x7FFF0000, 0x00030000, 0x00050000
 _SET_MODE_FILTER, _SPEC_ALLOW, _PR_SET_NO_NEW_PRIVS = 1, 4, 38
 _WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _STOPPING_SIGNALS = (signal.SIGALRM, signal.SIGSYS, signal.SIGSEGV)
@@ -85,7 +88,7 @@ def isolate_process(output_directory: Path) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOPPING_SIGNALS)
     _detach_shared_mappings()
     _redirect_writes(os.path.realpath(output_directory))
-    _install_filter()
+    _install_filter(os.path.realpath(output_directory))
 
 
 def copy_to_private_pages(address: int, byte_count: int) -> None:
@@ -136,18 +139,20 @@ def _redirect_writes(output_directory: str) -> None:
         setattr(os, name, ignore_call)
 
 
-def _install_filter() -> None:
+def _install_filter(output_directory: str) -> None:
     if platform.machine() not in _ARCHITECTURES:
         raise OSError(f"system calls cannot be filtered on {platform.machine()}")
     column, architecture, seccomp_number, openat_number, futex_number = _ARCHITECTURES[
         platform.machine()
     ]
+    redirect_native_writes(openat_number, output_directory)
     allow, trap = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRAP)
     instructions = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, architecture), trap]
     instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
-    for numbers in _ALLOWED_CALLS.values():
-        if (number := numbers[column]) is not None:
-            instructions += [(_JUMP_IF_EQUAL, 0, 1, number), allow]
+    for calls, action in ((_ALLOWED_CALLS, _ALLOW), (_IGNORED_CALLS, _SUCCEED)):
+        for numbers in calls.values():
+            if (number := numbers[column]) is not None:
+                instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, action)]
     # The process has no other thread, so a wait on a futex would not end.
     instructions += [(_JUMP_IF_EQUAL, 0, 4, futex_number), (_LOAD, 0, 0, _OPERATION_OFFSET)]
     instructions += [(_JUMP_IF_EQUAL, 0, 1, _FUTEX_WAKE_PRIVATE), allow, trap]

@@ -18,10 +18,9 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.failures import DivergenceError
 from tideover.rank.mappings import allocate_huge_pages, map_file
-from tideover.rank.outside.holders import format_name
+from tideover.rank.outside.holders import format_name, format_names
 from tideover.rank.outside.variables import (
     OutsideVariables,
-    format_names,
 )
 from tideover.rank.rehearsal.replica import (
     CALLS_KEY,
@@ -119,6 +118,9 @@ class Rehearsal:
 
     def _run_rounds(self) -> Generator[ReceiveLog | None, bool, None]:
         stepper, variables = self._stepper, self._variables
+        if variables.is_unverified:
+            yield from self._run_round(ROUND_AFTER_RESTORE)
+            variables.is_unverified = False
         # A hold has no following steps to compare with, and a lost node may have taken its digests.
         is_replacement = variables.rehearsal_count and not self._has_finished_round
         if is_replacement and stepper.replayed_step_count < MIN_RECORDED_STEPS:
@@ -157,7 +159,9 @@ class Rehearsal:
             allocate_huge_pages(descriptor, piece.byte_count)
             os.posix_fallocate(descriptor, 0, piece.byte_count)
             piece.write_to(map_file(descriptor, piece.byte_count, is_populated=True))
-            recording = Recording(stepper.get_label("rehearsal"), piece.byte_count, [], 0)
+            recording = Recording(
+                stepper.get_label("rehearsal"), piece.byte_count, [], 0, variables.is_unverified
+            )
             del piece  # It retains the state's arrays.
             if has_control:
                 replicas.append(create_replica(is_restored=False))
@@ -237,6 +241,12 @@ class Rehearsal:
             return (
                 f"{text}, and also without the checkpoint. So the step is not deterministic "
                 "(uninitialised memory, a timer, unseeded random numbers)"
+            )
+        if self._variables.is_unverified:
+            return (
+                f"{text}. The job has resumed from a checkpoint of the first release, which lacks "
+                "the variables outside the state and the positions of open inputs that this "
+                "program needs. Start it again with --fresh"
             )
         digests = result.restored.opaque_objects
         names = [name for name, item in control.opaque_objects.items() if digests.get(name) != item]

@@ -38,6 +38,7 @@ class Recording(msgspec.Struct):
     piece_bytes: int
     log_sizes: list[int]
     timeout_seconds: float
+    restores_only_state: bool
 
 
 class Report(msgspec.Struct):
@@ -54,8 +55,8 @@ class Report(msgspec.Struct):
     opaque_objects: dict[str, int] = {}
     divergence: str = ""
     obstacle: str = (
-        "a step started a thread or a process, waited for a thread, or wrote a file in native code "
-        "or outside the output directory"
+        "a step started a thread or a process, waited for a thread, or wrote a file outside the "
+        "output directory or, in native code, one of over 256 MiB"
     )
 
 
@@ -146,6 +147,9 @@ def _serve(
         data = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
         signal.setitimer(signal.ITIMER_REAL, recording.timeout_seconds)
         piece = PieceReader(data[: recording.piece_bytes], recording.label)
+        if recording.restores_only_state:
+            piece.variables = memoryview(b"")
+            piece.header = msgspec.structs.replace(piece.header, open_inputs=b"")
         if is_restored:
             stepper.restore_values(piece)
         else:  # A fork seeds some generators anew.

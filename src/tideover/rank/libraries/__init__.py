@@ -1,0 +1,1 @@
+"""Saves what steps change inside libraries. See journal/bug-k1-native-state.md."""
