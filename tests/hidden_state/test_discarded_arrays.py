@@ -1,10 +1,5 @@
 """An item that a step omits after `job.discard` never enters the result."""
 
-import pytest
-
-# See journal/unfinished-fixes.md.
-pytestmark = pytest.mark.xfail(reason="K12", run=False)
-
 
 def test_k12_late_omission_after_discard(sandbox):
     """Step 30 and later ones omit an item. The job discards its contents at a checkpoint."""

@@ -23,6 +23,9 @@ _MARKER_64 = np.uint64(0x7FFD15CA_4DED71DE)
 # No integer can serve as such a marker.
 _MARKABLE_DTYPES = tuple(map(np.dtype, "fdFD"))
 
+# The addresses of the memory that has got other pages since its last check.
+remapped_addresses: set[int] = set()
+
 
 def create_array(shape: Any, dtype: Any) -> Array:
     """Return zeros whose position in a huge page is that of the first array in a piece."""
@@ -52,7 +55,7 @@ def check_discardable(array: Array) -> None:
 
 
 class OverwriteCheck:
-    """Marks the items of discarded arrays: all in the first steps, and later a moving sample."""
+    """Marks the items of discarded arrays: all at first and on new pages, otherwise a sample."""
 
     def __init__(self) -> None:
         self._marked: list[tuple[Array, Array, range, Any]] = []
@@ -60,6 +63,9 @@ class OverwriteCheck:
     def mark(self, array: Array, step: int) -> None:
         """Write markers that `step` must overwrite."""
         is_full = step < FULLY_CHECKED_STEP_COUNT
+        if isinstance(memory := array.base, AlignedMemory) and memory.address in remapped_addresses:
+            remapped_addresses.remove(memory.address)
+            is_full = True
         if not is_full and array.nbytes < MIN_PINNED_BYTES:
             return  # Such an array keeps its contents.
         marker = _MARKER_32 if array.dtype.char in "fF" else _MARKER_64

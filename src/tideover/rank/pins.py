@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from tideover.alignment import round_up
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
+from tideover.rank.discards import remapped_addresses
 from tideover.rank.mappings import HUGE_PAGE_BYTES, AlignedMemory, map_file_at, move_pages
 from tideover.rank.shared_words import LEAD_STEPS
 from tideover.rank.state.encoder import Placements
@@ -67,6 +68,7 @@ class Pins:
         link.words[LEAD_STEPS] = 1
         if memory.address in self._pins:
             self._unpin(self._pins[memory.address])
+            remapped_addresses.add(memory.address)
         if self._limit[0] == step + 1 and not link.endpoint.is_replaying:
             link.poll_control()
             request = link.capture_request[0] if link.capture_request else None
@@ -114,6 +116,7 @@ class Pins:
             self._link.send(messages.BufferPinned(request.checkpoint_id))
         flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
         map_file_at(memory.address, mapped_bytes, flags, self._descriptor, offset)
+        remapped_addresses.add(memory.address)
         self._pins[memory.address] = _Pin(memory, parked, offset, array_bytes, mapped_bytes)
         self._end_offset = round_up(offset + mapped_bytes, HUGE_PAGE_BYTES)
 

@@ -43,9 +43,8 @@ _ALLOWED_CALLS = {
     "ppoll": (271, 73), "fallocate": (285, 47), "dup3": (292, 24), "getrandom": (318, 278),
     "memfd_create": (319, 279), "statx": (332, 291), "faccessat2": (439, 439),
     "mbind": (237, 235), "getcpu": (309, 168), "clock_getres": (229, 114), "prlimit64": (302, 261),
-    "epoll_ctl": (233, 21),
-    "getgid": (104, 176), "getegid": (108, 177), "statfs": (137, 43), "fstatfs": (138, 44),
-    "umask": (95, 166),
+    "epoll_ctl": (233, 21), "getgid": (104, 176), "getegid": (108, 177), "statfs": (137, 43),
+    "fstatfs": (138, 44), "umask": (95, 166),
 }  # fmt: skip
 # These succeed without an effect.
 _IGNORED_CALLS = {"flock": (73, 32), "unlink": (87, None), "unlinkat": (263, 35)}
