@@ -4,8 +4,8 @@
 - **Symptom.** A C static, a zarr array and a `MemoryHandler` gave wrong output files.
 - **Cause.** Only the state was compared, and nothing saved these.
 - **Fix.** The program's own native libraries get recording allocators. A piece holds what differs from step 0 in their data and heap, and a
-  restore relocates pointers. gfortran's generator, zarr's arrays and buffered log records are saved too. A comparison of written bytes was
-  not built: a rehearsal covers 32 steps, and timestamps differ. Still open: an installed package's globals, a wheel's native memory, and
+  restore relocates pointers. gfortran's generator, zarr's arrays and buffered log records are saved too. Still
+  open: an installed package's globals, a wheel's native memory, and
   libraries with threads of their own.
 - **Cost.** Slower `malloc` in those libraries, and larger pieces. Pointers are recognised by value, so a number that equals an address is
   relocated too.

@@ -1,8 +1,11 @@
-# K2: the rehearsal gave up if a step wrote NetCDF
+# K2: the rehearsal gave up if a step wrote NetCDF or used a thread, and compared no output
 
 - **Found by.** The project's own records.
-- **Symptom.** Hidden state gave a wrong final state.
-- **Cause.** The replica's filter ended it at any native open for writing.
-- **Fix.** A handler of SIGSYS answers that call with a copy of the file in memory. Still open: steps that start threads or processes.
-- **Cost.** Up to 256 MiB of copies in a replica.
-- **Test.** `test_rehearsal_replays_steps_that_write_netcdf`.
+- **Symptom.** Hidden state gave a wrong final state or wrong files.
+- **Cause.** The replica's filter ended it at any native open for writing, `clone` or wait on a futex. What it wrote was dropped.
+- **Fix.** Output files are copies in memory, also for native code through a handler of SIGSYS. Threads are allowed, and pools and queue
+  workers start again. A restored replica's files are compared with a control's. A second control has distorted clocks, which shows the files
+  that depend on the time. A difference gets three attempts at a confirmation, and only a completed rehearsal verifies a resume from 0.1.0.
+  Still open: steps that start a process, which the file monitor could not tell from the rank's own.
+- **Cost.** A program that writes output has two more rehearsals, each with three copies of the rank, which waits for their replay.
+- **Test.** `tests/hidden_state/test_rehearsal.py`.

@@ -99,11 +99,11 @@ def test_native_state_that_changes_late_stops_the_job_after_a_hold(job, fault):
 
 
 def test_rehearsal_that_cannot_run_is_reported_and_stops_nothing(job):
-    gated.start_gated(job, 1, 2, MODEL, "threads")
+    gated.start_gated(job, 1, 2, MODEL, "child")
     wait_for_rehearsals(job)
     gated.reclaim(job, gated.find_node(gated.wait_for_progress(job, is_committed=False), 1))
     wait_until(lambda: list_checks(job, "restore"), "the step after the takeover")
 
-    gated.finish_and_compare(job, 2, MODEL, "threads")
-    assert "the rehearsal of rank 1 is incomplete: a step started a thread" in job.launcher.stderr
+    gated.finish_and_compare(job, 2, MODEL, "child")
+    assert "the rehearsal of rank 1 is incomplete: a step started a process" in job.launcher.stderr
     assert "P3 not verifiable" in job.run_command("check")

@@ -5,7 +5,7 @@ import os
 from tests.end_to_end.harness import TIMEOUT_SECONDS
 from tests.faults.driver import LONG_TIMEOUT, Workload
 from tests.faults.fault_sequence import SQUEEZE_SHARE, FaultSequence
-from tideover.node.startup.memory import read_memory
+from tideover.memory import read_memory
 from tideover.protocol import history
 from tideover.protocol.coordinator.pacing import MIN_PACED_MEMBER_COUNT
 

@@ -16,20 +16,6 @@ def test_library_global_that_reaches_only_output(sandbox):
     sandbox.assert_output_or_error(sandbox.run_with_reclaim(), expected, "call_count")
 
 
-@pytest.mark.xfail(reason="K2: a step that starts a thread has no rehearsal", strict=False)
-def test_rehearsal_replays_steps_that_start_threads(sandbox):
-    sandbox.write_program(
-        setup="import threading\nos.call_count = 0",
-        step="""
-        threading.Thread().start()
-        os.call_count += 1
-        state["u"] += os.call_count
-        """,
-        step_count=30,
-    )
-    assert sandbox.start_launcher("--spares", 0).wait_for_exit() == 1
-
-
 @pytest.mark.xfail(reason="K10: a variable named like a credential is not compared", strict=False)
 def test_changed_environment_parameter_with_name_of_credential(sandbox):
     sandbox.write_program(step='state["u"] += float(os.environ["RUN_KEY"]) * step')

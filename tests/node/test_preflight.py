@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.cluster.fake_cluster import create_settings
+from tideover import memory
 from tideover.errors import ConfigurationError
-from tideover.node.startup import memory
 from tideover.node.startup.preflight import check_address
 from tideover.node.startup.registration import register_job
 from tideover.protocol.records import FORMAT_VERSION, JobDescription

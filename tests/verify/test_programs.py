@@ -224,8 +224,9 @@ def test_variables_and_files_that_run_saves_are_safe(job):
 
 def test_native_value_that_reaches_only_a_file_is_not_safe(job):
     source = """
-        count = ctypes.c_int()
+        libc = ctypes.CDLL(None)
         def advance(state, step):
+            count = ctypes.c_int.in_dll(libc, "optind")  # No checkpoint holds the C library's data.
             count.value += 1
             (output / f"count_{comm.rank}").write_text(str(count.value))
         job.run(advance, {}, 100)

@@ -1,7 +1,7 @@
 """Keeps many values outside its state, and writes a log line per step. It ends at the gate.
 
 Without an argument all of them can be saved or are harmless. An argument adds to the last rank one
-that cannot be saved, or a thread.
+that cannot be saved, or a child process.
 """
 
 import collections
@@ -13,9 +13,9 @@ import itertools
 import operator
 import os
 import random
+import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import hidden_helper
@@ -84,7 +84,7 @@ executed_steps, spinner, total_seconds = [], itertools.cycle("|/"), 0.0
 labels = (index**2 for index in itertools.count())
 solver = scipy.integrate.RK23(lambda t, y: np.cos(t), 0, [0.0], 1e9, max_step=0.1)
 library_count, saved_count = decimal.Context(), ctypes.c_int()
-libc, pool = ctypes.CDLL(None), ThreadPoolExecutor(1)
+libc = ctypes.CDLL(None)
 
 
 def advance(state, step):
@@ -120,8 +120,8 @@ def advance(state, step):
         native_count = ctypes.c_int.in_dll(libc, "optind")
         native_count.value += 1
         u[0] += native_count.value
-    elif variant == "threads":
-        pool.submit(np.sin, u).result()
+    elif variant == "child":
+        subprocess.run(["true"], check=True)
     elif variant == "timer":
         state["seconds"] = time.monotonic()
     mean[:] += u

@@ -3,11 +3,11 @@
 import shutil
 from collections.abc import Sequence
 
+from tideover.memory import read_memory
 from tideover.node.cache.buffers import CacheError, get_capacity
 from tideover.node.context import NodeContext
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.file_systems import is_in_memory
-from tideover.node.startup.memory import read_memory
 from tideover.units import format_size
 
 # Left to the operating system and to the growth of the ranks.

@@ -9,8 +9,8 @@ import socket
 from tideover.console import print_message
 from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
+from tideover.memory import read_memory
 from tideover.node.settings import NodeSettings
-from tideover.node.startup.memory import read_memory
 from tideover.rank.files.system_call_filter import read_kernel_version
 from tideover.system_calls import open_process_descriptor
 from tideover.units import format_size

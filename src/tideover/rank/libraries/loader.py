@@ -229,9 +229,8 @@ class LibraryLoader:
 
     def _hook_releases(self, objects: list[SharedObject]) -> None:
         """Any object may free a block. The hooks' own object must reach the allocator."""
-        hook_address = _locate_hook(hooks.replace_free)
         _replace_functions(
-            [item for item in objects if not item.base <= hook_address < item.dynamic],
+            _exclude_hook_library(objects),
             {"free": hooks.replace_free, "realloc": hooks.replace_foreign_realloc},
         )
 
@@ -260,6 +259,16 @@ def _is_model_dependency(library: SharedObject, model_package: str | None) -> bo
 
 def _list_cpp_runtimes() -> list[SharedObject]:
     return [item for item in list_shared_objects() if item.name.startswith("libstdc++")]
+
+
+def replace_imported_functions(functions: dict[str, Callable[..., Any]]) -> None:
+    """Make every loaded object call these callbacks, in place of the C functions of their keys."""
+    _replace_functions(_exclude_hook_library(list_shared_objects()), functions)
+
+
+def _exclude_hook_library(objects: list[SharedObject]) -> list[SharedObject]:
+    hook_address = _locate_hook(hooks.replace_free)
+    return [item for item in objects if not item.base <= hook_address < item.dynamic]
 
 
 def _locate_hook(function: Callable[..., Any]) -> int:

@@ -264,12 +264,13 @@ class NativeMemory:
     def _locate_foreign_targets(
         self, values: dict[str, int], descriptors: dict[int, str]
     ) -> list[int]:
-        """What this process has not taken for a pointer is a number. A replica opens no file."""
-        own_values = self._foreign_values.copy()
-        if os.getpid() == self._pid:
-            (logs := OpenLogs(self._output_directory)).check_rollback()
+        """What this process has not taken for a pointer is a number."""
+        logs = OpenLogs(self._output_directory)
+        if os.getpid() == self._pid:  # A replica's files are in memory, and have no path.
+            logs.check_rollback()
             logs.open_descriptors(descriptors)
-            own_values |= {i: logs.open_stream(i) for i in values if i.startswith(STREAM_PREFIX)}
+        streams = {key: logs.open_stream(key) for key in values if key.startswith(STREAM_PREFIX)}
+        own_values = self._foreign_values | streams
         return [own_values.get(key, value) for key, value in values.items()]
 
     def _find_unknown_name(self, parts: dict[str, SavedPart], addresses: Words) -> str | None:

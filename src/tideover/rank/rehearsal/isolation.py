@@ -1,14 +1,13 @@
 """Keeps a forked copy of a rank from changing anything outside itself.
 
-Output files that it writes go to memory. Any other system call with an effect ends the process.
-This guards against accidents and is no security boundary.
+It may start threads and write to an `OutputOverlay`. Any other system call with an effect ends the
+process. This guards against accidents and is no security boundary.
 """
 
-import builtins
 import contextlib
 import ctypes
+import errno
 import fcntl
-import io
 import mmap
 import os
 import platform
@@ -16,13 +15,14 @@ import resource
 import signal
 import stat
 import struct
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
-from typing import Any
 
+from tideover.rank.libraries.loader import replace_imported_functions
 from tideover.rank.mappings import AlignedMemory, map_file_at, move_pages
+from tideover.rank.rehearsal import clocks
 from tideover.rank.rehearsal.native_writes import redirect_native_writes
-from tideover.system_calls import create_memory_file
+from tideover.rank.rehearsal.output_overlay import WRITE_FLAGS, OutputOverlay
 
 # The numbers on x86-64 and on AArch64.
 _ALLOWED_CALLS = {
@@ -32,32 +32,49 @@ _ALLOWED_CALLS = {
     "rt_sigprocmask": (14, 135), "rt_sigreturn": (15, 139), "ioctl": (16, 29), "pread64": (17, 67),
     "pwrite64": (18, 68), "readv": (19, 65), "writev": (20, 66), "access": (21, None),
     "select": (23, None), "sched_yield": (24, 124), "mremap": (25, 216), "madvise": (28, 233),
-    "dup": (32, 23), "dup2": (33, None), "nanosleep": (35, 101), "setitimer": (38, 103),
+    "dup": (32, 23), "dup2": (33, None), "setitimer": (38, 103),
     "getpid": (39, 172), "exit": (60, 93), "uname": (63, 160), "fcntl": (72, 25), "fsync": (74, 82),
     "fdatasync": (75, 83), "ftruncate": (77, 46), "getcwd": (79, 17), "readlink": (89, None),
     "gettimeofday": (96, 169), "getrusage": (98, 165), "sysinfo": (99, 179), "times": (100, 153),
     "getuid": (102, 174), "geteuid": (107, 175), "getppid": (110, 173), "gettid": (186, 178),
     "sched_getaffinity": (204, 123), "getdents64": (217, 61),
-    "clock_gettime": (228, 113), "clock_nanosleep": (230, 115), "exit_group": (231, 94),
+    "clock_gettime": (228, 113), "exit_group": (231, 94),
     "newfstatat": (262, 79), "readlinkat": (267, 78), "faccessat": (269, 48), "pselect6": (270, 72),
     "ppoll": (271, 73), "fallocate": (285, 47), "dup3": (292, 24), "getrandom": (318, 278),
     "memfd_create": (319, 279), "statx": (332, 291), "faccessat2": (439, 439),
     "mbind": (237, 235), "getcpu": (309, 168), "clock_getres": (229, 114), "prlimit64": (302, 261),
     "epoll_ctl": (233, 21), "getgid": (104, 176), "getegid": (108, 177), "statfs": (137, 43),
-    "fstatfs": (138, 44), "umask": (95, 166),
+    "fstatfs": (138, 44), "umask": (95, 166), "getxattr": (191, 8), "lgetxattr": (192, 9),
+    "fgetxattr": (193, 10), "listxattr": (194, 11), "llistxattr": (195, 12),
+    "flistxattr": (196, 13), "chdir": (80, 49), "fchdir": (81, 50),
 }  # fmt: skip
+# Threads and event loops need these. No socket leads out of the process.
+_THREAD_CALLS = {
+    "futex": (202, 98), "set_robust_list": (273, 99), "rseq": (334, 293), "sigaltstack": (131, 132),
+    "pipe2": (293, 59), "eventfd2": (290, 19), "socketpair": (53, 199), "getsockname": (51, 204),
+    "sendto": (44, 206), "recvfrom": (45, 207), "epoll_create1": (291, 20),
+    "epoll_wait": (232, None), "epoll_pwait": (281, 22), "restart_syscall": (219, 128),
+}  # fmt: skip
+_SLEEP_CALLS = {"nanosleep": (35, 101), "clock_nanosleep": (230, 115)}
 # These succeed without an effect.
-_IGNORED_CALLS = {"flock": (73, 32), "unlink": (87, None), "unlinkat": (263, 35)}
-# The column above, the AUDIT_ARCH value, and the numbers of seccomp(2), openat(2) and futex(2).
-_ARCHITECTURES = {"x86_64": (0, 0xC000003E, 317, 257, 202), "aarch64": (1, 0xC00000B7, 277, 56, 98)}
+_IGNORED_CALLS = {
+    "flock": (73, 32), "unlink": (87, None), "unlinkat": (263, 35), "mkdir": (83, None),
+    "mkdirat": (258, 34), "fchmod": (91, 52), "utimensat": (280, 88), "fadvise64": (221, 223),
+    "sched_setaffinity": (203, 122), "prctl": (157, 167),
+}  # fmt: skip
+# The callers then use clone(2), whose flags a filter can read, and read(2) and write(2).
+_MISSING_CALLS = {"clone3": (435, 435), "sendfile": (40, 71), "copy_file_range": (326, 285)}
+# The column above, the AUDIT_ARCH value, and the numbers of seccomp(2), openat(2) and clone(2).
+_ARCHITECTURES = {"x86_64": (0, 0xC000003E, 317, 257, 56), "aarch64": (1, 0xC00000B7, 277, 56, 220)}
 # From linux/filter.h, linux/seccomp.h and linux/prctl.h.
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
-_NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _OPERATION_OFFSET, _FLAGS_OFFSET = 0, 4, 24, 32
-_FUTEX_WAKE_PRIVATE = 129
+_NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _CLONE_FLAGS_OFFSET, _FLAGS_OFFSET = 0, 4, 16, 32
+_CLONE_THREAD = 0x10000
 _ALLOW, _TRAP, _SUCCEED = 0x7FFF0000, 0x00030000, 0x00050000
 _SET_MODE_FILTER, _SPEC_ALLOW, _PR_SET_NO_NEW_PRIVS = 1, 4, 38
-_WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _STOPPING_SIGNALS = (signal.SIGALRM, signal.SIGSYS, signal.SIGSEGV)
+
+_Instruction = tuple[int, int, int, int]
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -70,7 +87,7 @@ def detach_descriptors(kept_descriptors: Collection[int]) -> None:
             flags, mode = fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor).st_mode
         except OSError:  # The listing's own descriptor.
             continue
-        if flags & (_WRITE_FLAGS | os.O_PATH) or not (stat.S_ISREG(mode) or stat.S_ISDIR(mode)):
+        if flags & (WRITE_FLAGS | os.O_PATH) or not (stat.S_ISREG(mode) or stat.S_ISDIR(mode)):
             os.dup2(null_descriptor, descriptor)
             continue
         copy = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
@@ -79,15 +96,15 @@ def detach_descriptors(kept_descriptors: Collection[int]) -> None:
         os.close(copy)
 
 
-def isolate_process(output_directory: Path) -> None:
+def isolate_process(overlay: OutputOverlay, abort: Callable[[str], None]) -> None:
     """Call after `detach_descriptors`. Raise `OSError` if the kernel cannot filter system calls."""
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     for signal_number in _STOPPING_SIGNALS:
         signal.signal(signal_number, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOPPING_SIGNALS)
     _detach_shared_mappings()
-    _redirect_writes(os.path.realpath(output_directory))
-    _install_filter(os.path.realpath(output_directory))
+    redirect_native_writes(_get_architecture()[3], overlay, abort)
+    _install_filter(_build_isolating_filter())
 
 
 def copy_to_private_pages(address: int, byte_count: int) -> None:
@@ -112,54 +129,52 @@ def _detach_shared_mappings() -> None:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
-def _redirect_writes(output_directory: str) -> None:
-    original_open, original_open_descriptor = io.open, os.open
-
-    def open_descriptor(path: Any, flags: int, *arguments: Any, **keywords: Any) -> int:
-        # Native code may read a scratch file back, and would then read the original's.
-        if flags & _WRITE_FLAGS and (
-            flags & os.O_APPEND
-            or os.path.realpath(os.fsdecode(path)).startswith((f"{output_directory}/", "/dev/"))
-        ):
-            return create_memory_file("tideover-rehearsal")
-        return original_open_descriptor(path, flags, *arguments, **keywords)
-
-    def open_file(*arguments: Any, **keywords: Any) -> Any:
-        if len(arguments) < 8 and keywords.get("opener") is None:
-            keywords["opener"] = open_descriptor
-        return original_open(*arguments, **keywords)
-
-    def ignore_call(*arguments: Any, **keywords: Any) -> None:
-        pass
-
-    builtins.open = io.open = open_file
-    os.open = open_descriptor
-    for name in ("chmod", "mkdir", "remove", "rename", "replace", "rmdir", "symlink", "unlink"):
-        setattr(os, name, ignore_call)
+def distort_clocks() -> None:
+    """Call before `isolate_process`. Sleeps then end at once, since their deadlines are distorted."""
+    _install_filter([*_match_calls(_SLEEP_CALLS, _SUCCEED), (_RETURN, 0, 0, _ALLOW)])
+    replace_imported_functions(
+        {
+            "clock_gettime": clocks.replace_clock_gettime,
+            "getrusage": clocks.replace_getrusage,
+            "gettimeofday": clocks.replace_gettimeofday,
+            "time": clocks.replace_time,
+        }
+    )
 
 
-def _install_filter(output_directory: str) -> None:
+def _get_architecture() -> tuple[int, ...]:
     if platform.machine() not in _ARCHITECTURES:
         raise OSError(f"system calls cannot be filtered on {platform.machine()}")
-    column, architecture, seccomp_number, openat_number, futex_number = _ARCHITECTURES[
-        platform.machine()
-    ]
-    redirect_native_writes(openat_number, output_directory)
+    return _ARCHITECTURES[platform.machine()]
+
+
+def _match_calls(calls: Mapping[str, tuple[int, int | None]], action: int) -> list[_Instruction]:
+    column = _get_architecture()[0]
+    instructions = [(_LOAD, 0, 0, _NUMBER_OFFSET)]
+    for numbers in calls.values():
+        if (number := numbers[column]) is not None:
+            instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, action)]
+    return instructions
+
+
+def _build_isolating_filter() -> list[_Instruction]:
+    _, architecture, _, openat_number, clone_number = _get_architecture()
     allow, trap = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRAP)
     instructions = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, architecture), trap]
-    instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
-    for calls, action in ((_ALLOWED_CALLS, _ALLOW), (_IGNORED_CALLS, _SUCCEED)):
-        for numbers in calls.values():
-            if (number := numbers[column]) is not None:
-                instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, action)]
-    # The process has no other thread, so a wait on a futex would not end.
-    instructions += [(_JUMP_IF_EQUAL, 0, 4, futex_number), (_LOAD, 0, 0, _OPERATION_OFFSET)]
-    instructions += [(_JUMP_IF_EQUAL, 0, 1, _FUTEX_WAKE_PRIVATE), allow, trap]
+    instructions += _match_calls(_ALLOWED_CALLS | _THREAD_CALLS | _SLEEP_CALLS, _ALLOW)
+    instructions += _match_calls(_IGNORED_CALLS, _SUCCEED)
+    instructions += _match_calls(_MISSING_CALLS, _SUCCEED | errno.ENOSYS)
+    instructions += [(_JUMP_IF_EQUAL, 0, 4, clone_number), (_LOAD, 0, 0, _CLONE_FLAGS_OFFSET)]
+    instructions += [(_JUMP_IF_ANY_BIT, 0, 1, _CLONE_THREAD), allow, trap]
     instructions += [(_JUMP_IF_EQUAL, 1, 0, openat_number), trap, (_LOAD, 0, 0, _FLAGS_OFFSET)]
-    instructions += [(_JUMP_IF_ANY_BIT, 0, 1, _WRITE_FLAGS), trap, allow]
+    return [*instructions, (_JUMP_IF_ANY_BIT, 0, 1, WRITE_FLAGS), trap, allow]
+
+
+def _install_filter(instructions: list[_Instruction]) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    seccomp_number = _get_architecture()[2]
     arguments = map(ctypes.c_long, (seccomp_number, _SET_MODE_FILTER, _SPEC_ALLOW))
     if _libc.syscall(*arguments, program):
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -2,18 +2,18 @@
 
 The rank forks a replica, goes on for some steps, and then records a piece and a few more steps. The
 replica, whose memory is as stale as a replacement's, loads the piece and replays those steps. If it
-computes another state, the rehearsal is repeated with a second replica that is forked at the piece.
-That one differs from the first only by the restore, and from the rank only by its isolation.
+computes another state or writes output, the rehearsal is repeated with a *control* that is forked
+at the piece. That one differs from the first only by the restore, and from the rank only by its
+isolation. A second control with distorted clocks shows which output files are reproducible.
 """
 
 import functools
 import os
 import time
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from typing import BinaryIO, NamedTuple
 
-import psutil
-
+from tideover.memory import read_memory
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.failures import DivergenceError
@@ -22,11 +22,13 @@ from tideover.rank.outside.holders import format_name, format_names
 from tideover.rank.outside.variables import (
     OutsideVariables,
 )
+from tideover.rank.rehearsal.output_overlay import list_open_files
 from tideover.rank.rehearsal.replica import (
     CALLS_KEY,
     Recording,
     Replica,
     Report,
+    Role,
 )
 from tideover.rank.state.value_digests import find_different_key
 from tideover.rank.stepper import Stepper
@@ -41,8 +43,15 @@ MAX_LOG_BYTES = 64 << 20
 MAX_LOG_RATIO = 8
 # A pause of one rank stops all, so those that depend on the time fall on multiples of this step.
 ALIGNMENT_STEPS = 16
+# The rank waits while controls replay, so output is compared only if the steps take less than this.
+MAX_OUTPUT_WAIT_SECONDS = 20.0
+# A difference, or output, may not recur in the next recorded steps.
+MAX_CONTROLLED_ATTEMPTS = 3
+# The rest is for what the copies change besides arrays, and for the agent's buffers.
+USABLE_MEMORY_SHARE = 0.75
 _BASE_TIMEOUT_SECONDS = 30.0
 _UNCONFIRMED_DIFFERENCE = "a replayed step differed, but no second rehearsal confirmed that"
+_SLOW_STEPS = f"output was not compared: two steps take over {MAX_OUTPUT_WAIT_SECONDS:g} s"
 
 
 class _Round(NamedTuple):
@@ -57,11 +66,17 @@ ROUND_AFTER_RESTORE = _Round(10, 32)
 
 
 class _Result(NamedTuple):
+    """`controls` are in the order of `Role`. `seconds` is the time of the recorded steps."""
+
     first_step: int
     expected: Report
     restored: Report
-    control: Report | None
+    controls: list[Report]
     is_final: bool
+    seconds: float
+
+    def has_difference(self) -> bool:
+        return _find_difference(self.expected, self.restored) is not None
 
 
 class ReceiveLog:
@@ -119,8 +134,7 @@ class Rehearsal:
     def _run_rounds(self) -> Generator[ReceiveLog | None, bool, None]:
         stepper, variables = self._stepper, self._variables
         if variables.is_unverified:
-            yield from self._run_round(ROUND_AFTER_RESTORE)
-            variables.is_unverified = False
+            variables.is_unverified = not (yield from self._run_round(ROUND_AFTER_RESTORE))
         # A hold has no following steps to compare with, and a lost node may have taken its digests.
         is_replacement = variables.rehearsal_count and not self._has_finished_round
         if is_replacement and stepper.replayed_step_count < MIN_RECORDED_STEPS:
@@ -128,58 +142,102 @@ class Rehearsal:
         for plan in ROUNDS[variables.rehearsal_count :]:
             while variables.rehearsal_count and stepper.step % ALIGNMENT_STEPS:
                 yield None
-            yield from self._run_round(plan)
+            yield from self._run_round(plan, compares_output=True)
             variables.rehearsal_count += 1
 
-    def _run_round(self, plan: _Round) -> Generator[ReceiveLog | None, bool, None]:
+    def _run_round(
+        self, plan: _Round, *, compares_output: bool = False
+    ) -> Generator[ReceiveLog | None, bool, bool]:
+        """Return whether the restored replica has computed the rank's states."""
+        step_count = 0
         try:
-            result = yield from self._rehearse(plan, has_control=False)
-            if _find_difference(result.expected, result.restored):
-                if result.is_final:
-                    self._report(result.first_step, 0, _UNCONFIRMED_DIFFERENCE)
-                result = yield from self._rehearse(plan, has_control=True)
-                if not result.restored.obstacle:
-                    result.restored.obstacle = _UNCONFIRMED_DIFFERENCE
-            self._judge(result)
+            result = yield from self._rehearse(plan, controls=())
+            if result.has_difference():
+                result = yield from self._confirm_difference(plan, result)
+            elif compares_output and not result.is_final:
+                result = yield from self._compare_output(plan, result)
+            step_count, obstacle = self._judge(result)
+            self._report(result.first_step, step_count, obstacle)
         except (OSError, MemoryError) as error:
             self._report(self._stepper.step, 0, str(error))
         self._has_finished_round = True
+        return step_count > 0
 
-    def _rehearse(self, plan: _Round, *, has_control: bool) -> _Steps:
+    def _confirm_difference(self, plan: _Round, result: _Result) -> _Steps:
+        """Return a rehearsal that has a control and a difference, or else `result`."""
+        is_final = result.is_final
+        for _ in range(MAX_CONTROLLED_ATTEMPTS):
+            if is_final:
+                break
+            repetition = yield from self._rehearse(plan, controls=[Role.CONTROL])
+            if repetition.has_difference():
+                return repetition
+            is_final = repetition.is_final
+        return result
+
+    def _compare_output(self, plan: _Round, result: _Result) -> _Steps:
+        """Return a rehearsal with both controls, if `result` shows that steps write output."""
+        restored = result.restored
+        if not (restored.files or restored.obstacle):  # It may have read a file of a later step.
+            return result
+        if result.seconds > MAX_OUTPUT_WAIT_SECONDS:
+            restored.obstacle = restored.obstacle or _SLOW_STEPS
+            return result
+        controls = [Role.CONTROL, Role.DISTORTED_CLOCK_CONTROL] if restored.files else []
+        plan = plan._replace(gap_step_count=min(plan.gap_step_count, 10))
+        for _ in range(MAX_CONTROLLED_ATTEMPTS):
+            try:
+                repetition = yield from self._rehearse(plan, controls=controls, is_blocking=True)
+            except MemoryError as error:
+                restored.obstacle = restored.obstacle or f"output was not compared: {error}"
+                return result
+            if repetition.restored.files or repetition.is_final or not controls:
+                break
+        if repetition.has_difference() and not controls:
+            return (yield from self._confirm_difference(plan, repetition))
+        return repetition
+
+    def _rehearse(
+        self, plan: _Round, *, controls: Sequence[Role], is_blocking: bool = False
+    ) -> _Steps:
         stepper, variables = self._stepper, self._variables
-        max_log_bytes = self._compute_log_limit(replica_count=1 + has_control)
+        max_log_bytes = self._compute_log_limit(replica_count=1 + len(controls))
         descriptor, replicas = create_memory_file("tideover-rehearsal"), []
         create_replica = functools.partial(
             Replica, self._link.endpoint, stepper, variables, descriptor
         )
         try:
-            replicas.append(create_replica(is_restored=True))
+            replicas.append(create_replica(Role.RESTORED))
             yield from self._pass_gap(plan)
             first_step, piece = stepper.step, stepper.create_piece("rehearsal")
+            self._measure_spare_memory((1 + len(controls)) * piece.byte_count)
             allocate_huge_pages(descriptor, piece.byte_count)
             os.posix_fallocate(descriptor, 0, piece.byte_count)
             piece.write_to(map_file(descriptor, piece.byte_count, is_populated=True))
+            open_files = list_open_files(os.path.realpath(stepper.output.path))
+            label = stepper.get_label("rehearsal")
             recording = Recording(
-                stepper.get_label("rehearsal"), piece.byte_count, [], 0, variables.is_unverified
+                label, piece.byte_count, [], 0, variables.is_unverified, open_files
             )
             del piece  # It retains the state's arrays.
-            if has_control:
-                replicas.append(create_replica(is_restored=False))
+            replicas += map(create_replica, controls)
+            start_time = time.monotonic()
             expected, is_final = yield from self._record_steps(
                 plan, descriptor, recording, max_log_bytes
             )
+            seconds = time.monotonic() - start_time
             for replica in replicas:
                 replica.start_replay(recording)
+            # All replicas must read the same files, so the rank waits if there are several.
+            is_blocking |= bool(controls)
             reports: list[Report] = []
-            for replica in replicas:  # Two replicas must read the same files, so the rank waits.
-                while not (report := replica.poll_report(is_blocking=is_final or has_control)):
+            for replica in replicas:
+                while not (report := replica.poll_report(is_blocking=is_final or is_blocking)):
                     is_final = yield None
-                if report.divergence:
-                    raise DivergenceError(report.divergence)
                 reports.append(report)
-            return _Result(
-                first_step, expected, reports[0], reports[1] if has_control else None, is_final
-            )
+            if reports[0].divergence:
+                raise DivergenceError(reports[0].divergence)
+            return _Result(first_step, expected, reports[0], reports[1:], is_final, seconds)
         finally:
             os.close(descriptor)
             for replica in replicas:
@@ -218,18 +276,27 @@ class Rehearsal:
         recording.timeout_seconds = _BASE_TIMEOUT_SECONDS + 10 * (time.monotonic() - start_time)
         return expected, is_final
 
-    def _judge(self, result: _Result) -> None:
-        expected, restored, control = result.expected, result.restored, result.control
-        if _find_difference(expected, restored) is None:
-            self._report(result.first_step, len(restored.states), restored.obstacle)
-        elif control is None or (difference := _find_difference(control, restored)) is None:
-            obstacle = "a step depends on files that it has written, or on when it runs"
-            self._report(result.first_step, 0, obstacle)
+    def _judge(self, result: _Result) -> tuple[int, str]:
+        """Return the number of steps that have passed, and why no more have."""
+        restored, controls = result.restored, result.controls
+        if not result.has_difference():
+            if not (name := _find_different_file(restored, controls)):
+                notes = (f"output was not compared: {i.obstacle}" for i in controls if i.obstacle)
+                return len(restored.states), restored.obstacle or next(notes, "")
+            message = (
+                f"rank {self._stepper.specification.rank} wrote other bytes to the output file "
+                f"{name} when another process repeated steps from a checkpoint of step "
+                f"{result.first_step}. {_describe_hidden_state(restored, controls[0])}"
+            )
+        elif not controls:
+            return 0, _UNCONFIRMED_DIFFERENCE
+        elif (difference := _find_difference(controls[0], restored)) is None:
+            return 0, "a step depends on files that it has written, or on when it runs"
         else:
-            message = self._describe_divergence(result, control, *difference)
-            if self._stepper.specification.is_divergence_fatal:
-                raise DivergenceError(message)
-            self._report(result.first_step, 0, message)
+            message = self._describe_divergence(result, controls[0], *difference)
+        if self._stepper.specification.is_divergence_fatal:
+            raise DivergenceError(message)
+        return 0, message
 
     def _describe_divergence(self, result: _Result, control: Report, index: int, key: str) -> str:
         text = (
@@ -248,29 +315,29 @@ class Rehearsal:
                 "the variables outside the state and the positions of open inputs that this "
                 "program needs. Start it again with --fresh"
             )
-        digests = result.restored.opaque_objects
-        names = [name for name, item in control.opaque_objects.items() if digests.get(name) != item]
-        location = format_names(map(format_name, names)) or "a library or in native code"
-        return (
-            f"{text}. Something that changes between steps is not in the state: look in "
-            f"{location}, and keep it in the state"
-        )
+        return f"{text}. {_describe_hidden_state(result.restored, control)}"
 
     def _compute_log_limit(self, replica_count: int) -> int:
         """Return the most bytes of receive logs. Raise `MemoryError` if no replica fits."""
-        specification, variables = self._stepper.specification, self._variables
+        variables = self._variables
         arrays = [
             *variables.list_state_arrays(),
             *(item.holder.owner for item in variables.list_arrays()),
         ]
         array_bytes = sum({id(array): array.nbytes for array in arrays}.values())
+        free_bytes = self._measure_spare_memory((1 + replica_count) * array_bytes)
+        return min(free_bytes, max(MAX_LOG_BYTES, MAX_LOG_RATIO * array_bytes))
+
+    def _measure_spare_memory(self, needed_bytes: int) -> int:
+        """Return this rank's share of the memory beyond `needed_bytes`, or raise `MemoryError`."""
+        specification = self._stepper.specification
         rank_count = (
             specification.rank_count if specification.is_loopback else specification.group_size
         )
-        available_bytes = psutil.virtual_memory().available // rank_count
-        if (free_bytes := available_bytes - (1 + replica_count) * array_bytes) < 0:
+        available_bytes = int(USABLE_MEMORY_SHARE * read_memory().available_bytes / rank_count)
+        if available_bytes < needed_bytes:
             raise MemoryError("too little memory is free for a copy of each rank")
-        return int(min(free_bytes, max(MAX_LOG_BYTES, MAX_LOG_RATIO * array_bytes)))
+        return available_bytes - needed_bytes
 
     def _report(self, step: int, compared_step_count: int, obstacle: str) -> None:
         self._link.send(messages.Rehearsed(step, compared_step_count, obstacle))
@@ -282,3 +349,27 @@ def _find_difference(first: Report, second: Report) -> tuple[int, str] | None:
         if key := find_different_key(*sorted(states, key=lambda state: CALLS_KEY not in state)):
             return index, key
     return None
+
+
+def _find_different_file(restored: Report, controls: list[Report]) -> str | None:
+    """Return the name of a file that both controls have written alike, and `restored` has not."""
+    reports = [report.files for report in (restored, *controls) if report.files is not None]
+    if len(reports) < len(Role):
+        return None
+    actual, expected, distorted = reports
+    # Otherwise a name that only `restored` has may come from the clock.
+    names = expected | actual if expected.keys() == distorted.keys() else expected
+    return next(
+        (name for name in names if actual.get(name) != expected.get(name) == distorted.get(name)),
+        None,
+    )
+
+
+def _describe_hidden_state(restored: Report, control: Report) -> str:
+    digests = restored.opaque_objects
+    names = [name for name, item in control.opaque_objects.items() if digests.get(name) != item]
+    location = format_names(map(format_name, names)) or "a library or in native code"
+    return (
+        f"Something that changes between steps is not in the state: look in {location}, and keep "
+        "it in the state"
+    )

@@ -1,12 +1,16 @@
 """A forked copy of a rank, which replays recorded steps and reports what it computes."""
 
 import contextlib
+import enum
 import io
 import mmap
 import os
 import pickle
+import select
 import signal
 import socket
+import threading
+import time
 import types
 import warnings
 from typing import Any, NoReturn
@@ -19,7 +23,8 @@ from tideover.rank.failures import DivergenceError, describe_failure
 from tideover.rank.global_generators import restore_global_generators
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
-from tideover.rank.rehearsal import isolation
+from tideover.rank.rehearsal import isolation, threads
+from tideover.rank.rehearsal.output_overlay import OpenFile, OutputOverlay
 from tideover.rank.state.format import Array
 from tideover.rank.state.memory import get_address_range
 from tideover.rank.stepper import Stepper
@@ -28,7 +33,18 @@ from tideover.transport.replay import ReplayMismatchError
 
 # In place of a state key: the step made other communication calls than the log has.
 CALLS_KEY = "sequence of communication calls"
+# A replica whose threads all wait for locks for this long needs a thread that it does not have.
+DEADLOCK_TIMEOUT_SECONDS = 2.0
 _MIN_COPIED_BYTES = 2 << 20
+_PID_BYTES = 4
+
+
+class Role(enum.Enum):
+    """The controls load no piece, so they must be forked at the piece's step."""
+
+    RESTORED = enum.auto()
+    CONTROL = enum.auto()
+    DISTORTED_CLOCK_CONTROL = enum.auto()
 
 
 class Recording(msgspec.Struct):
@@ -39,6 +55,7 @@ class Recording(msgspec.Struct):
     log_sizes: list[int]
     timeout_seconds: float
     restores_only_state: bool
+    open_files: list[OpenFile]
 
 
 class Report(msgspec.Struct):
@@ -47,24 +64,20 @@ class Report(msgspec.Struct):
     Attributes:
         states: The digests of the state's keys after each replayed step.
         opaque_objects: The digests of the libraries' objects after the last step, by name.
+        files: The digests of the written output files, once all steps and threads have ended.
         divergence: The message of a `DivergenceError` that a replayed step has raised.
         obstacle: Why not all steps were replayed.
     """
 
     states: list[dict[str, int]] = []
     opaque_objects: dict[str, int] = {}
+    files: dict[str, int] | None = None
     divergence: str = ""
-    obstacle: str = (
-        "a step started a thread or a process, waited for a thread, or wrote a file outside the "
-        "output directory or, in native code, one of over 256 MiB"
-    )
+    obstacle: str = "a step started a process, or crashed or timed out in the rank's copy"
 
 
 class Replica:
-    """The rank's handle on a copy of itself as it is now. The copy exits when this is closed.
-
-    The copy loads the piece if `is_restored`. Otherwise it must be forked at the piece's step.
-    """
+    """The rank's handle on a copy of itself as it is now. The copy exits when this is closed."""
 
     def __init__(
         self,
@@ -72,23 +85,26 @@ class Replica:
         stepper: Stepper,
         variables: OutsideVariables,
         descriptor: int,
-        *,
-        is_restored: bool,
+        role: Role,
     ) -> None:
         self._connection, connection = socket.socketpair()
         self._received = bytearray()
+        self._wait_state: list[str] | None = None
+        self._wait_state_time = 0.0
+        workers = threads.list_queue_workers()
         with connection, warnings.catch_warnings():
             warnings.simplefilter("ignore")  # About threads, which the copy does not have.
             # The intermediate process keeps the copy out of the program's calls of `wait`.
             if not (pid := os.fork()):
                 try:
                     if not os.fork():
-                        _serve(endpoint, stepper, variables, connection, descriptor, is_restored)
+                        _serve(endpoint, stepper, variables, connection, descriptor, role, workers)
                 finally:
                     os._exit(0)
         with contextlib.suppress(ChildProcessError):
             os.waitpid(pid, 0)
-        self._receive(1)  # The copy shares no offset and no large array any more.
+        # The copy then shares no offset and no large array any more.
+        self._pid = int.from_bytes(self._receive(_PID_BYTES, socket.MSG_WAITALL))
 
     def start_replay(self, recording: Recording) -> None:
         """Call when the shared file is complete."""
@@ -97,19 +113,35 @@ class Replica:
             self._connection.shutdown(socket.SHUT_WR)
 
     def poll_report(self, *, is_blocking: bool) -> Report | None:
-        """Return the last report, once the copy has exited."""
-        with contextlib.suppress(BlockingIOError):
-            while data := self._receive(1 << 16, 0 if is_blocking else socket.MSG_DONTWAIT):
+        """Return the last report, once the copy has exited or is deadlocked."""
+        poller = select.poll()
+        poller.register(self._connection, select.POLLIN)
+        while not (is_deadlocked := self._is_deadlocked()):
+            if poller.poll(250 * DEADLOCK_TIMEOUT_SECONDS * is_blocking):
+                if not (data := self._receive(1 << 16)):
+                    break
                 self._received += data
-            fields: dict[str, Any] = {}
-            for line in self._received.split(b"\n")[:-1]:
-                update = msgspec.json.decode(line)
-                fields |= update | {"states": fields.get("states", []) + update.get("states", [])}
-            return Report(**fields)
-        return None
+            elif not is_blocking:
+                return None
+        fields: dict[str, Any] = {}
+        if is_deadlocked:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._pid, signal.SIGKILL)
+            fields["obstacle"] = "a step waited for a thread that the rank's copy does not have"
+        for line in self._received.split(b"\n")[:-1]:
+            update = msgspec.json.decode(line)
+            fields |= update | {"states": fields.get("states", []) + update.get("states", [])}
+        return Report(**fields)
 
     def close(self) -> None:
         self._connection.close()
+
+    def _is_deadlocked(self) -> bool:
+        if time.monotonic() < self._wait_state_time + DEADLOCK_TIMEOUT_SECONDS:
+            return False
+        previous_state, self._wait_state = self._wait_state, threads.read_wait_state(self._pid)
+        self._wait_state_time = time.monotonic()
+        return bool(previous_state) and previous_state == self._wait_state
 
     def _receive(self, byte_count: int, flags: int = 0) -> bytes:
         try:
@@ -124,7 +156,8 @@ def _serve(
     variables: OutsideVariables,
     connection: socket.socket,
     descriptor: int,
-    is_restored: bool,
+    role: Role,
+    queue_workers: list[tuple[threading.Thread, Any]],
 ) -> NoReturn:
     channel = connection.fileno()
 
@@ -132,17 +165,25 @@ def _serve(
         with open(channel, "wb", closefd=False) as stream:
             stream.write(msgspec.json.encode(fields) + b"\n")
 
+    def abort(obstacle: str) -> None:
+        send_update(obstacle=obstacle)
+        os._exit(0)
+
     try:
         try:
+            overlay = OutputOverlay(os.path.realpath(stepper.output.path), abort)
             isolation.detach_descriptors([channel, descriptor])
             isolation.prefer_for_oom_kill()
             arrays = [variable.read() for variable in variables.list_arrays()]
             _unshare_arrays(arrays + variables.list_state_arrays())
         finally:
-            os.write(channel, b"\n")
+            os.write(channel, os.getpid().to_bytes(_PID_BYTES))
         with open(channel, "rb", closefd=False) as stream:
             recording = msgspec.msgpack.decode(stream.read(), type=Recording)
-        isolation.isolate_process(stepper.output.path)
+        if role is Role.DISTORTED_CLOCK_CONTROL:
+            isolation.distort_clocks()
+        isolation.isolate_process(overlay, abort)
+        overlay.install(recording.open_files)
         endpoint.detach()  # The rank may have buffered messages of its next step.
         data = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
         signal.setitimer(signal.ITIMER_REAL, recording.timeout_seconds)
@@ -150,7 +191,8 @@ def _serve(
         if recording.restores_only_state:
             piece.variables = memoryview(b"")
             piece.header = msgspec.structs.replace(piece.header, open_inputs=b"")
-        if is_restored:
+        threads.restart_workers(queue_workers)
+        if role is Role.RESTORED:
             stepper.restore_values(piece)
         else:  # A fork seeds some generators anew.
             restore_global_generators(piece.header.global_generators)
@@ -166,6 +208,8 @@ def _serve(
                 break
             send_update(states=[stepper.compute_key_digests()])
             offset += size
+        else:
+            send_update(files=overlay.compute_digests() if threads.join_threads() else None)
         send_update(obstacle="", opaque_objects=_compute_opaque_digests(variables))
     except BaseException as error:
         send_update(obstacle=describe_failure(error).strip().splitlines()[-1])
