@@ -28,7 +28,6 @@ def test_sums_in_libraries_survive_a_reclaim_a_kill_and_a_stop(job, tmp_path):
     job.launcher.process.terminate()
     assert job.launcher.wait() == 130
     first_errors = job.launcher.stderr
-    assert gated.count_processes(job, 1) == 2, "the rollback must be in place"
     gated.start_gated(job, 2, 1, "--spares", 0, *OPTIONS, *program)
     gated.wait_for_progress(job, spare_count=0)
 

@@ -19,7 +19,8 @@ job = tideover.init()
 comm = job.comm
 step_count = int(os.environ.get("GATE_STEP_COUNT", "0"))
 state = {"field": np.arange(50_000) * (comm.rank + 1), "total": 0, "is_done": False}
-hidden_count = ctypes.c_int()  # No checkpoint holds native memory.
+# No checkpoint holds the C library's data.
+hidden_count = ctypes.c_int.in_dll(ctypes.CDLL(None), "optind")
 buffered_trace = open("trace", "a") if (variant, comm.rank) == ("buffered", 1) else None  # noqa: SIM115
 
 

@@ -130,7 +130,7 @@ def _detach_shared_mappings() -> None:
 
 
 def distort_clocks() -> None:
-    """Call before `isolate_process`. Sleeps then end at once, since their deadlines are distorted."""
+    """Call before `isolate_process`. Sleeps end at once, since their deadlines are distorted."""
     _install_filter([*_match_calls(_SLEEP_CALLS, _SUCCEED), (_RETURN, 0, 0, _ALLOW)])
     replace_imported_functions(
         {

@@ -57,7 +57,7 @@ class OutputOverlay:
         self._descriptors: dict[bytes, int] = {}
         self._byte_counts: dict[bytes, int] = {}
         self._copied_bytes = 0
-        self._open_descriptor = os.open
+        self._open_descriptor, self._read_link = os.open, os.readlink
 
     def install(self, open_files: list[OpenFile]) -> None:
         """Redirect Python's calls, and the descriptors of the rank's `open_files` at the piece."""
@@ -78,6 +78,7 @@ class OutputOverlay:
 
         builtins.open = io.open = open_file
         vars(os).update(open=self._open, link=self._move, rename=self._move, replace=self._move)
+        vars(os).update(readlink=self._resolve_link)
         vars(os).update(dict.fromkeys(_IGNORED_FUNCTIONS, lambda *arguments, **keywords: None))
 
     def open_for_writing(self, path: bytes, flags: int) -> int:
@@ -137,6 +138,15 @@ class OutputOverlay:
             path = f"/proc/self/fd/{self._descriptors[real_path]}"
         return self._open_descriptor(path, flags, mode, dir_fd=dir_fd)
 
+    def _resolve_link(self, path: Any, **keywords: Any) -> Any:
+        """A restore finds a stream by the path of its descriptor."""
+        target = self._read_link(path, **keywords)
+        if isinstance(target, str) and target.startswith(f"/memfd:{_MEMORY_FILE_NAME}"):
+            for real_path, descriptor in self._descriptors.items():
+                if os.path.samestat(os.stat(path), os.fstat(descriptor)):
+                    return os.fsdecode(real_path)
+        return target
+
     def _move(self, source: Any, target: Any, **keywords: Any) -> None:
         source, target = (resolve_path(os.fsencode(path), None) for path in (source, target))
         if source in self._descriptors:
@@ -151,6 +161,7 @@ def resolve_path(path: bytes, directory: int | None) -> bytes:
 
 
 def _flush_streams() -> None:
+    gc.unfreeze()
     objects = gc.get_objects()
     kinds = {kind for kind in set(map(type, objects)) if issubclass(kind, BUFFERED_TYPES)}
     for stream in (item for item in objects if type(item) in kinds):
