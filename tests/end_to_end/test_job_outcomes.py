@@ -60,7 +60,6 @@ def test_overwrite_file_of_other_rank_after_run(sandbox, variant):
     sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
 
 
-@pytest.mark.xfail(reason="STORE-12: an unfinished line has no bound", strict=True)
 def test_progress_text_without_newline_is_bounded(sandbox):
     sandbox.write_program(step='print("#" * 20_000, end="\\r")', step_count=40)
     launcher = sandbox.start_launcher("--spares", 0)
@@ -68,3 +67,12 @@ def test_progress_text_without_newline_is_bounded(sandbox):
     text = launcher.stdout_path.read_bytes()
     assert text.count(b"#") == 2 * 40 * 20_000
     assert max(map(len, text.split(b"\n"))) < 300_000
+
+
+def test_error_in_the_final_publication_ends_a_job_that_skips_its_final_flush(sandbox):
+    sandbox.write_program(
+        end='(output_directory / "summary.txt").write_text(str(comm.rank))', step_count=10
+    )
+    launcher = sandbox.start_launcher("--skip-final-flush")
+    assert launcher.wait_for_exit() == 1
+    assert "summary.txt" in launcher.stderr_path.read_text()

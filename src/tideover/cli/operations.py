@@ -85,5 +85,8 @@ def _create_operation(
     location: str, job: str | None, timeout_seconds: float | None, token_file: Path | None
 ) -> "Operation":
     from tideover.node.admin.operations import Operation
+    from tideover.node.startup.store_identity import check_store_identity
 
-    return Operation(open_job(location, job, token_file)[1], timeout_seconds, print_message)
+    client = open_job(location, job, token_file)[1]
+    check_store_identity(client, location)
+    return Operation(client, timeout_seconds, print_message)

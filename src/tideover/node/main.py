@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError, TideoverError
+from tideover.node.admin.client import JobClient
 from tideover.node.agent import Agent
 from tideover.node.connections.framing import encode_frame
 from tideover.node.logs.descriptions import describe_start
@@ -245,7 +246,7 @@ def _join_job(
             is_late = outcome is not None or tail.kind == "finish"
             if not is_late:
                 upgrade_job(store, settings.token)
-                check_store_identity(store, settings.store_location, settings.token)
+                check_store_identity(JobClient(store, settings.token), settings.store_location)
                 check_job_options(store, settings, _check_notice)
                 _check_notice()
             state = describe_start(tail, is_late=is_late)

@@ -23,6 +23,8 @@ from tideover.output.write_errors import may_have_buffered_data
 from tideover.system_calls import create_memory_file
 
 STDOUT_DESCRIPTOR = 1
+# Text that overwrites itself with carriage returns may never end its line.
+MAX_PROGRESS_BYTES = 1 << 16
 _MARKER = b"\0\xfftideover %b %d\xff\0"
 _MARKER_PATTERN = re.compile(b"\0\xfftideover (end|abort) (-?[0-9]+)\xff\0")
 _PUNCH_HOLE = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
@@ -50,24 +52,25 @@ def _drain_pipe(pipe: int, file: int) -> int:
 
 
 class StepMarker:
-    """The rank's side. Descriptor 1 is the pipe, and `descriptor` the memory file.
-
-    Attributes:
-        partial_line: The text after the last line end. It is part of the rank's checkpoint.
-    """
+    """The rank's side. Descriptor 1 is the pipe, and `descriptor` the memory file."""
 
     def __init__(self, descriptor: int) -> None:
         self._muted_descriptor: int | None = None
         self._pipe = os.open(f"/proc/self/fd/{STDOUT_DESCRIPTOR}", os.O_RDONLY | os.O_NONBLOCK)
         self._poller = select.poll()
         self._poller.register(self._pipe, select.POLLIN)
-        self.partial_line = b""
+        self._partial_line = bytearray()
         self._descriptor = descriptor
         self._marked_size = 0
         self._stream = open(  # noqa: SIM115
             STDOUT_DESCRIPTOR, "w", buffering=1, errors=sys.stdout.errors, closefd=False
         )
         sys.stdout = sys.__stdout__ = self._stream  # type: ignore[misc]
+
+    @property
+    def partial_line(self) -> bytes:
+        """The text after the last line end. It is part of the rank's checkpoint."""
+        return bytes(self._partial_line)
 
     @property
     def byte_count(self) -> int:
@@ -81,7 +84,13 @@ class StepMarker:
         if self._poller.poll(0) or os.lseek(self._descriptor, 0, os.SEEK_END) != self._marked_size:
             with self._lock_file() as size:
                 text = os.pread(self._descriptor, size - self._marked_size, self._marked_size)
-                self.partial_line = (self.partial_line + text).rpartition(b"\n")[2]
+                _, line_end, rest = text.rpartition(b"\n")
+                if line_end:
+                    self._partial_line.clear()
+                self._partial_line += rest
+                if b"\r" in rest and len(self._partial_line) >= MAX_PROGRESS_BYTES:
+                    size += os.pwrite(self._descriptor, b"\n", size)
+                    self._partial_line.clear()
                 self._append_marker(b"end", step, size)
 
     def mute(self) -> None:
@@ -106,7 +115,7 @@ class StepMarker:
         self.unmute()
         with self._lock_file() as size:
             self._append_marker(b"abort", step, size)
-        self.partial_line = b""
+        self._partial_line.clear()
 
     def restore_partial_line(self, text: bytes) -> None:
         """Continue a checkpoint's unfinished line."""
@@ -147,7 +156,7 @@ class LineFollower:
         self._timer = self._loop.call_soon(self._watch_pipe)
         self._get_step = get_step
         self._offset = 0
-        self._partial_line = b""
+        self._partial_line = bytearray()
         self._line_count = 0
         self._is_watching = self._has_had_backlog = False
 
@@ -169,7 +178,7 @@ class LineFollower:
             yield from self._split(int(marker[2]), text[start : marker.start()])
             start, self._line_count = marker.end(), 0
             if marker[1] == b"abort":
-                self._partial_line = b""
+                self._partial_line.clear()
         if start:
             # The rank reads back only what follows its last marker.
             freed_bytes = (self._offset + start) // mmap.PAGESIZE * mmap.PAGESIZE
@@ -187,8 +196,8 @@ class LineFollower:
         self._drain()
         size = os.fstat(self.descriptor).st_size
         text = self._partial_line + os.pread(self.descriptor, size - self._offset, self._offset)
-        self._offset, self._partial_line = size, b""
-        return text
+        self._offset, self._partial_line = size, bytearray()
+        return bytes(text)
 
     def close(self) -> None:
         """Free the file and the pipe."""
@@ -222,7 +231,9 @@ class LineFollower:
             fcntl.lockf(self.descriptor, fcntl.LOCK_UN)
 
     def _split(self, step: int, text: bytes) -> Iterator[tuple[int, int, list[bytes]]]:
-        *lines, self._partial_line = (self._partial_line + text).split(b"\n")
-        if lines:
+        self._partial_line += text
+        if b"\n" in text:
+            *lines, rest = bytes(self._partial_line).split(b"\n")
+            self._partial_line = bytearray(rest)
             yield step, self._line_count, lines
             self._line_count += len(lines)

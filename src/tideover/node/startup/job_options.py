@@ -64,6 +64,8 @@ def check_job_options(
             # Nodes that are still starting, or whose coordinator is silent, show only later.
             timeout_seconds = _ELECTION_TIMEOUTS * recorded.failure_timeout_seconds
             if wait_for_activity(client, timeout_seconds, check_interruption):
+                if read_last_slot(store, prefix)[0] != index:
+                    continue  # An agent that started just before this one has replaced them.
                 raise ConfigurationError(
                     f"the running job has other options:\n{''.join(differences)}Give every agent "
                     "the same values. To change them, run `tideover stop` and resume the job."

@@ -1,4 +1,4 @@
-"""Keeps an agent whose store is a copy from joining the job that runs on the original."""
+"""Keeps an agent or a command whose store is a copy away from the job on the original."""
 
 import asyncio
 import contextlib
@@ -15,9 +15,9 @@ from tideover.store.base import Store
 MAX_ASKED_NODE_COUNT = 3
 
 
-def check_store_identity(store: Store, location: str, token: str) -> None:
-    """Raise `ConfigurationError` if a running node does not find a new object of `store`."""
-    client = JobClient(store, token)
+def check_store_identity(client: JobClient, location: str) -> None:
+    """Raise `ConfigurationError` if a running node does not find a new object of the store."""
+    store = client.store
     if not (nodes := list_known_nodes(store, client.read_tail())[:MAX_ASKED_NODE_COUNT]):
         return
     nonce, is_found = secrets.token_hex(16), None
@@ -31,7 +31,7 @@ def check_store_identity(store: Store, location: str, token: str) -> None:
     if is_found is False:
         raise ConfigurationError(
             f"--store {location} is a copy of the store that the job's running nodes use. Give "
-            "every agent the same --store, or stop the job before you copy its store."
+            "every agent and command the same --store, or stop the job before you copy its store."
         )
 
 

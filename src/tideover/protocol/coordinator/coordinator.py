@@ -410,7 +410,7 @@ class Coordinator:
         self._replication.order_protection()
         self._replication.order_attempt_copies()
         checkpoints.commit_if_saved()
-        if output_commit is not None:
+        if output_commit is not None and self._termination.failure is None:
             self._finish.order_publication(output_commit)
         # A spare can find a new coordinator a little later than the nodes that run ranks.
         age_seconds = environment.now - self._adoption.started_at
