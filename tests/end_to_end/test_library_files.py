@@ -105,7 +105,6 @@ def test_delayed_file_handler_in_write_mode(sandbox):
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="PY-3", strict=False)
 def test_checkpoint_does_not_change_lazy_dataset_in_state(sandbox):
     """A slice of a lazy variable is a copy. After `load()` it is a view, which `-=` changes.
 
@@ -126,12 +125,9 @@ def test_checkpoint_does_not_change_lazy_dataset_in_state(sandbox):
         step_count=480,
     )
     sandbox.step_seconds = 0.03
-    assert_survives_reclaim(
-        sandbox, "--checkpoint-interval", "5m", step=261, error_pattern="forcing"
-    )
+    assert_survives_reclaim(sandbox, "--checkpoint-interval", "5m", step=261)
 
 
-@pytest.mark.xfail(reason="PY-8", strict=False)
 def test_frozen_dataclass_in_state_keeps_identity(sandbox):
     sandbox.write_program(
         setup="""
@@ -154,23 +150,47 @@ def test_frozen_dataclass_in_state_keeps_identity(sandbox):
     assert_survives_reclaim(sandbox, step=40)
 
 
-@pytest.mark.xfail(reason="PY-22", strict=False)
+def test_immutable_values_in_state_keep_identity(sandbox):
+    sandbox.write_program(
+        setup="""
+        import collections
+
+        Phase = collections.namedtuple("Phase", "name rate")
+        Settings = collections.namedtuple("Settings", "first_phase")
+        SETTINGS, SCHEME, newest = Settings(Phase("spin-up", 1.0)), "up wind", None
+        """,
+        step="""
+        global newest
+        if step == 10:
+            newest = Phase("late", 2.0)
+            state.update(phase=SETTINGS.first_phase, equal=Phase("spin-up", 1.0), scheme=SCHEME)
+            state["history"] = [newest, newest]
+        """,
+        end="""
+        assert state["phase"] is SETTINGS.first_phase is not state["equal"]
+        assert state["history"][0] is state["history"][1] is newest
+        assert state["scheme"] is SCHEME
+        """,
+    )
+    assert_survives_reclaim(sandbox, step=20)
+
+
 def test_dataset_loaded_from_output_directory_in_state(sandbox):
     """xarray stores the file's path as a string in `encoding["source"]`."""
     pytest.importorskip("xarray")
     sandbox.write_program(
         setup="import xarray",
         step="""
-        if step == 150:
+        if step == 10:
             path = output_directory / f"climatology_{comm.rank}.nc"
             xarray.Dataset({"u": ("x", state["u"])}).to_netcdf(path)
             state["climatology"] = xarray.load_dataset(path)
         """,
+        end='assert os.path.isfile(state["climatology"].encoding["source"])',
     )
-    assert_finishes_without_faults(sandbox)
+    assert_survives_reclaim(sandbox, step=20)
 
 
-@pytest.mark.xfail(reason="PY-22", strict=False)
 def test_dataset_loaded_from_zarr_in_state(sandbox):
     """xarray stores zarr's default compressor in `encoding["compressors"]`."""
     pytest.importorskip("zarr")

@@ -280,6 +280,51 @@ def test_dataset_that_is_still_in_its_file(tmp_path):
     xr.testing.assert_identical(read_state(saved)["all"], create_dataset())
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_capture_and_restore_keep_whether_slices_are_views(tmp_path, is_loaded):
+    xr.Dataset({"t": (("time", "x"), np.ones((3, 4)))}).to_netcdf(tmp_path / "file.nc")
+
+    def advance(state, step):
+        if is_loaded and step == 1:
+            assert state["forcing"]["t"].values.all()
+        state["forcing"]["t"].isel(time=step).values[:] = 0
+
+    states = restore_in_new_process(
+        lambda: ({"forcing": xr.open_dataset(tmp_path / "file.nc")}, advance), 2
+    )
+    for state in states:
+        advance(state, 2)
+        field = state["forcing"]["t"]
+        assert field.isel(time=[2, 0], x=1).values.tolist() == [0 if is_loaded else 1, 1]
+        assert field.T.values.sum() == (4 if is_loaded else 12)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_dataset_keeps_zarr_codecs(tmp_path, zarr_format):
+    path = tmp_path / "file.zarr"
+    xr.Dataset({"t": ("x", np.ones(4))}).to_zarr(path, consolidated=False, zarr_format=zarr_format)
+    state, restored = restore_in_new_process(
+        lambda: ({"forcing": xr.open_zarr(path, consolidated=False)}, lambda state, step: None), 1
+    )
+    assert restored["forcing"]["t"].encoding == state["forcing"]["t"].encoding
+
+
+def test_restore_does_not_write_into_constant_with_other_values():
+    def create_process(point):
+        state = {"point": point}
+        _, advance, origins = start_process(lambda: (state, lambda state, step: point))
+        LateEntries(advance, state, origins)
+        return state, origins
+
+    state, origins = create_process(Point(1.0, None))
+    identities = origins.constants.describe_identities([state["point"]])
+    for x in (1.0, 2.0):
+        restored, new_origins = create_process(constant := Point(x, None))
+        restore_state(restored, save_state(state, origins), new_origins, identities)
+        assert restored == state
+        assert (restored["point"] is constant) == (x == 1.0)
+
+
 def test_local_class_and_lambda_factory_that_appear_later():
     @dataclasses.dataclass(slots=True)
     class Totals:

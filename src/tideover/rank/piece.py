@@ -13,6 +13,7 @@ import msgspec
 
 from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
+from tideover.rank.state.constants import Identities
 from tideover.store.digests import PartDigests
 
 _MAGIC = b"TDPIECE\x01"  # The last byte is the format version.
@@ -44,6 +45,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     `environment` the digests of `environment_reads`. `open_inputs` is from `files.offsets`,
     `digest_stride` from `step_digests`, and `barrier_step` from `flow_control`. `process` is from
     `process_attributes`, and `until_result` is the answer of `until` before `step`, if it ran.
+    `identities` is from `state.constants`.
     """
 
     label: PieceLabel
@@ -64,6 +66,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     barrier_step: int = 0
     process: bytes = b""
     until_result: bool | None = None
+    identities: Identities | None = None
 
 
 class Section(Protocol):
@@ -100,6 +103,7 @@ class PieceWriter:
         barrier_step: int = 0,
         process: bytes = b"",
         until_result: bool | None = None,
+        identities: Identities | None = None,
     ) -> None:
         state_bytes = state.byte_count if state else 0
         variable_bytes = variables.byte_count if variables else 0
@@ -122,6 +126,7 @@ class PieceWriter:
             barrier_step,
             process,
             until_result,
+            identities,
         )
         self._trailer = encode_trailer(header)
         self._sections = list(filter(None, (state, output, variables)))

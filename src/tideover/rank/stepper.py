@@ -253,6 +253,7 @@ class Stepper:
             self._flow_control.barrier_step,
             process,
             self._end_condition.get_result(self.step),
+            self._origins.constants.describe_identities(encoded_state.records),
         )
 
     def get_label(self, checkpoint_id: str) -> PieceLabel:
@@ -288,7 +289,7 @@ class Stepper:
 
         def load_state() -> None:
             creations.begin_restore(piece.header.communicators, self.specification.job_id)
-            restore_state(self._state, piece.state, self._origins)
+            restore_state(self._state, piece.state, self._origins, piece.header.identities)
             creations.finish_restore(self.specification.launch_id, piece.header.step)
 
         with refuse_dropped_objects(self._state, self._origins, signatures):

@@ -669,7 +669,7 @@ class OutsideVariables:
 
     def _list_state_objects(self) -> list[Any]:
         encoder = self._walk_state()
-        return [*encoder.mutables, *(entry.array for entry in encoder.arrays)]
+        return [*encoder.mutables, *(entry.array for entry in encoder.arrays), *encoder.records]
 
 
 def _encode_content(variable: Variable, value: Any, encoder: ValueEncoder) -> Any:

@@ -22,6 +22,7 @@ import xxhash
 from tideover.errors import ProgramError
 from tideover.rank.state import format as form
 from tideover.rank.state.comparison import find_difference
+from tideover.rank.state.constants import Identities
 from tideover.rank.state.decoder import StateDecoder
 from tideover.rank.state.encoder import Mode, Placements, StateEncoder
 from tideover.rank.state.memory import get_address, map_memory, pack_block
@@ -46,13 +47,14 @@ class EncodedState:
 
     Attributes:
         arrays: The state's arrays. This reference keeps their addresses valid.
+        records: The occurrences of frozen dataclasses and named tuples.
         byte_count: The number of bytes that `write_to` writes.
         unused_placements: Those that are no contiguous array of the state.
     """
 
     def __init__(self, encoder: StateEncoder, placements: Placements) -> None:
         header, addresses, data_byte_count = encoder.create_header(placements)
-        self.arrays = encoder.arrays
+        self.arrays, self.records = encoder.arrays, encoder.records
         self._prefix, self._header_bytes = form.encode_header(header, data_byte_count)
         self.byte_count = form.DATA_START + data_byte_count + len(self._header_bytes)
         self.unused_placements = dict(placements)
@@ -147,7 +149,12 @@ def encode_state(
     return EncodedState(encoder, placements or {})
 
 
-def restore_state(state: object, buffer: memoryview, origins: StateOrigins | None = None) -> None:
+def restore_state(
+    state: object,
+    buffer: memoryview,
+    origins: StateOrigins | None = None,
+    identities: Identities | None = None,
+) -> None:
     """Make `state` equal to the state encoded in `buffer`, in place. `buffer` is not retained.
 
     Pass `origins` if and only if `encode_state` was given origins.
@@ -172,7 +179,7 @@ def restore_state(state: object, buffer: memoryview, origins: StateOrigins | Non
         )
     if getattr(root, "label", None) != origins.values.get_label(state):
         raise ValueError("state is not the object that was recorded in origins")
-    decoder = StateDecoder(header, data, origins, loads_objects=True)
+    decoder = StateDecoder(header, data, origins, identities, loads_objects=True)
     decoder.decode_value(root)
     decoder.relabel_loaded_objects(state)
 

@@ -9,8 +9,16 @@ import numpy as np
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank.state import format as form
 from tideover.rank.state.arrays import ArrayRestorer
+from tideover.rank.state.constants import RECORD_KINDS, Identities
 from tideover.rank.state.converters import get_converter
-from tideover.rank.state.encoder import Mode, StateEncoder, find_class, is_handle_class
+from tideover.rank.state.converters.base import Converter, Parts
+from tideover.rank.state.encoder import (
+    Mode,
+    StateEncoder,
+    find_class,
+    is_handle_class,
+    select_converter,
+)
 from tideover.rank.state.format import NO_LABEL, Array, Value
 from tideover.rank.state.origins import StateOrigins
 
@@ -19,7 +27,13 @@ class StateDecoder:
     """One restore. With `loads_objects` false, an object is decoded as its state dict."""
 
     def __init__(
-        self, header: form.Header, data: Array, origins: StateOrigins, *, loads_objects: bool
+        self,
+        header: form.Header,
+        data: Array,
+        origins: StateOrigins,
+        identities: Identities | None = None,
+        *,
+        loads_objects: bool,
     ) -> None:
         restorer = ArrayRestorer(header, data, origins)
         self._header = header
@@ -29,10 +43,14 @@ class StateDecoder:
         self._arrays = restorer.restore_arrays()
         self._mutables: list[Any] = []
         self._labels: list[int] = []
+        self._identities = identities or Identities({}, {})
+        self._records: list[Any] = []
         self._path: list[Any] = []
         self._loaded_class_names: set[str] = set()
 
     def decode_value(self, node: Value) -> Any:
+        if type(node) is str:
+            return self._origins.constants.strings.get(node, node)
         if not isinstance(node, form.Node):
             return node
         if isinstance(node, form.ArrayReference):
@@ -56,11 +74,39 @@ class StateDecoder:
         return decode_constant(node, self._dtypes)
 
     def _decode_composite(self, node: form.Composite, existing: Any) -> Any:
+        index = len(self._records)
+        if node.kind in RECORD_KINDS:
+            self._records.append(None)
         values = self._decode_children(map(form.PartName, node.names), node.values)
         parts, converter = dict(zip(node.names, values, strict=True)), get_converter(node.kind)
         if converter.read and not self._loads_objects:
             return converter.read(parts)
-        return converter.build(parts, existing)
+        if node.kind not in RECORD_KINDS:
+            return converter.build(parts, existing)
+        if index in self._identities.first_indices:
+            value = self._records[self._identities.first_indices[index]]
+        else:
+            value = converter.build(parts, self._find_constant(index, converter, parts))
+        self._records[index] = value
+        return value
+
+    def _find_constant(self, index: int, converter: Converter, parts: Parts) -> Any:
+        """The program of `--restart-from` may have other values in it, which must stay."""
+        constant = self._origins.constants.records.get(self._identities.labels.get(index, NO_LABEL))
+        if constant is None or select_converter(constant) is not converter:
+            return None
+        own_parts = converter.split(constant)
+        # A `cached_property` adds an attribute that is no field.
+        names = ("__class__", *getattr(constant, "__dataclass_fields__", own_parts))
+        own, saved = (
+            StateEncoder(
+                {name: items.get(name) for name in names},
+                StateOrigins(),
+                Mode.ASSIGN_LABELS_AND_SKIP_ERRORS,
+            ).compute_fingerprint()
+            for items in (own_parts, parts)
+        )
+        return constant if own == saved else None
 
     def _decode_children(self, keys: Any, nodes: list[Value]) -> list[Any]:
         values = []

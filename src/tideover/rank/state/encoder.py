@@ -14,6 +14,7 @@ import xxhash
 from tideover.errors import ProgramError
 from tideover.mpi.handles import Handle
 from tideover.rank.state import format as form
+from tideover.rank.state.constants import RECORD_KINDS
 from tideover.rank.state.converters import find_converter
 from tideover.rank.state.converters.base import Converter, Identity, UnsupportedValueError
 from tideover.rank.state.format import NO_LABEL, Array, Value
@@ -99,6 +100,7 @@ class StateEncoder:
     Attributes:
         mutables: The values with an identity, other than arrays, in pre-order.
         arrays: The distinct arrays, in the order of their first occurrence.
+        records: Each occurrence of a frozen dataclass or a named tuple, in pre-order.
     """
 
     def __init__(
@@ -106,6 +108,7 @@ class StateEncoder:
     ) -> None:
         self.mutables: list[object] = []
         self.arrays: list[ArrayEntry] = []
+        self.records: list[object] = []
         self._origins = origins
         self._reads_files = reads_files
         self._assigns_labels = mode is not Mode.LOOK_UP_LABELS
@@ -140,6 +143,12 @@ class StateEncoder:
             # A base is named after its largest view, which depends least on the order of keys.
             for entry in sorted(self.arrays, key=lambda entry: -entry.layout.end):
                 origins.bases.assign_label(entry.base, entry.path_hash)
+
+    def compute_fingerprint(self) -> tuple[bytes, list[int]]:
+        """Equal fingerprints mean equal immutable values around the same mutable ones."""
+        objects = [*self.mutables[1:], *(entry.array for entry in self.arrays)]
+        dtypes = list(self._dtypes)
+        return msgspec.msgpack.encode((self._root, dtypes)), list(map(id, objects))
 
     def _refuse(self, reason: str) -> NoReturn:
         raise ProgramError(f"{form.format_path(self._path)} cannot be restored exactly: {reason}")
@@ -212,8 +221,10 @@ class StateEncoder:
         return node
 
     def _encode_composite(self, value: Any, converter: Converter, path_hash: int) -> form.Composite:
-        if not self._reads_files and converter.is_in_file and converter.is_in_file(value):
+        if not self._reads_files and converter.is_in_file:
             self._refuse("its data is still in a file; call load() first")
+        if converter.name in RECORD_KINDS:
+            self.records.append(value)
         try:
             parts = converter.split(value)
         except UnsupportedValueError as error:

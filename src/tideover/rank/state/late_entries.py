@@ -12,6 +12,7 @@ import numpy as np
 import xxhash
 
 from tideover.errors import ProgramError
+from tideover.rank.state.constants import RECORD_KINDS, Constants
 from tideover.rank.state.converters import find_converter
 from tideover.rank.state.converters.base import Identity
 from tideover.rank.state.encoder import ArrayEntry, Mode, StateEncoder
@@ -35,9 +36,11 @@ class LateEntries:
         # An object's `load_state_dict` decides what becomes of its attributes and their items.
         attributes = _list_members(origins.permanent_objects)
         member_ids = set(map(id, [*attributes, *_list_members(attributes)]))
+        variables = list(walk_own_variables(advance, state))
+        _add_constants(variables, origins.constants)
         candidates = [
             (name, value)
-            for name, value in walk_own_variables(advance, state)
+            for name, value in variables
             if name
             and (type(value) in _LABELLED_TYPES or _has_converted_identity(value))
             and id(value) not in member_ids
@@ -96,6 +99,20 @@ class LateEntries:
         elif type(value) is np.random.RandomState:
             self._assign_label(value._bit_generator, f"{name}.bits")
         return label
+
+
+def _add_constants(variables: Iterable[tuple[str, Any]], constants: Constants) -> None:
+    for name, value in variables:
+        kind: type = type(value)
+        if kind is str:
+            constants.strings.setdefault(value, value)
+        elif not name.startswith(("state[", "state.")):
+            converter = find_converter(kind)
+            if converter and converter.name in RECORD_KINDS:
+                constants.add_record(name, value)
+                if isinstance(value, tuple):  # The walk does not enter named tuples.
+                    items = ((f"{name}[{index}]", item) for index, item in enumerate(value))
+                    _add_constants(items, constants)
 
 
 def _has_converted_identity(value: object) -> bool:

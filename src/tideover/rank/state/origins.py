@@ -9,6 +9,8 @@ object when a step moves it to another key, and a restore writes into the object
 import sys
 from typing import Any
 
+from tideover.rank.state.constants import Constants
+from tideover.rank.state.converters.lazy_arrays import release_unreferenced_data
 from tideover.rank.state.format import NO_LABEL
 
 
@@ -65,6 +67,7 @@ class StateOrigins:
         self.permanent_objects: list[object] = []
         self.outside_labels: set[int] = set()
         self.record_count = 0
+        self.constants = Constants()
 
     def release_unreferenced(self) -> None:
         """Free what the program has dropped. Lists and dicts do not support weak references."""
@@ -73,6 +76,7 @@ class StateOrigins:
         has_released = True
         while has_released:
             has_released = False
+            release_unreferenced_data()
             for table, other in ((self.values, self.bases), (self.bases, self.values)):
                 objects = table.objects
                 for label in list(objects):

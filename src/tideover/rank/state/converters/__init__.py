@@ -11,6 +11,7 @@ import numpy as np
 from tideover.errors import CorruptDataError
 from tideover.rank.state.converters import (
     containers,
+    lazy_arrays,
     numpy_types,
     pandas_types,
     program_types,
@@ -20,7 +21,7 @@ from tideover.rank.state.converters.base import Converter
 
 _CONVERTERS: dict[str, Converter] = {
     converter.name: converter
-    for module in (containers, numpy_types, pandas_types, program_types, scalars)
+    for module in (containers, lazy_arrays, numpy_types, pandas_types, program_types, scalars)
     for converter in module.CONVERTERS
 }
 
@@ -31,7 +32,8 @@ def find_converter(kind: type) -> Converter | None:
     if issubclass(kind, np.dtype):
         return numpy_types.DTYPE
     package = str(kind.__module__).partition(".")[0]
-    return _CONVERTERS.get(f"{package}.{kind.__name__}") or program_types.find_converter(kind)
+    converter = _CONVERTERS.get(f"{package}.{kind.__name__}") or lazy_arrays.find_converter(kind)
+    return converter or program_types.find_converter(kind)
 
 
 def get_converter(name: str) -> Converter:

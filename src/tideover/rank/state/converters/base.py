@@ -27,7 +27,7 @@ class Converter(NamedTuple):
         split: Returns the parts, which are supported values.
         build: Takes the parts and the recorded object or None. It reuses that object if it can.
         read: Replaces `build` where the program's classes are not available.
-        is_in_file: Returns whether `split` would first read the data from its file.
+        is_in_file: `split` reads the data from a file.
     """
 
     name: str
@@ -35,7 +35,7 @@ class Converter(NamedTuple):
     build: Callable[[Parts, Any], Any]
     identity: Identity = Identity.NONE
     read: Callable[[Parts], Any] | None = None
-    is_in_file: Callable[[Any], bool] | None = None
+    is_in_file: bool = False
 
 
 def get_attributes(value: Any, names: str) -> Parts:

@@ -6,11 +6,13 @@ import dataclasses
 import enum
 import functools
 import importlib
+import operator
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from tideover.errors import ProgramError
+from tideover.output_paths import contract_paths, expand_paths
 from tideover.rank.state.converters import definitions
 from tideover.rank.state.converters.base import Converter, Identity, Parts, UnsupportedValueError
 
@@ -19,13 +21,19 @@ _HEAP_TYPE_FLAG = 1 << 9
 # A class with one of these methods has state that its attributes do not describe.
 _RESOURCE_METHODS = ("__del__", "__getstate__", "__reduce__", "__reduce_ex__")
 _SPARSE_FORMATS = ("bsr", "coo", "csc", "csr", "dia", "dok", "lil")
+# A read or a write of a lazy xarray variable replaces the `array` of these.
+_WRAPPER_NAMES = ("CopyOnWriteArray", "MemoryCachedArray", "NumpyIndexingAdapter")
 _LIBRARY_CLASSES = {
     "types": ["SimpleNamespace"],
     "argparse": ["Namespace"],
     "scipy.sparse": [f"{name}_{kind}" for name in _SPARSE_FORMATS for kind in ("array", "matrix")],
     "xarray": ["DataArray", "Dataset", "Variable", "IndexVariable"],
     "xarray.core.indexes": ["PandasIndex", "PandasMultiIndex"],
-    "xarray.core.indexing": ["PandasIndexingAdapter", "PandasMultiIndexingAdapter"],
+    "xarray.core.indexing": [
+        "PandasIndexingAdapter",
+        "PandasMultiIndexingAdapter",
+        *_WRAPPER_NAMES,
+    ],
 }
 
 
@@ -67,12 +75,7 @@ def _set_attributes(kind: Any, attributes: Parts, existing: Any) -> Any:
 def _convert_library_class(module_name: str, class_name: str) -> Converter:
     package = module_name.partition(".")[0]
 
-    def is_in_file(value: Any) -> bool:
-        return class_name == "Variable" and type(value._data).__module__.startswith("xarray.")
-
     def split(value: Any) -> Parts:
-        if is_in_file(value):
-            value.load()
         attributes = dict(_iterate_attributes(value))
         if package == "xarray":
             attributes.pop("_cache", None)  # The accessors that were used.
@@ -80,13 +83,24 @@ def _convert_library_class(module_name: str, class_name: str) -> Converter:
                 attributes[name] = attributes[name] or None
             if "_close" in attributes:  # An open file's method.
                 attributes["_close"] = None
+            _convert_source(attributes, contract_paths)
         return attributes
 
     def build(parts: Parts, existing: Any) -> Any:
         kind = getattr(importlib.import_module(module_name), class_name)
+        if package == "xarray":
+            _convert_source(parts, expand_paths)
         return _set_attributes(kind, parts, existing)
 
-    return Converter(f"{package}.{class_name}", split, build, Identity.OBJECT, None, is_in_file)
+    read = operator.itemgetter("array") if class_name in _WRAPPER_NAMES else None
+    return Converter(f"{package}.{class_name}", split, build, Identity.OBJECT, read)
+
+
+def _convert_source(attributes: Parts, convert: Callable[[str], str]) -> None:
+    """The encoding of an xarray object has the path of its file, which may be an output file."""
+    source = (attributes.get("_encoding") or {}).get("source")
+    if type(source) is str and convert(source) != source:
+        attributes["_encoding"] = attributes["_encoding"] | {"source": convert(source)}
 
 
 def _split_instance(value: Any) -> Parts:
@@ -129,7 +143,9 @@ def _split_tuple(value: Any) -> Parts:
     return {_CLASS: name, **dict(zip(value._fields, value, strict=True))}
 
 
-def _build_tuple(parts: Parts, _: Any) -> Any:
+def _build_tuple(parts: Parts, existing: Any) -> Any:
+    if existing is not None:
+        return existing
     return tuple.__new__(_find_tuple_class(parts.pop(_CLASS), tuple(parts)), parts.values())
 
 
@@ -159,7 +175,7 @@ _NAMED_TUPLE = Converter("named tuple", _split_tuple, _build_tuple, read=_read_t
 _FROZEN_INSTANCE: Converter = Converter(
     "frozen instance",
     _split_instance,
-    lambda parts, _: _set_attributes(_find_class(parts, _FROZEN_INSTANCE), parts, None),
+    lambda parts, existing: _set_attributes(_find_class(parts, _FROZEN_INSTANCE), parts, existing),
     read=_read_tuple,
 )
 _INSTANCE: Converter = Converter(
