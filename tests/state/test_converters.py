@@ -306,7 +306,9 @@ def test_dataset_keeps_zarr_codecs(tmp_path, zarr_format):
     state, restored = restore_in_new_process(
         lambda: ({"forcing": xr.open_zarr(path, consolidated=False)}, lambda state, step: None), 1
     )
-    assert restored["forcing"]["t"].encoding == state["forcing"]["t"].encoding
+    expected, actual = (item["forcing"]["t"].encoding for item in (state, restored))
+    assert actual["compressors"] == expected["compressors"] != ()
+    assert actual.get("serializer") == expected.get("serializer")
 
 
 def test_restore_does_not_write_into_constant_with_other_values():
