@@ -85,11 +85,7 @@ def test_logs_has_lines_of_step_that_failed_before_resume(sandbox, stream):
 @pytest.mark.parametrize(
     "sink_index",
     [
-        pytest.param(
-            1,
-            id="equal_fields",
-            marks=pytest.mark.xfail(reason="TOOL-16: keys collide", strict=True),
-        ),
+        pytest.param(1, id="equal_fields"),
         pytest.param(2, id="control"),
     ],
 )
@@ -196,17 +192,7 @@ def test_drain_does_not_report_suspended_node_as_exited(sandbox, has_fault):
     assert not (drain.poll() == 0 and is_running), message
 
 
-@pytest.mark.parametrize(
-    "has_fault",
-    [
-        pytest.param(
-            True,
-            id="fault",
-            marks=pytest.mark.xfail(reason="K22: lines are lost with no mark", strict=False),
-        ),
-        pytest.param(False, id="control"),
-    ],
-)
+@pytest.mark.parametrize("has_fault", [True, False], ids=["fault", "control"])
 def test_logs_has_lines_of_node_that_leaves_during_store_outage(sandbox, has_fault):
     """A node has no store access from shortly before its notice."""
     sandbox.write_program(step='print(f"line {comm.rank} {step}.")', step_count=500)

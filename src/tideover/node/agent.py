@@ -1,6 +1,7 @@
 """The agent's driver: feeds events to the state machines and executes their instructions."""
 
 import asyncio
+import contextlib
 import math
 import os
 import signal
@@ -10,6 +11,7 @@ import traceback
 from pathlib import Path
 from typing import cast
 
+import msgspec
 from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, ProgramError, TideoverError
@@ -332,6 +334,10 @@ class Agent:
                 arguments = (self._context.store, self._context.job_id, request.nonce)
                 is_found = await run_in_thread(has_nonce, *arguments)
                 await self._context.network.reply(connection, is_found)
+            case requests.LogBatchRequest():
+                if self._reporter.logs:
+                    self._reporter.logs.add_batch(request.name, request.data)
+                await self._context.network.reply(connection, None)
             case requests.DrainRequest():
                 self._submit(events.DrainRequested(request.is_cancelled))
                 await self._context.network.reply(connection, None)
@@ -409,6 +415,20 @@ class Agent:
                     await asyncio.sleep(0.002)
         except TimeoutError:
             pass  # Only the event log's end and clean-up are left undone.
+        await self._send_unwritten_logs()
+
+    async def _send_unwritten_logs(self) -> None:
+        """The coordinator writes them when it can. `logs` shows a batch once, whoever wrote it."""
+        leader, logs, network = (
+            self._node.election.leader,
+            self._reporter.logs,
+            self._context.network,
+        )
+        if logs and leader and leader.node_id != self._settings.node_id:
+            with contextlib.suppress(OSError):
+                for batch in logs.list_unwritten_batches():
+                    request, decoder = requests.LogBatchRequest(*batch), msgspec.msgpack.Decoder()
+                    await network.call(leader.node_id, leader.address, request, decoder)
 
     def _record(self, entry: history.Entry) -> None:
         is_notable = isinstance(entry, history.RecoveryFinished | history.JobEnded)

@@ -137,6 +137,8 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
             notifier.notify_outcome(outcome)
     if provisioner and may_release:
         provisioner.release_all()
+    elif provisioner and outcome:
+        provisioner.release_own_machine()
     if outcome and outcome.state == "finished":
         return 0
     if outcome and is_late:

@@ -21,6 +21,8 @@ from tideover.errors import CorruptDataError
 from tideover.store.base import Store
 
 MAX_BUFFERED_BYTES = 64 << 20
+# A batch ends with the record that passes this size, so that another node can receive it.
+BATCH_BYTES = 8 << 20
 # A follower allows for the first skew in each listing, and for the second in a periodic wide one.
 USUAL_CLOCK_SKEW_SECONDS = 60.0
 MAX_CLOCK_SKEW_SECONDS = 1800.0
@@ -78,17 +80,16 @@ class RankLogWriter:
         self._dropped_bytes = 0
         self._records_lock = threading.Lock()
         self._flush_lock = threading.Lock()
-        self._pending_batch: tuple[str, bytes] | None = None
+        self._pending_batches: dict[str, bytes] = {}
 
     @property
     def is_empty(self) -> bool:
         """Whether `flush` has nothing to write or to wait for."""
-        return not (self._records or self._pending_batch or self._flush_lock.locked())
+        return not (self._records or self._pending_batches or self._flush_lock.locked())
 
     def add(self, record: LogRecord) -> None:
         """Buffer `record`, or drop it if the store is far behind. Never waits for the store."""
-        texts = record.lines if isinstance(record, OutputLines) else [record.text]
-        byte_count = _RECORD_OVERHEAD_BYTES + len(texts) + sum(map(len, texts))
+        byte_count = _estimate_size(record)
         with self._records_lock:
             if self.buffered_bytes < MAX_BUFFERED_BYTES or isinstance(record, Marker):
                 self._records.append(record)
@@ -99,23 +100,41 @@ class RankLogWriter:
     def flush(self) -> None:
         """Write every record added so far. After a `StoreError` the next call writes them."""
         with self._flush_lock:
-            self._write_pending_batch()
-            with self._records_lock:
-                records, self._records, self.buffered_bytes = self._records, [], 0
-                dropped_bytes, self._dropped_bytes = self._dropped_bytes, 0
-            if dropped_bytes:
-                text = f"about {dropped_bytes} bytes are missing: the store did not keep up"
-                records.append(Marker(time.time(), text))
-            if records:
-                self._pending_batch = _create_batch_name(records), msgspec.msgpack.encode(records)
-                self._write_pending_batch()
+            self._write_pending_batches()
+            self._end_batches()
+            self._write_pending_batches()
 
-    def _write_pending_batch(self) -> None:
+    def list_unwritten_batches(self) -> list[tuple[str, bytes]]:
+        """Return the names and contents that `add_batch` takes. Never waits for the store."""
+        self._end_batches()
+        return list(self._pending_batches.copy().items())
+
+    def add_batch(self, name: str, data: bytes) -> None:
+        """Buffer a batch that another node could not write."""
+        with self._records_lock:
+            if sum(map(len, self._pending_batches.values())) < 2 * MAX_BUFFERED_BYTES:
+                self._pending_batches[name] = data
+            else:
+                self._dropped_bytes += len(data)
+
+    def _end_batches(self) -> None:
+        with self._records_lock:
+            records, self._records, self.buffered_bytes = self._records, [], 0
+            if self._dropped_bytes:
+                text = f"about {self._dropped_bytes} bytes are missing: the store did not keep up"
+                records.append(Marker(time.time(), text))
+                self._dropped_bytes = 0
+            offsets = itertools.accumulate(map(_estimate_size, records), initial=0)
+            for _, group in itertools.groupby(records, lambda _: next(offsets) // BATCH_BYTES):
+                batch = list(group)
+                self._pending_batches[_create_batch_name(batch)] = msgspec.msgpack.encode(batch)
+
+    def _write_pending_batches(self) -> None:
         """A failed write may still take effect. Its retry has the same name, in any minute."""
-        if self._pending_batch:
-            name, data = self._pending_batch
+        for name, data in self._pending_batches.copy().items():
             self._store.put(f"{self._prefix}/{_get_minute(time.time())}/{name}", data)
-            self._pending_batch = None
+            with self._records_lock:
+                del self._pending_batches[name]
 
 
 class RankLogReader:
@@ -209,6 +228,11 @@ def list_expired_directories(store: Store, job_id: str, end_time: float) -> list
     return [
         f"{prefix}/{item}" for item in _list_minutes(store, prefix) if item + 1 <= end_time / 60
     ]
+
+
+def _estimate_size(record: LogRecord) -> int:
+    texts = record.lines if isinstance(record, OutputLines) else [record.text]
+    return _RECORD_OVERHEAD_BYTES + len(texts) + sum(map(len, texts))
 
 
 def _create_batch_name(records: list[LogRecord]) -> str:

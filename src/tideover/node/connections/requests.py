@@ -49,6 +49,13 @@ class NonceRequest(Request, frozen=True):
     nonce: str
 
 
+class LogBatchRequest(Request, frozen=True):
+    """A batch of the ranks' logs that an exiting node could not write. Answered by None."""
+
+    name: str
+    data: bytes
+
+
 class RankRequest(Request, frozen=True):
     """The connection is handed to the target rank, once it is in `generation`."""
 
@@ -156,6 +163,7 @@ AnyRequest = (
     | SaveRequest
     | DrainRequest
     | NonceRequest
+    | LogBatchRequest
     | RankRequest
     | FenceRequest
     | PiecesRequest

@@ -56,6 +56,15 @@ class LogRecorder:
         if text or isinstance(entry, history.Captured | history.InstanceEnded):
             self._flush_requested.set()
 
+    def list_unwritten_batches(self) -> list[tuple[str, bytes]]:
+        """Return what the store lacks, for `add_batch` on another node."""
+        return self._writer.list_unwritten_batches()
+
+    def add_batch(self, name: str, data: bytes) -> None:
+        """Write a batch for a node that has left."""
+        self._writer.add_batch(name, data)
+        self._flush_requested.set()
+
     async def run(self) -> None:
         """Write in the background."""
         flushed_at = time.monotonic()

@@ -38,7 +38,13 @@ _decoder: msgspec.msgpack.Decoder[messages.FromSupervisor] = msgspec.msgpack.Dec
 
 
 class Reporter(Protocol):
-    """The destination of everything that an agent tells the user."""
+    """The destination of everything that an agent tells the user.
+
+    Attributes:
+        logs: The writer of the ranks' logs, unless that is the launcher.
+    """
+
+    logs: LogRecorder | None
 
     def record(self, entry: AnyEntry) -> None:
         """Add an entry to the event log."""
@@ -77,6 +83,7 @@ class SupervisedReporter:
         connection.setblocking(True)
         self._connection = connection
         self._handle_request = handle_request
+        self.logs: LogRecorder | None = None
         self._breakpoints: tuple[Phase, ...] = ()
         self._lines: list[messages.LinesPrinted] = []
         self._line_bytes = 0
@@ -157,6 +164,7 @@ class StandaloneReporter:
     def __init__(self, store: Store, node_id: str, job: JobDescription) -> None:
         self._writer = EventLogWriter(store, node_id, job.job_id)
         self._logs = LogRecorder(store, job.job_id, job.group_count)
+        self.logs: LogRecorder | None = self._logs
         self._filter = LineFilter()
         self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
         self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))

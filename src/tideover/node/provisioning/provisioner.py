@@ -23,6 +23,8 @@ from tideover.store.rank_logs import Marker, RankLogWriter
 
 MAX_CONCURRENT_COMMANDS = 32
 FINAL_RELEASE_ATTEMPT_COUNT = 3
+# After this many failure timeouts, the coordinator may have died during the final release.
+FINAL_RELEASE_TIMEOUTS = 6
 # A new coordinator counts the nodes only after this many reconnection times.
 SETTLING_RECONNECTIONS = 3
 _ENDING_STATES = ("stopping", "stopped", "failed", "finished")
@@ -102,6 +104,21 @@ class Provisioner:
                 self._release(names & {own_name})
         except StoreError as error:
             print(f"tideover: requested machines may still be running: {error}", file=sys.stderr)
+
+    def release_own_machine(self) -> None:
+        """After the job's end, release this machine unless the coordinator does so in time."""
+        name = get_machine_name(self._settings.node_id)
+        failure_timeout_seconds = self._settings.parameters.failure_timeout_seconds
+        deadline = time.monotonic() + FINAL_RELEASE_TIMEOUTS * failure_timeout_seconds
+        with contextlib.suppress(StoreError):
+            while name in self._ledger_store.read()[1].machines:
+                tail = CommitLog(self._store).read_tail()
+                if tail is None or tail.outcome is None:
+                    return  # The job was deleted, or a new run has the ledger.
+                if time.monotonic() > deadline:
+                    self._release({name})
+                    return
+                time.sleep(self._settings.parameters.heartbeat_seconds)
 
     def _release(self, names: set[str]) -> None:
         with ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS) as executor:

@@ -153,6 +153,33 @@ def _read_tuple(parts: Parts) -> Any:
     return _create_tuple_class(parts.pop(_CLASS), tuple(parts))(*parts.values())
 
 
+@functools.cache
+def _create_record_class(name: str, fields: tuple[str, ...]) -> Any:
+    """Return a named tuple class whose instances, like a dataclass's, differ from another's."""
+
+    class Record(_create_tuple_class(name, fields)):  # type: ignore[misc]
+        __slots__ = ()
+        __hash__ = tuple.__hash__
+        _dataclass_name = name
+
+        def __eq__(self, other: object) -> bool:
+            return (
+                getattr(other, "_dataclass_name", name) == name
+                and tuple.__eq__(self, other) is True
+            )
+
+        def __ne__(self, other: object) -> bool:
+            return not self == other
+
+    Record.__name__ = Record.__qualname__ = Record.__bases__[0].__name__
+    Record.__module__ = Record.__bases__[0].__module__
+    return Record
+
+
+def _read_record(parts: Parts) -> Any:
+    return _create_record_class(parts.pop(_CLASS), tuple(parts))(*parts.values())
+
+
 def _split_member(member: Any) -> Parts:
     is_named = member.name in type(member).__members__  # A combination of flags is not.
     key = {"name": member.name} if is_named else {"value": member.value}
@@ -176,7 +203,7 @@ _FROZEN_INSTANCE: Converter = Converter(
     "frozen instance",
     _split_instance,
     lambda parts, existing: _set_attributes(_find_class(parts, _FROZEN_INSTANCE), parts, existing),
-    read=_read_tuple,
+    read=_read_record,
 )
 _INSTANCE: Converter = Converter(
     "instance",
