@@ -195,3 +195,32 @@ def test_ranks_may_read_one_file_through_their_own_links(sandbox):
     build_model(sandbox, "c", setup=setup)
     expected = run_reference(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
+
+
+@with_modes
+def test_changes_of_names_modes_and_times_survive_a_resume(sandbox, uses_client):
+    directory = sandbox.current_directory
+    for name in ("tables", "removed", "private"):
+        (directory / name).mkdir(0o700)
+    for name in ("protected", "renamed", "touched", "tables/mask"):
+        (directory / name).write_text(name)
+    for path in directory.rglob("*"):
+        os.utime(path, (1000, 1000))
+    step = r"""
+        if (!rank && step == 5)
+            u += system("chmod 600 protected; mv renamed moved; mv tables old; rmdir removed;"
+                        "touch -d @5000 touched");
+        if (!rank && step == 90)
+            u += system("stat -c '%n %a %Y' protected renamed moved touched tables/mask old/mask "
+                        "removed private > report 2>&1");
+    """
+    build_gated_model(sandbox, uses_client, step=step)
+    expected = run_reference(sandbox)
+    expected |= {"protected": b"protected", "touched": b"touched"}
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "."), expected)
+
+
+def test_input_directory_that_another_rank_removed_is_reported(sandbox):
+    (sandbox.current_directory / "lock").mkdir()
+    build_model(sandbox, "c", step='if (!rank) rmdir("lock"); else u += access("lock", F_OK);')
+    assert_error(run_job(sandbox, "--input", "."), "'lock'")

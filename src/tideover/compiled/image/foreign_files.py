@@ -45,7 +45,9 @@ class ForeignFileCheck:
         self._listings = []
         tree = list_tree(self._directory.path)
         self._update_periods(tree, 0)
-        self._directory_steps = {f"{name}/": -1 for name in tree}
+        self._directory_steps = {
+            f"{name}/": -1 for name in tree if not self._directory.is_input(name)
+        }
 
     def add_accesses(
         self, accesses: Sequence[Access], missed_names: Iterable[str], step: int
@@ -62,7 +64,10 @@ class ForeignFileCheck:
                 subdirectories = {item.name for item in path.parent.glob("*/")}
                 self._listings.append((name, step, subdirectories))
             elif path.is_dir() and not path.is_symlink():
-                self._directory_steps.setdefault(f"{name}/", step)
+                if self._directory.is_input(name):  # Another rank may have removed its copy.
+                    self._accesses.append((name, step))
+                else:
+                    self._directory_steps.setdefault(f"{name}/", step)
                 if use == "change":  # It may have been renamed.
                     self._update_periods((f"{name}/{item}" for item in list_tree(path)), step)
             else:

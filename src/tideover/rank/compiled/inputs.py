@@ -162,6 +162,7 @@ def _copy_input(path: Path, target: Path, *, may_link: bool) -> None:
     status = path.stat()
     if stat.S_ISDIR(status.st_mode):
         target.mkdir(exist_ok=True)
+        target.chmod(stat.S_IMODE(status.st_mode) | stat.S_IRWXU)  # It gets further inputs.
     # A link is safe only if the model cannot write through it to the original.
     elif may_link and status.st_size > MAX_SMALL_INPUT_BYTES and not os.access(path, os.W_OK):
         report_read(path)
