@@ -86,6 +86,9 @@ def test_replacement_reads_what_the_original_read(change):
         ("settings", "dt = 1\nPassword = hunter2", 0o644),
         ("settings", "url = postgres://user:hunter2@localhost", 0o644),
         ("settings", "0123456789abcdef0123456789abcdef", 0o644),
+        ("settings", "archive = correct-horse", 0o640),
+        ("settings", "archive = x7Qm2ZpLw9Rt", 0o644),
+        ("settings", "archive = 3f2a9c1e-7b4d-4e8a-9c6f-1d2e3a4b5c6d", 0o644),
     ],
 )
 def test_credential_is_not_stored_so_its_change_stops_a_replacement(name, content, mode):

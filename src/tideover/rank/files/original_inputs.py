@@ -17,7 +17,9 @@ from tideover.rank.files.record import FileRecord, InputRecord
 from tideover.rank.files.scope import FileScope
 
 _MAX_FILE_BYTES, _MAX_RANK_BYTES = 64 << 10, 256 << 10
-# A word for a credential, a URL with a password, or a long mixture of letters and digits.
+# A number or a name such as `cg2dMaxIters`. A generated key has more runs of one kind.
+_PLAIN_WORD_PATTERN = re.compile(rb"(?>[A-Z]?[a-z]{1,24}|[A-Z]{1,24}(?![a-z])|[0-9]{1,24}){1,5}")
+# A password that a person chose is such a name, so only its label or its URL shows it.
 _CREDENTIAL_PATTERN = re.compile(
     rb"pass|pwd|secret|token|key|credential|auth(?!or)|login|cookie|private|://[^/\s]*@"
     rb"|(?<![\w+=-])(?=[\w+=-]*[0-9])(?=[\w+=-]*[a-z]{2})[a-z0-9+=]{20}",
@@ -74,7 +76,10 @@ class OriginalInputs:
 
 
 def _read_public_text(path: bytes) -> bytes | None:
-    """Code is left out, since `execve` and the import system cannot take another descriptor."""
+    """Return the text of `path` if every user may read it and it has only numbers and names.
+
+    Code is left out, since `execve` and the import system cannot take another descriptor.
+    """
     name = os.path.basename(path)
     if b"/." in path or name.endswith((b".py", *_CREDENTIAL_SUFFIXES)):
         return None
@@ -84,5 +89,10 @@ def _read_public_text(path: bytes) -> bytes | None:
         content.decode()
     except (OSError, UnicodeDecodeError):
         return None
-    is_public = mode & stat.S_IRGRP and not mode & stat.S_IXUSR
-    return content if is_public and not _CREDENTIAL_PATTERN.search(name + b"\n" + content) else None
+    is_public = mode & stat.S_IROTH and not mode & stat.S_IXUSR
+    is_plain = all(map(_PLAIN_WORD_PATTERN.fullmatch, re.findall(rb"[A-Za-z0-9]+", content)))
+    return (
+        content
+        if is_public and is_plain and not _CREDENTIAL_PATTERN.search(name + b"\n" + content)
+        else None
+    )
