@@ -258,7 +258,6 @@ def test_directory_that_appears_in_setup_glob(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "failed: .*forcing")
 
 
-@pytest.mark.xfail(reason="PY-21", strict=False)
 def test_veros_resumes_with_diagnostic_initialised_after_spin_up(sandbox):
     write_veros_program(
         sandbox,
@@ -274,7 +273,28 @@ def test_veros_resumes_with_diagnostic_initialised_after_spin_up(sandbox):
     sandbox.assert_output(stop_and_resume_job(sandbox, step=42), expected)
 
 
-@pytest.mark.xfail(reason="PY-22", strict=False)
+def test_veros_resumes_with_changed_class_attribute_and_module_variable(sandbox):
+    write_veros_program(
+        sandbox,
+        """
+        global call_count
+        call_count += 1
+        Setup.iterations = [*getattr(Setup, "iterations", ()), int(variables.itt)]
+        snapshot = state.diagnostics["snapshot"]
+        if variables.itt == 10:
+            snapshot.output_variables, snapshot.output_path = ["salt"], "late.nc"
+            snapshot.output_frequency = 10 * 86400
+            snapshot.initialize(state)
+        if variables.itt == 70:
+            path = output_directory / f"counts_{runtime_state.proc_rank}.txt"
+            path.write_text(str((call_count, Setup.iterations)))
+        """,
+        constants="call_count = 0",
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(stop_and_resume_job(sandbox, step=12), expected)
+
+
 def test_veros_reads_constant_masked_array(sandbox):
     """`filled()` caches the default fill value in the array, and changes no data."""
     write_veros_program(

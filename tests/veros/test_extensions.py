@@ -1,4 +1,9 @@
-"""An extension refuses the changes of a Veros set-up that its checkpoint would override."""
+"""An extension continues a Veros run's files, and refuses what its checkpoint would override."""
+
+import json
+
+import pytest
+import xarray
 
 from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.jobs import require_success
@@ -14,22 +19,48 @@ class Setup(ACCSetup):
     def set_diagnostics(self, state):
         state.diagnostics["snapshot"].output_frequency = 86400
         state.diagnostics["snapshot"].output_variables = sys.argv[2:]
+        state.diagnostics["snapshot"].output_path = "{identifier}.{itt:03d}.nc"
 
 run_setup(Setup(override={"runlen": float(sys.argv[1]) * 86400}))
 """
 
 
-def test_extension_refuses_lower_runlen_and_added_output_variable(sandbox):
-    def start_job(name, *arguments):
-        options = ("--store", sandbox.store, "--job", name, "--nodes", 1, "--spares", 0)
-        return sandbox.start_command(TIDEOVER, "run", *options, *arguments)
+def start_job(sandbox, name, *arguments):
+    options = ("--store", sandbox.store, "--job", name, "--nodes", 1, "--spares", 0)
+    return sandbox.start_command(TIDEOVER, "run", *options, *arguments)
 
+
+@pytest.mark.parametrize("source_days", [1.5, 1], ids=["equal length", "shorter text"])
+def test_extension_has_the_files_of_one_longer_run(sandbox, source_days):
+    """HDF5 stores a `runlen` with another number of digits at another offset."""
     (sandbox.current_directory / "model.py").write_text(PROGRAM)
-    require_success(start_job("source", "model.py", 1.5, "temp"), "the source finishes")
+    ranks = ("--ranks-per-node", 2)
+    single = start_job(sandbox, "single", *ranks, "model.py", 3, "temp")
+    require_success(start_job(sandbox, "source", *ranks, "model.py", source_days, "temp"), "source")
+    require_success(single, "the longer run finishes")
+    launcher = start_job(sandbox, "job", *ranks, "--restart-from", "source", "model.py", 3, "temp")
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    expected, actual = (sorted((sandbox.store / n / "output").iterdir()) for n in ("single", "job"))
+    assert [path.name for path in actual] == [path.name for path in expected]
+    assert len(actual) > 3
+    for path, expected_path in zip(actual, expected, strict=True):
+        if path.suffix == ".nc":
+            dataset = xarray.load_dataset(path, decode_timedelta=False)
+            assert json.loads(dataset.attrs["setup_settings"])["runlen"] == 3 * 86400
+            assert dataset.identical(xarray.load_dataset(expected_path, decode_timedelta=False))
+        if source_days == 1.5:
+            assert path.read_bytes() == expected_path.read_bytes(), path.name
+
+
+def test_extension_refuses_lower_runlen_and_added_output_variable(sandbox):
+    (sandbox.current_directory / "model.py").write_text(PROGRAM)
+    require_success(start_job(sandbox, "source", "model.py", 1.5, "temp"), "the source finishes")
     prefix = ("--restart-from", "source", "model.py")
     launchers = {
-        "runlen includes the time of the source": start_job("shorter", *prefix, 1, "temp"),
-        "output_variables ['snapshot.salt']": start_job("salt", *prefix, 2, "temp", "salt"),
+        "runlen includes the time of the source": start_job(sandbox, "shorter", *prefix, 1, "temp"),
+        "output_variables ['snapshot.salt']": start_job(
+            sandbox, "salt", *prefix, 2, "temp", "salt"
+        ),
     }
     for expected, launcher in launchers.items():
         assert launcher.wait_for_exit() == 1, launcher.describe_result()

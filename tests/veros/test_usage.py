@@ -28,8 +28,6 @@ EXPECTED_ERRORS = {
     "direct write": "created ['heat'] in own.nc directly",
     "attribute": "UserSetup.visited cannot be saved in a checkpoint",
     "constant": "a step assigned UserSetup.table",
-    "class attribute": "a step changed UserSetup.history, which no checkpoint saves",
-    "module variable": "a step changed __main__.call_count",
     "diagnostic": "removed or replaced an entry of state.diagnostics",
     "variable": "differ in the entries ['temp'] of state.variables",
     "float type": "float_type is 'float32', but the checkpoint was computed with 'float64'",

@@ -3,18 +3,17 @@
 from collections.abc import Collection, Mapping
 from typing import Any
 
+import numpy as np
 from veros import runtime_settings
 
 from tideover.errors import ProgramError
 from tideover.rank.state.codec import encode_state
 from tideover.rank.state.origins import StateOrigins
-from tideover.veros.unsaved_variables import (
-    CONSTANTS_ATTRIBUTE,
-    SCALAR_TYPES,
-    UnsavedVariables,
-    get_constant_names,
-)
+from tideover.veros.diagnostic_layouts import DiagnosticLayout
 
+# A class attribute of a set-up or a diagnostic: the names of values that no step changes.
+CONSTANTS_ATTRIBUTE = "tideover_constants"
+SCALAR_TYPES = (type(None), bool, int, float, str, np.bool_, np.number)
 _SETUP_INTERNALS = ("state", "override_settings", "_plugin_interfaces", "_setup_done")
 _DIAGNOSTIC_INTERNALS = ("variables", "var_meta")
 # These affect the results, and Veros reads most of them from each node's environment.
@@ -41,15 +40,18 @@ class ModelState:
             for name, diagnostic in self._diagnostics.items()
         }
         self._initial_output_variables = self._list_output_variables()
-        self.unsaved_variables = UnsavedVariables([setup, *self._diagnostics.values()])
+        self._layouts = {
+            name: DiagnosticLayout(diagnostic, setup.state)
+            for name, diagnostic in self._diagnostics.items()
+        }
 
     def state_dict(self) -> dict[str, Any]:
-        self.unsaved_variables.check()
         if self._state.diagnostics != self._diagnostics:
             raise ProgramError(
                 "a step added, removed or replaced an entry of state.diagnostics; create all "
                 "diagnostics in set_diagnostics(), and change their frequencies instead"
             )
+        layouts = {name: saved for name, item in self._layouts.items() if (saved := item.save())}
         return {
             "variables": self._variables.todict(),
             "diagnostics": {
@@ -63,6 +65,7 @@ class ModelState:
                 for name, attributes in self._diagnostic_attributes.items()
             },
             "runtime_settings": _get_runtime_settings(),
+            **({"diagnostic_layouts": layouts} if layouts else {}),
         }
 
     def load_state_dict(self, values: dict[str, Any]) -> None:
@@ -70,6 +73,8 @@ class ModelState:
         # A rollback inside a routine with dist_safe=False leaves a temporary container here.
         self._state._variables = self._variables
         _load_variables(self._variables, values["variables"], "state.variables")
+        for name, layout in self._layouts.items():
+            layout.load(values.get("diagnostic_layouts", {}).get(name))
         diagnostic_variables = self._get_diagnostic_variables()
         _check_names(diagnostic_variables, values["diagnostics"], "state.diagnostics")
         for name, variables in diagnostic_variables.items():
@@ -106,7 +111,8 @@ class _Attributes:
     """The instance attributes of a set-up or a diagnostic, without `internal_names`."""
 
     def __init__(self, owner: object, internal_names: Collection[str]) -> None:
-        constant_names = get_constant_names(owner)
+        names = getattr(owner, CONSTANTS_ATTRIBUTE, ())
+        constant_names = (names,) if isinstance(names, str) else names
         self._owner = owner
         self._excluded_names = {*internal_names, *constant_names}
         self._constants = {name: getattr(owner, name, None) for name in constant_names}

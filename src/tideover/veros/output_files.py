@@ -6,10 +6,13 @@ Every rank runs Veros's own output code. Where that code assigns the rank's tile
 
 import contextlib
 import datetime
+import glob
 import io
 import json
+import mmap
 import os
 import shutil
+import string
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -59,16 +62,9 @@ class OutputFiles:
     def update_run_length(self, state: Any) -> None:
         """A file that continues one of the source of `--restart-from` has that job's `runlen`."""
         for diagnostic in state.diagnostics.values() if self._is_writer else ():
-            if not (diagnostic.output_path and diagnostic.output_variables):
-                continue
-            if not os.path.isfile(path := diagnostic.get_output_file_name(state)):
-                continue
-            with h5netcdf.File(path, "r") as file:
-                settings = json.loads(file.attrs.get("setup_settings", "{}"))
-            if settings.get("runlen", state.settings.runlen) != state.settings.runlen:
-                with h5netcdf.File(path, "r+") as file:
-                    settings["runlen"] = state.settings.runlen
-                    file.attrs["setup_settings"] = json.dumps(settings)
+            if diagnostic.output_path and diagnostic.output_variables:
+                for path in sorted(self._directory.glob(_create_pattern(diagnostic, state))):
+                    _replace_run_length(path, state.settings.runlen)
 
     def remove_markers(self) -> None:
         if not self._is_writer and self._directory.exists():
@@ -137,6 +133,38 @@ class OutputFiles:
                 yield _GatheredGroup(self._comm, file)
         else:
             yield _GatheredGroup(self._comm, None)
+
+
+def _create_pattern(diagnostic: Any, state: Any) -> str:
+    """Return a glob pattern for the files of `diagnostic`. Only settings count as constant."""
+    settings, pattern = state.settings.todict(), ""
+    for text, name, specification, _ in string.Formatter().parse(diagnostic.output_path):
+        pattern += glob.escape(text)
+        if name in settings:
+            pattern += glob.escape(format(settings[name], specification or ""))
+        elif name is not None and not pattern.endswith("*"):
+            pattern += "*"
+    return pattern
+
+
+def _replace_run_length(path: Path, run_seconds: float) -> None:
+    if not h5py.is_hdf5(path):
+        return
+    with h5netcdf.File(path, "r") as file:
+        old_text = file.attrs.get("setup_settings", "{}")
+    settings = json.loads(old_text)
+    new_text = json.dumps(settings | {"runlen": run_seconds})
+    if "runlen" not in settings or new_text == old_text:
+        return
+    if len(new_text) != len(old_text):
+        with h5netcdf.File(path, "r+") as file:
+            file.attrs["setup_settings"] = new_text
+        return
+    # HDF5 would add a second string. The first is in its global heap, which has no checksum.
+    with path.open("r+b") as stream:
+        with mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ) as content:
+            stream.seek(content.find(old_text.encode()))
+        stream.write(new_text.encode())
 
 
 def _check_relative(name: str) -> str:

@@ -36,20 +36,21 @@ def run_setup(setup: Any) -> None:
 
     state = setup.state
     start_time, run_seconds = float(state.variables.time), state.settings.runlen
-    step = _get_imported_step(job)
-    imported_iteration = int(state.variables.itt) + step if step else None
+    imported_step = _get_imported_step(job)
+    imported_iteration = int(state.variables.itt) + imported_step if imported_step else None
 
     def advance(model_state: ModelState, step: int) -> None:
+        # After job.run, all changed files would have to fit in the cache at once.
+        if step and step == imported_step and state.settings.runlen == run_seconds:
+            output_files.update_run_length(state)
         setup.step(state)
-        if step == 0:
-            model_state.unsaved_variables.record()
 
     job.run(
         advance,
         ModelState(setup, imported_iteration),
         until=lambda _model_state: state.variables.time - start_time >= state.settings.runlen,
     )
-    if state.settings.runlen == run_seconds:
+    if imported_step and state.settings.runlen == run_seconds:
         elapsed_seconds = float(state.variables.time) - start_time
         has_excess_step = elapsed_seconds - state.settings.dt_tracer >= run_seconds
         if int(state.variables.itt) == imported_iteration and has_excess_step:

@@ -66,7 +66,6 @@ def change_model(change, **members):
     set_runtime_setting("diskless_mode", True)
     setup.setup()
     model_state = ModelState(setup)
-    model_state.unsaved_variables.record()
     saved = model_state.state_dict()
     change(setup, saved)
     model_state.state_dict()
@@ -100,8 +99,6 @@ CASES = {
     "constant": lambda: change_model(
         lambda setup, saved: setattr(setup, "table", [1]), tideover_constants="table"
     ),
-    "class attribute": lambda: change_model(lambda setup, _: setup.history.append(1), history=[]),
-    "module variable": lambda: change_model(lambda *_: globals().update(call_count=1)),
     "diagnostic": lambda: change_model(lambda setup, saved: setup.state.diagnostics.pop("energy")),
     "variable": lambda: change_model(lambda setup, saved: saved["variables"].pop("temp")),
     "float type": lambda: change_model(lambda *_: set_runtime_setting("float_type", "float32")),

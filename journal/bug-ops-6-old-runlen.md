@@ -1,0 +1,9 @@
+# OPS-6: files of an extended Veros run kept the old `runlen`, or differed in size
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** With `{itt}` in `output_path`, the source's files kept its `runlen`. An updated file had other bytes than that of one longer run.
+- **Cause.** Only the file with the current name was updated, and HDF5 keeps a replaced string in the file.
+- **Fix.** The first step after the import updates every file that matches `output_path`. A text of equal length is overwritten in place, which gives the longer run's bytes.
+- **Failed attempts.** None, but a `runlen` with another number of digits still gives equal content in other bytes. Equal bytes would need a rewrite of all output, or a padded attribute that differs from Veros's own.
+- **Cost.** None.
+- **Test.** `test_extension_has_the_files_of_one_longer_run`.
