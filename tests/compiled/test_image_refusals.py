@@ -77,7 +77,7 @@ def test_model_without_a_boundary(job, executable):
 def test_obstacle_that_stays(job, executable):
     text = run_to_failure(job, "--max-loss", "8s", "--exec", executable, "late-pipe")
 
-    assert "has had pipe:" in text
+    assert "keeps pipe:" in text
     assert "in every collective for 2s" in text
 
 

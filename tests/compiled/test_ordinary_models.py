@@ -257,7 +257,6 @@ def test_input_that_rank_0_removed_is_absent_on_rank_1_or_reported(sandbox):
     sandbox.assert_output_or_error(run_job(sandbox, "--input", "."), expected, "apply_increment")
 
 
-@pytest.mark.xfail(reason="EXEC-26", strict=False)
 def test_mkstemp_scratch_file_from_setup_survives_reclaim(sandbox):
     """Each step overwrites the file before it reads it, so the file holds no state."""
     build_model(
@@ -303,7 +302,6 @@ def test_launcher_log_in_the_input_directory_survives_reclaim(sandbox):
         sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-9", strict=False)
 def test_forcing_file_staged_during_the_job_is_no_outside_write(sandbox):
     """The file is complete before the model opens it, and the model only reads it."""
     forcing_path = sandbox.root / "forcing.txt"
@@ -336,7 +334,6 @@ def test_forcing_file_staged_during_the_job_is_no_outside_write(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-10", strict=False)
 def test_forcing_file_that_grew_while_the_job_was_stopped_is_restored(sandbox):
     """docs/files.md: another program may append to a file that a step opened first."""
     forcing_path = sandbox.root / "forcing.txt"
@@ -364,7 +361,6 @@ def test_forcing_file_that_grew_while_the_job_was_stopped_is_restored(sandbox):
     sandbox.assert_output(run_job(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-11", strict=False)
 def test_proc_file_open_during_a_collective_delays_the_checkpoint(sandbox):
     build_model(
         sandbox,
@@ -386,7 +382,6 @@ def test_proc_file_open_during_a_collective_delays_the_checkpoint(sandbox):
     sandbox.assert_output(run_job(sandbox, "--checkpoint-interval", "0.3s"), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-12", strict=False)
 def test_read_only_shared_mapping_in_a_shared_directory_survives_reclaim(sandbox):
     (sandbox.current_directory / "mask.bin").write_bytes(bytes(range(256)) * 16)
     (sandbox.root / "shared").mkdir()

@@ -180,7 +180,6 @@ def test_diskless_netcdf_file_keeps_records_after_reclaim(sandbox):
     sandbox.assert_output_or_error(launcher, expected, r"history_\d\.nc|dataset")
 
 
-@pytest.mark.xfail(reason="PUB-8", strict=False)
 def test_open_file_whose_first_name_was_unlinked_keeps_later_records(sandbox):
     """CRIU 2933: another hard link names the open file. The job has no fault."""
     expected = build_model(
@@ -232,7 +231,6 @@ def test_resume_without_variable_that_resembles_credential_does_not_alter_result
     sandbox.assert_output_or_error(start_model(sandbox), expected, name)
 
 
-@pytest.mark.xfail(reason="PUB-11", strict=False)
 def test_mapping_in_shared_directory_shows_writes_after_reclaim(sandbox):
     """DMTCP 156: two processes that mapped one file have different inodes after a restore."""
     expected = build_model(
@@ -257,7 +255,6 @@ UNLINKED_FILE_SETUP = """
 """
 
 
-@pytest.mark.xfail(reason="PUB-12", strict=False)
 def test_mapping_of_unlinked_file_shows_writes_through_descriptor(sandbox):
     """DMTCP 68. On Linux, an unmodified private page shows such writes. The job has no fault."""
     expected = build_model(
@@ -272,7 +269,6 @@ def test_mapping_of_unlinked_file_shows_writes_through_descriptor(sandbox):
     sandbox.assert_output_or_error(start_model(sandbox), expected, r"scratch_\d")
 
 
-@pytest.mark.xfail(reason="PUB-20", strict=False)
 def test_mapping_longer_than_unlinked_file_is_saved_or_diagnosed(sandbox):
     """DMTCP 688: a mapping extends beyond the end of its file. The job has no fault."""
     expected = build_model(
@@ -284,7 +280,6 @@ def test_mapping_longer_than_unlinked_file_is_saved_or_diagnosed(sandbox):
     sandbox.assert_output_or_error(start_model(sandbox), expected, r"scratch_\d")
 
 
-@pytest.mark.xfail(reason="PUB-21", strict=False)
 def test_read_only_shared_mapping_can_become_writable(sandbox):
     """CRIU 180: a mapping has other permissions after a restore. The job has no fault."""
     expected = build_model(
@@ -304,7 +299,6 @@ def test_read_only_shared_mapping_can_become_writable(sandbox):
     sandbox.assert_output_or_error(start_model(sandbox), expected, r"table_\d\.bin")
 
 
-@pytest.mark.xfail(reason="PUB-16", strict=False)
 def test_open_output_file_without_write_permission_survives_reclaim(sandbox):
     """CRIU 1908; DMTCP 1246: the mode of an open file at a restore, for a user other than root."""
     prefix = ()
@@ -341,7 +335,6 @@ def test_directory_path_from_child_process_stays_valid_after_reclaim(sandbox):
     sandbox.assert_output(run_model_with_reclaim(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="PUB-19", strict=False)
 def test_open_scratch_file_from_mkstemp_is_allowed(sandbox):
     """DMTCP 1227: a named scratch file stays open, which compiled.md allows. There is no fault."""
     expected = build_model(

@@ -88,8 +88,10 @@ class Server:
         Every rank passes the same count, and gets the same result: True at the next boundary,
         where the model is paused, or False if it has called MPI_Finalize and exited. The results
         of the last collective reach its memory when it next continues, also for a hook.
-        A collective in which `has_obstacle` returns True on any rank is no boundary.
-        Neither is one before `min_seconds` have passed on any rank. All pass the same value.
+        A collective for which `has_obstacle` returns True is no boundary. All ranks call it
+        together, and must get the same result.
+
+        No boundary comes before `min_seconds` have passed on any rank. All pass the same value.
         """
         remaining_count, end_time, is_due = collective_count, time.monotonic() + min_seconds, False
         session, resume_model = self._session, self._session.channel.resume_model
@@ -123,9 +125,9 @@ class Server:
     def _test_boundary(self, comm: mpi.Comm, has_obstacle: Callable[[], bool]) -> bool:
         session, transfers = self._session, self._session.channel.transfers
         balance = session.message_balance + transfers.message_balance
-        totals = np.array([balance, session.has_requests() or has_obstacle()])
+        totals = np.array([balance, session.has_requests()])
         comm.Allreduce(mpi.IN_PLACE, totals)
-        if totals.any():
+        if totals.any() or has_obstacle():
             return False
         session.message_balance = transfers.message_balance = 0  # So no count is saved.
         return True

@@ -42,7 +42,12 @@ class FileReference(msgspec.Struct, frozen=True, array_like=True):
 
 
 class MappingEntry(msgspec.Struct, frozen=True, array_like=True):
-    """A range of the address space. Pages that the image lacks are the file's, or zeros."""
+    """A range of the address space. Pages that the image lacks are the file's, or zeros.
+
+    Attributes:
+        descriptor: In place of `file`, the process's descriptor of a file that has no name.
+        may_write: The mapping is shared, and its file was open for writing.
+    """
 
     start: int
     end: int
@@ -50,6 +55,8 @@ class MappingEntry(msgspec.Struct, frozen=True, array_like=True):
     flags: int
     file: FileReference | None = None
     offset: int = 0
+    descriptor: int | None = None
+    may_write: bool = False
 
 
 class Lock(msgspec.Struct, frozen=True, array_like=True):
@@ -62,13 +69,15 @@ class Lock(msgspec.Struct, frozen=True, array_like=True):
 
 
 class DescriptorEntry(msgspec.Struct, frozen=True):
-    """An open descriptor. It has exactly one of `file`, `content`, `stream` and `original`.
+    """An open descriptor. It has one of `file`, `content`, `stream`, `original` and `sibling`.
 
     Attributes:
         identity: The device and inode numbers that the process knows.
         content: That of a file that has no name.
         stream: The standard descriptor of the driver that this one is a duplicate of.
         original: The lower descriptor that this one is a duplicate of.
+        sibling: The lower descriptor that has the `content` of the same file, from another open.
+        mode: The permissions of the file of `content`.
     """
 
     number: int
@@ -80,6 +89,24 @@ class DescriptorEntry(msgspec.Struct, frozen=True):
     stream: int | None = None
     original: int | None = None
     locks: tuple[Lock, ...] = ()
+    sibling: int | None = None
+    mode: int = 0o600
+
+
+class ScratchEntry(msgspec.Struct, frozen=True, array_like=True):
+    """A file, directory or symbolic link. `chunks` has the content, or the link's target."""
+
+    name: bytes
+    mode: int
+    modified_ns: int
+    chunks: tuple[bytes, ...]
+
+
+class ScratchTree(msgspec.Struct, frozen=True, array_like=True):
+    """What `mkstemp` or `mkdtemp` has created at `path`. Its own entry is the first, named "."."""
+
+    path: bytes
+    entries: tuple[ScratchEntry, ...]
 
 
 class KernelState(msgspec.Struct, frozen=True):
@@ -120,6 +147,7 @@ class ProcessImage(msgspec.Struct, frozen=True):
     restore_count: int
     kernel_state: KernelState
     server_state: Any
+    scratch_trees: tuple[ScratchTree, ...] = ()
 
 
 class ImageIndex(msgspec.Struct, frozen=True):

@@ -8,7 +8,6 @@ from pathlib import Path
 from tideover.compiled.image.descriptors import get_current_directory
 from tideover.compiled.image.format import KernelState, RestoreRefusedError
 from tideover.compiled.image.paused_process import SCRATCH_ADDRESS, Call, PausedProcess
-from tideover.errors import ProgramError
 
 _ARCH_SET_FS, _ARCH_GET_FS = 0x1002, 0x1003
 _PR_SET_MM, _PR_SET_MM_MAP, _PR_GET_TID_ADDRESS = 35, 14, 40
@@ -36,8 +35,6 @@ _MEMORY_MAP = struct.Struct("<11QQIi")  # The bounds, no auxiliary vector and no
 def capture_kernel_state(process: PausedProcess, root: Path) -> KernelState:
     """`root` is the real path of the rank's working directory."""
     directory = Path(process.proc_directory)
-    if (directory / "timers").read_bytes():
-        raise ProgramError("the model has a POSIX timer (timer_create), which an image cannot hold")
     process.write_scratch(bytes(_SLOT_COUNT * _SLOT_BYTES))
     heap_end, umask, *_ = process.invoke_all(
         [

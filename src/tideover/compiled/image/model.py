@@ -27,8 +27,10 @@ from tideover.compiled.image.kernel_state import (
     restore_kernel_state,
 )
 from tideover.compiled.image.obstacles import ObstacleCheck
+from tideover.compiled.image.outside_files import OutsideFiles
 from tideover.compiled.image.pages import PAGE_BYTES, Addresses, merge_pages, split_ranges
 from tideover.compiled.image.paused_process import DESCRIPTOR_VARIABLE, PausedProcess
+from tideover.compiled.image.process_resources import ProcessResources
 from tideover.compiled.image.requirements import check_instruction_sets, list_instruction_sets
 from tideover.errors import ProgramError
 from tideover.mpi.communicator import Comm
@@ -43,7 +45,7 @@ class Launch(NamedTuple):
 
     Attributes:
         handle_collective: Called after each collective of all ranks, while the model waits in it.
-        is_exempt: Returns whether `--ignore-file` names a path.
+        is_shared: The ranks have one working directory.
     """
 
     command: Sequence[str]
@@ -52,7 +54,8 @@ class Launch(NamedTuple):
     handle_collective: Callable[[], None]
     obstacle_timeout_seconds: float
     open_stdin: Callable[[], BinaryIO]
-    is_exempt: Callable[[bytes], bool]
+    outside_files: OutsideFiles
+    is_shared: bool
 
 
 class Capture(NamedTuple):
@@ -75,7 +78,7 @@ class Model:
         self._root = directory.resolve()
         self._embedded_paths = {path.resolve() for path in launch.client.paths}
         self._children = ChildProcesses()
-        self._descriptors = Descriptors(self._root, launch.is_exempt)
+        self._descriptors = Descriptors(self._root, launch.outside_files)
         self._slots: Addresses = np.empty(0, np.uint64)
         self._vdso_entry_points: dict[str, int] = {}
         self._secret_names = list_secret_names()
@@ -93,7 +96,13 @@ class Model:
                 pass_fds=[*self._channel.model_descriptors, model_end.fileno()],
             )
         self.pid = self._process.pid
-        self.obstacles = ObstacleCheck(self.pid, launch.obstacle_timeout_seconds)
+        self.obstacles = ObstacleCheck(
+            self.pid,
+            self._inspect_resources,
+            launch.world,
+            launch.obstacle_timeout_seconds,
+            is_shared=launch.is_shared,
+        )
 
     def start(self) -> None:
         """Prepare the process to run from the program's beginning."""
@@ -107,12 +116,16 @@ class Model:
         """Make the process continue from an image instead. Call `prepare_restore` before."""
         self._attach()
         ranges = np.frombuffer(image.page_ranges, np.uint64).reshape(-1, 2)
+        outside_files = self._launch.outside_files
         try:
             with self._pause() as process:
                 self._children.record_startup()
-                AddressSpace(process, self._root).rebuild(image, ranges, pages)
+                outside_files.restore_scratch_files(image.scratch_trees)
                 restore_descriptor_limit(process, image.kernel_state)
-                self._descriptors.restore(process, image.descriptors, image.restore_count)
+                self._descriptors.restore(process, image.descriptors)
+                space = AddressSpace(process, self._root)
+                space.rebuild(image, ranges, pages, outside_files.may_grow)
+                self._descriptors.finish_restore(process, image.descriptors, image.restore_count)
                 write_secrets(process, image.secret_names)
                 restore_kernel_state(process, image.kernel_state)
         except OSError as error:
@@ -128,8 +141,10 @@ class Model:
         wait_for_writers(self._describe_running_child)
         with self._pause() as process, contextlib.ExitStack() as cleanup:
             space = AddressSpace(process, self._root, self._embedded_paths)
-            mappings, descriptors = space.describe_mappings(), self._descriptors.capture(process)
-            self._slots = space.select_pages(self._slots, cleanup)
+            resources = self._inspect_resources()
+            mappings = space.describe_mappings(resources)
+            descriptors = self._descriptors.capture(process, resources)
+            self._slots = space.select_pages(resources, self._slots, cleanup)
             ranges = merge_pages(self._slots)
             image = ProcessImage(
                 instruction_sets=list_instruction_sets(),
@@ -141,16 +156,23 @@ class Model:
                 restore_count=self._descriptors.restore_count,
                 kernel_state=capture_kernel_state(process, self._root),
                 server_state=self.server.state_dict(),
+                scratch_trees=self._launch.outside_files.capture_scratch_files(),
             )
             page_bytes = len(self._slots) * PAGE_BYTES
             yield Capture(image, page_bytes, lambda buffer: process.read_ranges(ranges, buffer))
 
     def move(self, directory: Path) -> None:
         """Continue in a copy of the working directory, unless that is the present one."""
-        if directory != self.directory:
-            self.directory, self._root = directory, directory.resolve()
-            with self._pause() as process:
-                self._descriptors.move(process, self._root)
+        if directory == self.directory:
+            return
+        descriptors, root = self._descriptors, directory.resolve()
+        with self._pause() as process:
+            resources = self._inspect_resources()
+            entries = descriptors.capture(process, resources)
+            descriptors.move(process, entries, root)
+            AddressSpace(process, self._root, self._embedded_paths).move(resources, root)
+            descriptors.finish_restore(process, entries, descriptors.restore_count)
+        self.directory, self._root = directory, root
 
     def flush_files(self) -> None:
         """Make what the process has written visible to other nodes, as a close does on NFS."""
@@ -158,7 +180,12 @@ class Model:
         with contextlib.suppress(*ENDED_PROCESS_ERRORS):
             for number, path in iterate_writable_descriptors(self.pid):
                 if path.is_relative_to(self._root) and path.is_file():
-                    os.close(os.open(f"/proc/{self.pid}/fd/{number}", os.O_WRONLY))
+                    link = f"/proc/{self.pid}/fd/{number}"
+                    if os.access(link, os.W_OK):
+                        os.close(os.open(link, os.O_WRONLY))
+                    else:
+                        with open(link, "rb") as file:
+                            os.fsync(file.fileno())
 
     def wait_for_child_writes(self) -> None:
         """Return when no process that the model has started is at work on its files."""
@@ -173,9 +200,11 @@ class Model:
         self._process.send_signal(signal.SIGKILL)
         self._process.wait()
         self._children.kill_all()
-        self.obstacles.close()
         self._channel.close()
         self._connection.close()
+
+    def _inspect_resources(self) -> ProcessResources:
+        return ProcessResources(self.pid, self._root, self._launch.outside_files)
 
     def _describe_running_child(self) -> str | None:
         """No image holds a child, whatever it does."""

@@ -1,9 +1,12 @@
 """A model's process while it waits in the stub of pause.c: its system calls and its memory."""
 
+import contextlib
 import ctypes
 import enum
+import fcntl
 import os
 import socket
+import stat
 import struct
 from collections.abc import Sequence
 from typing import Any
@@ -52,6 +55,7 @@ class Call(enum.IntEnum):
     BRK = 12
     SIGACTION = 13
     MREMAP = 25
+    MADVISE = 28
     GETITIMER = 36
     SETITIMER = 38
     FCNTL = 72
@@ -107,6 +111,22 @@ class PausedProcess:
             return self.invoke(Call.OPEN, self.write_scratch(path + b"\0"), flags, 0o600)
         except OSError as error:
             raise OSError(error.errno, os.strerror(error.errno or 0), os.fsdecode(path)) from None
+
+    def open_own_file(self, path: bytes, flags: int) -> int:
+        """Like `open_file`, also if the file's mode has changed since its first open."""
+        with contextlib.suppress(PermissionError):
+            return self.open_file(path, flags)
+        directory = os.open(os.path.dirname(path), os.O_RDONLY)
+        try:
+            fcntl.flock(directory, fcntl.LOCK_EX)  # Another rank may do the same.
+            mode = stat.S_IMODE(os.stat(path).st_mode)
+            os.chmod(path, mode | stat.S_IRUSR | stat.S_IWUSR)
+            try:
+                return self.open_file(path, flags)
+            finally:
+                os.chmod(path, mode)
+        finally:
+            os.close(directory)
 
     def write_scratch(self, data: bytes) -> int:
         """Copy `data` to `SCRATCH_ADDRESS`, and return that address."""

@@ -78,6 +78,6 @@ TRANSLATE_FIRST(sched_getaffinity) TRANSLATE_FIRST(sched_setaffinity)
 TRANSLATE_FIRST(prlimit) TRANSLATE_FIRST(prlimit64) TRANSLATE_FIRST(clock_getcpuclockid)
 TRANSLATE_SECOND(getpriority) TRANSLATE_SECOND(setpriority)
 TRANSLATE(tgkill, translate_id(a), translate_id(b), c, d)
-/* Timing libraries read /proc/PID/statm. */
-TRANSLATE_PATH(open) TRANSLATE_PATH(open64) TRANSLATE_PATH(fopen) TRANSLATE_PATH(fopen64)
+/* Timing libraries read /proc/PID/statm. fortran_inputs.c has open. */
+TRANSLATE_PATH(fopen) TRANSLATE_PATH(fopen64)
 TRANSLATE_PATH(opendir) TRANSLATE_PATH(readlink)

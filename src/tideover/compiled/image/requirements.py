@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+from collections.abc import Callable
 from pathlib import Path
 
 from tideover.compiled.image.format import FileReference, RestoreRefusedError
@@ -37,11 +38,17 @@ def create_reference(path: Path, root: Path, *, has_code: bool = False) -> FileR
     return FileReference(bytes(path), status.st_size if path.is_file() else 0, digest)
 
 
-def locate_file(reference: FileReference, root: Path, libraries: dict[str, Path]) -> bytes:
+def locate_file(
+    reference: FileReference,
+    root: Path,
+    libraries: dict[str, Path],
+    may_grow: Callable[[Path], bool] = lambda _: False,
+) -> bytes:
     """Return the path of a file with the expected content, or raise `RestoreRefusedError`.
 
     Args:
         libraries: The files that this node's loader has chosen for the model, by name.
+        may_grow: Returns whether another program may have appended to a file without code.
     """
     path = Path(os.fsdecode(reference.path))
     if not path.is_absolute():
@@ -49,7 +56,8 @@ def locate_file(reference: FileReference, root: Path, libraries: dict[str, Path]
     has_code = reference.digest is not None
     for candidate in filter(Path.exists, (path, libraries.get(path.name, path))):
         actual = create_reference(candidate, root, has_code=has_code)
-        if (actual.size, actual.digest) == (reference.size, reference.digest):
+        has_grown = not has_code and actual.size > reference.size and may_grow(candidate)
+        if has_grown or (actual.size, actual.digest) == (reference.size, reference.digest):
             return bytes(candidate)
     problem = "has changed" if path.exists() else "is missing"
     raise RestoreRefusedError(f"{path}, which the model has open or loaded, {problem}")

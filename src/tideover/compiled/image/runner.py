@@ -16,6 +16,7 @@ from tideover.compiled.image.foreign_files import ForeignFileCheck
 from tideover.compiled.image.format import ImageIndex, ProcessImage, decode_section, encode_index
 from tideover.compiled.image.launch_inputs import LaunchInputs, resolve_links
 from tideover.compiled.image.model import Capture, Launch, Model, prepare_restore
+from tideover.compiled.image.outside_files import OutsideFiles
 from tideover.compiled.image.working_directory import SharedWorkingDirectory, WorkingDirectory
 from tideover.errors import ProgramError
 from tideover.mpi import api
@@ -25,7 +26,6 @@ from tideover.rank.agent_link import AgentLink
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.verification_schedule import VerificationSchedule
-from tideover.rank.files.scope import FileScope
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.messages import RankSpecification
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
@@ -79,8 +79,8 @@ class ImageRunner:
         self._marker = marker
         self._watch = watch
         self._timeout = BoundaryTimeout(link, settings.boundary_timeout_seconds)
-        is_exempt = FileScope([], []).exclude([], [], specification.ignored_files).is_exempt
-        self._inputs = LaunchInputs(specification, settings, command[0], is_exempt)
+        outside_files = OutsideFiles(watch, specification.ignored_files)
+        self._inputs = LaunchInputs(specification, settings, command[0], outside_files.is_exempt)
         self._binding = CoreBinding(specification)
         self._world = world = install_mpi4py(link.endpoint)
         self._launch = Launch(
@@ -90,7 +90,8 @@ class ImageRunner:
             self._handle_collective,
             settings.boundary_timeout_seconds / 2,
             self._inputs.open_stdin,
-            is_exempt,
+            outside_files,
+            settings.shared_directory is not None,
         )
         self._verification = VerificationSchedule(specification.rank)
         self._is_shared = settings.shared_directory is not None
@@ -131,6 +132,8 @@ class ImageRunner:
         self._inputs.check_stdin(model.pid)
         if not is_running:
             self._finish_model(model)
+            if not first_step:
+                model.obstacles.check_exit()
         elif self._is_shared:
             model.flush_files()
         modes = model.server.float_mode.fingerprint

@@ -19,6 +19,8 @@ class Mapping(NamedTuple):
     permissions: str
     name: str
     offset: int
+    device: int
+    inode: int
 
 
 def list_mappings(pid: int | None) -> list[Mapping]:
@@ -26,9 +28,12 @@ def list_mappings(pid: int | None) -> list[Mapping]:
     mappings = []
     with contextlib.suppress(*ENDED_PROCESS_ERRORS):
         for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines():
-            bounds, permissions, offset, _, _, name = [*os.fsdecode(line).split(None, 5), ""][:6]
+            fields = [*os.fsdecode(line).split(None, 5), ""]
+            bounds, permissions, offset, device_numbers, inode, name = fields[:6]
             start, end = (int(address, 16) for address in bounds.split("-"))
-            mappings.append(Mapping(start, end, permissions, name, int(offset, 16)))
+            device = os.makedev(*(int(number, 16) for number in device_numbers.split(":")))
+            mapping = Mapping(start, end, permissions, name, int(offset, 16), device, int(inode))
+            mappings.append(mapping)
     return mappings
 
 

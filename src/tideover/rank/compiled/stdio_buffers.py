@@ -86,7 +86,7 @@ def _find_pointers(pid: int, target: int, _path: Path) -> list[int]:
     addresses, executable, previous_name = [], os.readlink(f"/proc/{pid}/exe"), ""
     pattern = re.compile(re.escape(_POINTER.pack(target)))
     with _open_memory(pid) as memory:
-        for start, end, permissions, name, _ in list_mappings(pid):
+        for start, end, permissions, name, *_ in list_mappings(pid):
             # The unnamed mapping after the executable holds its zero-initialised data.
             is_searched = (name or previous_name) in ("[stack]", "[heap]", executable)
             previous_name = name

@@ -42,13 +42,15 @@ class Register(msgspec.Struct, frozen=True):
 
 
 class Command(msgspec.Struct, frozen=True):
-    """Calls the `FileLedger` method `name`, except for the first six.
+    """Calls the `FileLedger` method `name`, except for the first eight.
 
     "listen" has the filter's listener as a descriptor, and "get_violation" only asks for a reply.
     "list_open_logs" gets the result of that `OutsideLogs` method as `log_paths`, and the
     `temporary_descriptors`.
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
+    "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
+    them by `patterns`.
     """
 
     name: Literal[
@@ -58,6 +60,8 @@ class Command(msgspec.Struct, frozen=True):
         "take_misses",
         "take_accesses",
         "list_open_logs",
+        "get_scratch_paths",
+        "set_scratch_paths",
         "observe",
         "end_step",
         "check_open_files",

@@ -246,12 +246,14 @@ class _Session:
         def observe() -> None:
             if self._outside_writes and self._outside_writes.is_candidate(request):
                 self._outside_writes.observe(request)
+            if self._outside_writes and self._outside_writes.uses_scratch_file(request):
+                return
             self._ledger.observe(request, step, proceed)
 
         answer(self._apply(observe))
 
     def _answer_command(self, command: messages.Command) -> None:
-        if command.name not in ("listen", "get_violation", "take_changes"):
+        if command.name not in ("listen", "get_violation", "take_changes", "get_scratch_paths"):
             self._apply(partial(self._execute, command))
         if self._error is not None:
             self._send(messages.Reply(str(self._error), isinstance(self._error, DivergenceError)))
@@ -264,6 +266,9 @@ class _Session:
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
         elif command.name == "list_open_logs":
             self._send(self._open_logs)
+        elif command.name == "get_scratch_paths" and self._outside_writes:
+            paths = sorted(self._outside_writes.scratch_paths)
+            self._send(messages.Reply(record=msgspec.msgpack.encode(paths)))
         elif command.name in ("end_step", "take_changes"):
             changes = self._ledger.journal.take_erased_logs()
             if command.name == "take_changes":
@@ -287,6 +292,8 @@ class _Session:
             self._ledger.check_open_files(command.open_files)
         elif command.name in ("add_lookups", "allow_growth"):
             getattr(self._ledger, command.name)(command.patterns)
+        elif command.name == "set_scratch_paths" and self._outside_writes:
+            self._outside_writes.scratch_paths = set(command.patterns)
         elif command.name == "select_local_files":
             self._ledger.journal.select_local_files(command.patterns[0])
         elif command.name == "list_open_logs":

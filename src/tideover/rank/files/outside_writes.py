@@ -4,6 +4,7 @@ A rollback cannot undo such a change: a node that was declared lost may still wr
 """
 
 import os
+import re
 import stat
 
 from tideover.errors import ProgramError
@@ -14,6 +15,11 @@ from tideover.system_calls import list_descriptor_paths
 
 # The modes with which mkstemp and mkdtemp create.
 PRIVATE_FILE_MODE, PRIVATE_DIRECTORY_MODE = 0o600, 0o700
+# Any but the standard streams. The model's $PWD has this form.
+_DESCRIPTOR_LINK = re.compile(rb"/proc/self/fd/([3-9]|\d\d+)(?=/|\Z)")
+_SHARED_MEMORY_PREFIX = b"/dev/shm/"
+# LLVM's and Intel's OpenMP libraries create this file to detect a second copy of themselves.
+_OPENMP_REGISTRATION_PREFIX = b"/dev/shm/__KMP_REGISTERED_LIB_"
 
 
 class OutsideWriteCheck:
@@ -21,14 +27,15 @@ class OutsideWriteCheck:
 
     Attributes:
         has_new_files: Whether `check_open_files` is due at the end of the step.
+        scratch_paths: The real paths that `mkstemp` and `mkdtemp` have created.
     """
 
     def __init__(self, scope: FileScope, driver_pid: int) -> None:
         self.has_new_files = False
         self._scope = scope.include_system_directories()
         self._driver_pid = driver_pid
-        self._scratch_paths: set[bytes] = set()
-        # Fortran opens its inputs for reading and writing too, so only a change shows a write.
+        self.scratch_paths: set[bytes] = set()
+        # An input may be open for reading and writing, so only a change shows a write.
         # For each such file: the thread that opened it, and its size and modification time.
         self._open_files: dict[bytes, tuple[int, tuple[int, int] | None]] = {}
 
@@ -41,6 +48,11 @@ class OutsideWriteCheck:
         """Return whether the call needs `observe`. It does no I/O."""
         is_write = request.action != "open" or bool(request.flags & WRITE_FLAGS)
         return is_write and request.thread_id != self._driver_pid
+
+    def uses_scratch_file(self, request: FileRequest) -> bool:
+        """Return whether an observed call is for a file that the image holds, and so no input."""
+        paths = map(resolve_path, request.paths if self.scratch_paths else ())
+        return any(map(self._is_scratch, paths))
 
     def observe(self, request: FileRequest) -> None:
         """Observe a call before its execution."""
@@ -72,7 +84,7 @@ class OutsideWriteCheck:
             return "writes" if self._observe_open(path, request) else None
         if request.action == "replace":
             return "renames a file to or from" if os.path.lexists(request.paths[-1]) else None
-        is_temporary = self._scope.is_temporary(path)
+        is_temporary = self._scope.is_temporary(path) or path.startswith(_SHARED_MEMORY_PREFIX)
         if request.action == "remove":  # An earlier process may have created a temporary file.
             return "removes" if os.path.lexists(path) and not is_temporary else None
         if request.mode == PRIVATE_DIRECTORY_MODE and is_temporary:
@@ -100,8 +112,14 @@ class OutsideWriteCheck:
     def _resolve_outside_path(self, name: bytes, request: FileRequest) -> bytes | None:
         if name.startswith((b"/dev/std", b"/dev/fd/")):
             return None
-        if name.startswith(b"/proc/self/"):
-            name = name.replace(b"self", b"%d" % request.thread_id, 1)
+        if match := _DESCRIPTOR_LINK.match(name):
+            try:
+                target = os.readlink(b"/proc/%d/fd/%b" % (request.thread_id, match[1]))
+            except OSError:
+                return None
+            if not (os.path.isabs(target) and os.path.lexists(target)):  # A pipe, or unlinked.
+                return None
+            name = target + name[match.end() :]
         elif self._scope.is_exempt(os.path.normpath(name)):
             return None
         if request.action == "open":
@@ -109,17 +127,20 @@ class OutsideWriteCheck:
         else:
             directory, base_name = os.path.split(name.rstrip(b"/"))
             path = os.path.join(resolve_path(directory or b"/"), base_name)
-        if not self._scope.includes(path):
+        if path.startswith(_SHARED_MEMORY_PREFIX):
+            if self._scope.is_excluded(path) or path.startswith(_OPENMP_REGISTRATION_PREFIX):
+                return None
+        elif not self._scope.includes(path):
             return None
         is_driver = os.path.exists(f"/proc/{self._driver_pid}/task/{request.thread_id}")
         return None if is_driver else path
 
     def _add_scratch_path(self, path: bytes) -> None:
         if not os.path.lexists(path):
-            self._scratch_paths.add(path)
+            self.scratch_paths.add(path)
 
     def _is_scratch(self, path: bytes) -> bool:
-        while path and path not in self._scratch_paths:
+        while path and path not in self.scratch_paths:
             path = path.rpartition(b"/")[0]
         return bool(path)
 

@@ -90,7 +90,7 @@ _CALLS_BY_NUMBER = {
 # An older kernel creates a listener, but cannot let a call continue.
 _MIN_KERNEL_VERSION = [5, 5]
 
-# From linux/filter.h, linux/seccomp.h, linux/prctl.h and linux/fcntl.h.
+# From linux/filter.h, linux/seccomp.h, linux/prctl.h, linux/personality.h and linux/fcntl.h.
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
 _JUMP_IF_AT_LEAST, _JUMP_IF_GREATER = 0x35, 0x25
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ADDRESS_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 8, 16
@@ -99,6 +99,7 @@ _SET_MODE_FILTER, _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE_RECV = 1, 4, 8, 32
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _ADD_DESCRIPTOR, _ADD_AND_SEND = 0x40182103, 2
 _PR_SET_NO_NEW_PRIVS = 38
+_QUERY_PERSONALITY, _ADDR_NO_RANDOMIZE = 0xFFFFFFFF, 0x40000
 _AT_FDCWD, _AT_EMPTY_PATH = -100, 0x1000
 _INSTRUCTION = struct.Struct("HBBI")
 _NOTIFICATION = struct.Struct("QIIiIQ6Q")
@@ -292,6 +293,8 @@ def _compile_query_branch(number: int) -> list[tuple[int, int, int, int]]:
     if (index := _QUERY_FLAGS_INDICES.get(number)) is not None:
         branch += [allow, (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * index)]
         branch += [(_JUMP_IF_ANY_BIT, 0, 1, _AT_EMPTY_PATH)]
+    if not _has_random_addresses():  # A child's C library would have the same address.
+        return [*branch, allow, (_RETURN, 0, 0, _NOTIFY)]
     high_word, low_word = divmod(ctypes.cast(_libc.access, ctypes.c_void_p).value or 0, 1 << 32)
     return [
         *branch,
@@ -304,3 +307,10 @@ def _compile_query_branch(number: int) -> list[tuple[int, int, int, int]]:
         allow,
         (_RETURN, 0, 0, _NOTIFY),
     ]
+
+
+def _has_random_addresses() -> bool:
+    if _libc.personality(ctypes.c_ulong(_QUERY_PERSONALITY)) & _ADDR_NO_RANDOMIZE:
+        return False
+    with open("/proc/sys/kernel/randomize_va_space") as file:
+        return int(file.read()) > 0

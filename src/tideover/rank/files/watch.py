@@ -196,6 +196,14 @@ class FileWatch:
             return []
         return msgspec.msgpack.decode(self._call(Command("take_accesses")), type=list[Access])
 
+    def get_scratch_paths(self) -> list[bytes]:
+        """Return the real paths that a model has created with `mkstemp` or `mkdtemp`."""
+        return msgspec.msgpack.decode(self._call(Command("get_scratch_paths")), type=list[bytes])
+
+    def set_scratch_paths(self, paths: list[bytes]) -> None:
+        """Replace them by those of an image."""
+        self._call(Command("set_scratch_paths", patterns=paths))
+
     def save(self) -> bytes:
         """Check the inputs that steps have used since the last call. Return a piece's record."""
         # With all cores busy, a call to the monitor takes longer than a zero-copy capture.
