@@ -26,7 +26,6 @@ def test_changed_environment_parameter_with_name_of_credential(sandbox):
     sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "RUN_KEY")
 
 
-@pytest.mark.xfail(reason="K13: --ignore-divergence turns off the checks of inputs", strict=False)
 def test_ignore_divergence_keeps_input_check(sandbox):
     (path := sandbox.current_directory / "rate.txt").write_text("1")
     sandbox.write_program(step='state["u"] += np.loadtxt("rate.txt")')
@@ -35,3 +34,18 @@ def test_ignore_divergence_keeps_input_check(sandbox):
     path.write_text("2")
     launcher = sandbox.start_launcher("--ignore-divergence")
     sandbox.assert_output_or_error(launcher, expected, "rate.txt")
+    assert "--ignore-divergence" not in launcher.stderr_path.read_text()
+
+
+def test_each_exemption_keeps_other_checks(sandbox):
+    sandbox.write_program(
+        setup="numbers = (index for index in range(99))",
+        step='state["u"] += next(numbers)',
+        step_count=20,
+    )
+    launcher = sandbox.start_launcher("--ignore-divergence", "--ignore-check", "files")
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "resume with --ignore-check variables" in launcher.stderr_path.read_text()
+    options = ("--spares", 0, "--ignore-divergence", "--ignore-check", "variables")
+    launcher = sandbox.start_launcher(*options)
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()

@@ -7,6 +7,7 @@ import threading
 import traceback
 import types
 
+from tideover.checks import Check
 from tideover.rank.channel import create_socket_pair
 from tideover.rank.files.monitor import run_monitor
 from tideover.rank.files.offsets.open_inputs import OpenInputs
@@ -67,7 +68,7 @@ class RankProcess:
             staging_directory=os.path.abspath("staging"),
             replay_bytes=None,
             replay_digest=None,
-            is_divergence_fatal=is_strict,
+            ignored_checks=frozenset(() if is_strict else [Check.FILES]),
             ignored_files=ignored_files,
             is_setup_repeated=original is not None,
         )

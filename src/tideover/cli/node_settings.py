@@ -134,6 +134,7 @@ def create_node_settings(
         restart_directory=restart_directory,
         is_divergence_fatal=not options.ignore_divergence,
         may_bind=options.bind_to == "core",
+        ignored_checks=frozenset(options.ignored_checks or ()),
         ignored_files=tuple(options.ignored_files or ()),
         cache_memory_bytes=options.cache_memory,
         cache_directory=prepare_directory(options.cache_directory, "--cache-directory"),

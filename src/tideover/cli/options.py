@@ -14,6 +14,7 @@ from typing import Annotated, Any, Literal
 import typer
 
 from tideover import units
+from tideover.checks import Check
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import TakeoverMethod
 
@@ -261,6 +262,14 @@ class JobOptions:
         bool,
         typer.Option("--ignore-divergence", help="Go on if a repeated step gives another state."),
     ] = False
+    ignored_checks: Annotated[
+        list[Check] | None,
+        typer.Option(
+            "--ignore-check",
+            metavar="NAME",
+            help=f"Turn off one check: {', '.join(Check)}. Repeatable.",
+        ),
+    ] = None
     ignored_files: Annotated[
         list[str] | None,
         typer.Option(

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from tideover.checks import Check
 from tideover.node.startup.program import Program
 from tideover.node.startup.rank_environment import NATIVE_LEVEL
 from tideover.protocol.parameters import Parameters
@@ -95,6 +96,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     start_index: int | None = None
     is_divergence_fatal: bool = True
     may_bind: bool = True
+    ignored_checks: frozenset[Check] = frozenset()
     ignored_files: tuple[str, ...] = ()
     run_id: str | None = None
     notice_source: NoticeSettings | None = None

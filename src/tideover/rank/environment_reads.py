@@ -15,7 +15,7 @@ from typing import Any
 
 import msgspec
 
-from tideover.rank.failures import DivergenceError
+from tideover.rank.failures import EnvironmentChangeError
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.variables import is_installed, is_program_module
 from tideover.transport.endpoint import Endpoint
@@ -95,7 +95,7 @@ class EnvironmentReads:
         return msgspec.msgpack.encode(digests) if digests else b""
 
     def restore(self, data: bytes, is_change_fatal: bool) -> None:
-        """Continue from the result of `save`. Raise `DivergenceError` if a variable has changed."""
+        """Invert `save`. A changed variable raises `EnvironmentChangeError`."""
         saved = msgspec.msgpack.decode(data, type=Digests) if data else {}
         self._read_names.update(saved)
         self._node_names -= saved.keys()
@@ -105,7 +105,7 @@ class EnvironmentReads:
                 now = "is not set" if own_digest == _UNSET else "has another value"
                 changes.append(f"{name} {'was not set' if digest == _UNSET else now}")
         if changes and is_change_fatal:
-            raise DivergenceError(
+            raise EnvironmentChangeError(
                 f"an environment variable that the program reads differs from the checkpoint's: "
                 f"{', '.join(changes)}. Give every node the original value, or continue in a new "
                 "--job with --restart-from"

@@ -5,6 +5,7 @@ import runpy
 import signal
 import traceback
 
+from tideover.checks import Check
 from tideover.errors import ProgramError, TideoverError
 
 # The text travels in control frames, and is stored in the commit log.
@@ -19,7 +20,33 @@ _RUNTIME_PREFIXES = (
 
 
 class DivergenceError(ProgramError):
-    """Two processes of a rank computed different states from the same state and messages."""
+    """Two processes of a rank computed different states from the same state and messages.
+
+    The base class is for an input that has changed, whose message names its own remedy.
+
+    Attributes:
+        option: The option that turns off the check, if there is one.
+    """
+
+    option = ""
+
+
+class StateMismatchError(DivergenceError):
+    """A repeated step gave another result."""
+
+    option = "--ignore-divergence"
+
+
+class UnsavedVariableError(DivergenceError):
+    """No checkpoint holds a value outside the state that the program needs."""
+
+    option = Check.VARIABLES.option
+
+
+class EnvironmentChangeError(DivergenceError):
+    """An environment variable that the program reads has another value."""
+
+    option = Check.ENVIRONMENT.option
 
 
 def describe_failure(error: BaseException) -> str:

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from tideover.checks import Check
 from tideover.output.manifest import ChunkReference
 
 
@@ -31,6 +32,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     replay_bytes: int | None
     replay_digest: str | None
     is_divergence_fatal: bool = True
+    ignored_checks: frozenset[Check] = frozenset()
     ignored_files: tuple[str, ...] = ()
     seed: str = ""
     imported_step: int = 0

@@ -103,8 +103,8 @@ class ProtectedJob(Job):
                 "same random numbers. Pass exist_ok=True, or name the path with tempfile"
             )
         if isinstance(error, DivergenceError):
-            advice = "If the difference is harmless, resume with --ignore-divergence"
-            self._link.send(messages.Failed("divergence", f"{error}. {advice}"))
+            advice = error.option and f". If the difference is harmless, resume with {error.option}"
+            self._link.send(messages.Failed("divergence", f"{error}{advice}"))
         elif isinstance(error, RelaunchRequiredError):
             self._link.send(
                 messages.Failed("mismatch", f"rank {self._specification.rank}: {error}")

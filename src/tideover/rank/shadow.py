@@ -7,7 +7,7 @@ from tideover.errors import CorruptDataError
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import LogReader
-from tideover.rank.failures import DivergenceError, describe_failure
+from tideover.rank.failures import StateMismatchError, describe_failure
 from tideover.rank.piece import PieceReader
 from tideover.rank.shadow_stream import HEADER, FrameKind
 from tideover.rank.shared_words import IS_WAITING
@@ -79,7 +79,7 @@ class Shadow:
         return is_synchronized
 
     def explain_divergence(self, piece: PieceReader) -> None:
-        """Raise `DivergenceError` if `piece` is from the cut at which this rank differed."""
+        """Raise `StateMismatchError` if `piece` is from the cut at which this rank differed."""
         diverged_id, self._diverged_id = self._diverged_id, None
         is_fatal = self._stepper.specification.is_divergence_fatal
         if piece.header.label.checkpoint_id != diverged_id or not is_fatal:
@@ -88,7 +88,7 @@ class Shadow:
         own_state = memoryview(bytearray(encoded_state.byte_count))
         encoded_state.write_to(own_state)
         if path := find_difference(piece.state, own_state):
-            raise DivergenceError(
+            raise StateMismatchError(
                 f"{self._describe_divergence(path)}. The original rank's state is saved"
             )
 

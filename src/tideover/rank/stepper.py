@@ -7,6 +7,7 @@ from typing import Any
 
 import psutil
 
+from tideover.checks import Check
 from tideover.output.background_writers import wait_for_background_writers
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
@@ -15,7 +16,7 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.environment_reads import EnvironmentReads
-from tideover.rank.failures import DivergenceError
+from tideover.rank.failures import DivergenceError, StateMismatchError, UnsavedVariableError
 from tideover.rank.files.kept_files import find_local_prefix
 from tideover.rank.files.offsets.open_inputs import OpenInputs
 from tideover.rank.files.watch import FileWatch
@@ -156,7 +157,7 @@ class Stepper:
             self._origins,
             self.output.path,
             lambda text: self._link.send(messages.VariablesNoticed(text)),
-            is_strict=self.specification.is_divergence_fatal,
+            is_strict=Check.VARIABLES not in self.specification.ignored_checks,
         )
         return self.variables
 
@@ -266,7 +267,8 @@ class Stepper:
 
     def restore(self, piece: PieceReader) -> None:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
-        self.environment.restore(piece.header.environment, self.specification.is_divergence_fatal)
+        is_change_fatal = Check.ENVIRONMENT not in self.specification.ignored_checks
+        self.environment.restore(piece.header.environment, is_change_fatal)
         self.files.restore(piece.header.files, piece.header.step)
         self._compare_first_step(piece.header.first_step)
         if self._late_entries is not None:
@@ -320,8 +322,8 @@ class Stepper:
         if self._late_entries is not None:
             self._late_entries.check_swaps(state.arrays)
         diagnosis = self._endpoint.creations.describe_assigned_comm()
-        if diagnosis is not None and self.specification.is_divergence_fatal:
-            raise DivergenceError(f"on rank {self.specification.rank}, {diagnosis}")
+        if diagnosis is not None and Check.VARIABLES not in self.specification.ignored_checks:
+            raise UnsavedVariableError(f"on rank {self.specification.rank}, {diagnosis}")
 
     def _compare_first_step(self, original: FirstStep | None) -> None:
         own = self._first_step
@@ -332,7 +334,7 @@ class Stepper:
             and own.result_digest != original.result_digest
         ):
             self._first_step = original
-            self._divergence = DivergenceError(
+            self._divergence = StateMismatchError(
                 f"rank {self.specification.rank} computed a different state in step 0 when another "
                 "process repeated it from the same state. Either a rank uses a value outside the "
                 "state that differs between runs of set-up (a seed from the clock, a process id), "

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from tideover.checks import Check
 from tideover.compiled.calls.channel import ModelExitError
 from tideover.compiled.calls.library import OTHER_MODES, select_client
 from tideover.compiled.image.affinity import CoreBinding
@@ -106,7 +107,7 @@ class ImageRunner:
         self._has_other_directories = world.size > 1 and not self._is_shared
         watch.start(
             b"",
-            may_filter=specification.is_divergence_fatal,
+            may_filter=Check.FILES not in specification.ignored_checks,
             run_directories=self._directory.list_roots(),
             tracked_directories=self._directory.list_names(),
         )

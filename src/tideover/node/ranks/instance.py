@@ -271,6 +271,7 @@ class Instance:
                 replay_bytes=entry.byte_count if entry else None,
                 replay_digest=entry.digest if entry else None,
                 is_divergence_fatal=context.settings.is_divergence_fatal,
+                ignored_checks=context.settings.ignored_checks,
                 ignored_files=context.settings.ignored_files,
                 may_bind=context.settings.may_bind,
                 seed=context.settings.seed,

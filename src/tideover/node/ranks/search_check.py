@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
+from tideover.checks import Check
 from tideover.node.context import NodeContext
 from tideover.node.tasks import run_in_thread
 from tideover.output.search_patterns import (
@@ -71,7 +72,7 @@ class SearchCheck:
         """Call at each checkpoint. Reads only the searches of group 0 and of two neighbours."""
         settings = self._context.settings
         is_due = time.monotonic() >= self._check_time
-        if self._is_compiled or not (is_due and settings.is_divergence_fatal):
+        if self._is_compiled or not is_due or Check.SEARCHES in settings.ignored_checks:
             return None
         self._check_time = float("inf")
         groups = {0, max(0, self._group - 1), self._group, self._group + 1}
@@ -90,7 +91,7 @@ class SearchCheck:
 
     async def describe_missed_file(self) -> str | None:
         """Call when all instances have exited."""
-        if not self._context.settings.is_divergence_fatal:
+        if Check.SEARCHES in self._context.settings.ignored_checks:
             return None
         keys = await self._context.call_store(self._context.store.list_keys, self._prefix)
         searches = await self._context.call_store(self._read_searches, keys)
@@ -151,5 +152,5 @@ def _describe_miss(searcher: int, pattern: str, path: str, rank: int, is_compile
         f"rank {searcher} searched {directory} for {pattern!r} and did not find {path!r} of rank "
         f"{rank}, since{limit} a rank sees only its own files. Gather the data with messages, "
         f"merge the files after {time_of_merge}, or put the rank into the pattern. If that is "
-        "harmless, resume with --ignore-divergence"
+        f"harmless, resume with {Check.SEARCHES.option}"
     )

@@ -78,6 +78,7 @@ def check_job_options(
 
 def _list_options(settings: NodeSettings) -> dict[str, str]:
     values: dict[str, object] = {"ignore-divergence": not settings.is_divergence_fatal}
+    values["ignore-check"] = ", ".join(sorted(settings.ignored_checks)) or "none"
     for field, value in msgspec.structs.asdict(settings.parameters).items():
         if field not in _UNCOMPARED_FIELDS:
             name = _OPTION_NAMES.get(field, field.removesuffix("_seconds").replace("_", "-"))

@@ -14,6 +14,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
+from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.output.scanner import list_tree
 
@@ -113,7 +114,7 @@ class HistoryMonitor:
     def _report_loss(self, message: str) -> None:
         if self._is_fatal:
             raise ProgramError(
-                f"{message}. If the loss is harmless, resume with --ignore-divergence"
+                f"{message}. If the loss is harmless, resume with {Check.LOST_OUTPUT.option}"
             )
 
 

@@ -4,6 +4,7 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
+from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.manifest import OutputSection
@@ -146,7 +147,7 @@ class ModelFiles:
         return HistoryMonitor(
             tails,
             is_shared=self._settings.shared_directory is not None,
-            is_fatal=self._specification.is_divergence_fatal,
+            is_fatal=Check.LOST_OUTPUT not in self._specification.ignored_checks,
         )
 
     def _get_roots(self) -> dict[Location, Path]:

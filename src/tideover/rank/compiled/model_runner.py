@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.rank import messages
 from tideover.rank.compiled.client_model import ClientModel
@@ -70,7 +71,7 @@ class ModelRunner:
         )
         watch.start(
             b"",
-            may_filter=specification.is_divergence_fatal,
+            may_filter=Check.FILES not in specification.ignored_checks,
             run_directories=self._files.list_directories(),
             tracks_listings=has_other_directories,
         )
@@ -130,10 +131,10 @@ class ModelRunner:
             model.release()
         if not model.has_succeeded:
             raise ExitFailure(f"{model.describe_end()} on its way from the last step to its exit")
-        if model.has_skipped_finalize and self._specification.is_divergence_fatal:
+        if model.has_skipped_finalize and Check.FINALIZE not in self._specification.ignored_checks:
             raise ExitFailure(
                 "exited with code 0 without MPI_Finalize, or through _exit, so its last output "
-                "may be missing. If it is complete, resume with --ignore-divergence"
+                f"may be missing. If it is complete, resume with {Check.FINALIZE.option}"
             )
         model.wait_for_child_writes()
         self.kill_model()
@@ -209,10 +210,7 @@ class ModelRunner:
         try:
             self._watch.raise_refusal()
         except ProgramError as error:
-            return (
-                f"{error}. {OUTPUT_DIRECTORY_NOTE}. "
-                "If the results cannot be affected, resume with --ignore-divergence"
-            )
+            return f"{error}. {OUTPUT_DIRECTORY_NOTE}"
         return None
 
     def check_model_waits(self) -> None:

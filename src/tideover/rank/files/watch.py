@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from tideover.checks import Check
 from tideover.console import print_message
 from tideover.errors import ProgramError
 from tideover.output.open_files import list_writable_files
@@ -92,7 +93,7 @@ class FileWatch:
             excluded_directories=list(map(os.fsencode, directories)),
             run_directories=list(map(os.fsencode, run_directories)),
             original_record=original_record,
-            is_strict=specification.is_divergence_fatal,
+            is_strict=Check.FILES not in specification.ignored_checks,
             listed_directory=os.fsencode(directories[0]) if tracks_listings else None,
             tracked_directories=tuple(map(os.fsencode, tracked_directories)),
             ignored_patterns=specification.ignored_files,

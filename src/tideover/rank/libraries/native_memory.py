@@ -19,7 +19,7 @@ import numpy as np
 import xxhash
 
 from tideover.mpi.creations import RelaunchRequiredError
-from tideover.rank.failures import DivergenceError
+from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries import regions
 from tideover.rank.libraries.allocations import create_block
 from tideover.rank.libraries.handles import NativeHandles
@@ -169,7 +169,7 @@ class NativeMemory:
         if name := self._find_unknown_name(parts, initial_addresses):
             message = f"the checkpoint has {name}, which set-up has not created in the same way"
             if self._is_strict and not is_import:
-                raise DivergenceError(f"{message}. Have set-up do the same in every process")
+                raise UnsavedVariableError(f"{message}. Have set-up do the same in every process")
             self._report(f"{message}, so no native memory is restored")
             return
         self._reported_names.update(() if is_import else record["reported"])

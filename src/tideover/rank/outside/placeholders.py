@@ -3,7 +3,7 @@
 import sys
 from typing import Any, NoReturn
 
-from tideover.rank.failures import DivergenceError
+from tideover.rank.failures import UnsavedVariableError
 
 _BINARY_OPERATORS = "add and floordiv matmul mod mul or pow sub truediv xor".split()  # noqa: SIM905
 _OPERATIONS = (
@@ -15,7 +15,7 @@ _INSPECTING_MODULES = ("tideover.rank.", "tideover.output.", "tideover.veros.")
 
 
 class LostValue:
-    """Raises `DivergenceError` with `message` at any use.
+    """Raises `UnsavedVariableError` with `message` at any use.
 
     The message is also appended to `errors`, since the program may catch the exception.
     """
@@ -37,7 +37,7 @@ class LostValue:
 
     def _raise_error(self, *arguments: object, **keywords: object) -> NoReturn:
         self._errors.append(self._message)
-        raise DivergenceError(self._message)
+        raise UnsavedVariableError(self._message)
 
 
 for _name in _OPERATIONS:

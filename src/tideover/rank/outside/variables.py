@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
-from tideover.rank.failures import DivergenceError
+from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.libraries.native_memory import NativeMemory
@@ -173,10 +173,10 @@ class OutsideVariables:
             self._discard_steps[label] = self._discard_steps.get(label, (0, 0))[1], self._step
 
     def end_step(self, step: int) -> None:
-        """Call after each step. Raise `DivergenceError` if it has missed an unsaved value."""
+        """Call after each step. Raise `UnsavedVariableError` if it has missed an unsaved value."""
         self._step = step + 1
         if self._errors:
-            raise DivergenceError(self._errors[0])
+            raise UnsavedVariableError(self._errors[0])
         if self._recomputations:
             self._verify_recomputations()
 
@@ -238,7 +238,7 @@ class OutsideVariables:
         ]
 
     def save(self, state_arrays: Iterable[ArrayEntry] | None = None) -> EncodedState:
-        """Return a piece's section. Raise `DivergenceError` if a result would be lost."""
+        """Return a piece's section. Raise `UnsavedVariableError` if a result would be lost."""
         encoder = self._create_encoder()
         if handles := self._get_handles():
             handles.start_piece()
@@ -620,7 +620,7 @@ class OutsideVariables:
 
     def _refuse(self, message: str) -> None:
         if self._is_strict:
-            raise DivergenceError(message)
+            raise UnsavedVariableError(message)
 
     def _report_variables(self, saved: list[Variable], omitted: list[Location]) -> None:
         for locations, text in (

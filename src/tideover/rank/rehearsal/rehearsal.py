@@ -16,7 +16,7 @@ from typing import BinaryIO, NamedTuple
 from tideover.memory import read_memory
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.failures import DivergenceError
+from tideover.rank.failures import StateMismatchError, UnsavedVariableError
 from tideover.rank.mappings import allocate_huge_pages, map_file
 from tideover.rank.outside.holders import format_name, format_names
 from tideover.rank.outside.variables import (
@@ -236,7 +236,7 @@ class Rehearsal:
                     is_final = yield None
                 reports.append(report)
             if reports[0].divergence:
-                raise DivergenceError(reports[0].divergence)
+                raise UnsavedVariableError(reports[0].divergence)
             return _Result(first_step, expected, reports[0], reports[1:], is_final, seconds)
         finally:
             os.close(descriptor)
@@ -295,7 +295,7 @@ class Rehearsal:
         else:
             message = self._describe_divergence(result, controls[0], *difference)
         if self._stepper.specification.is_divergence_fatal:
-            raise DivergenceError(message)
+            raise StateMismatchError(message)
         return 0, message
 
     def _describe_divergence(self, result: _Result, control: Report, index: int, key: str) -> str:

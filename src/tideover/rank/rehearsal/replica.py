@@ -19,7 +19,7 @@ import msgspec
 import xxhash
 
 from tideover.alignment import round_up
-from tideover.rank.failures import DivergenceError, describe_failure
+from tideover.rank.failures import UnsavedVariableError, describe_failure
 from tideover.rank.global_generators import restore_global_generators
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
@@ -65,7 +65,7 @@ class Report(msgspec.Struct):
         states: The digests of the state's keys after each replayed step.
         opaque_objects: The digests of the libraries' objects after the last step, by name.
         files: The digests of the written output files, once all steps and threads have ended.
-        divergence: The message of a `DivergenceError` that a replayed step has raised.
+        divergence: The message of a `UnsavedVariableError` that a replayed step has raised.
         obstacle: Why not all steps were replayed.
     """
 
@@ -203,7 +203,7 @@ def _serve(
             except ReplayMismatchError:
                 send_update(states=[{CALLS_KEY: 0}])
                 break
-            except DivergenceError as error:
+            except UnsavedVariableError as error:
                 send_update(divergence=str(error))
                 break
             send_update(states=[stepper.compute_key_digests()])

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 import msgspec
 import xxhash
 
+from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
@@ -88,7 +89,7 @@ class OpenInputs:
         self._scope = FileScope(arguments, [Path(specification.staging_directory)])
         self._strict_scope = self._scope.exclude([], [], specification.ignored_files)
         self._job_id = specification.job_id
-        self._is_strict = specification.is_divergence_fatal
+        self._is_strict = Check.FILES not in specification.ignored_checks
         output_directory = specification.output_directory
         self._output_prefix = os.path.join(os.path.realpath(os.fsencode(output_directory)), b"")
         self._roots: tuple[object, object] = (None, None)

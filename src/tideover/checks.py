@@ -1,0 +1,18 @@
+"""The checks that `--ignore-check` can turn off, each on its own."""
+
+import enum
+
+
+class Check(enum.StrEnum):
+    """The values are those of the option."""
+
+    ENVIRONMENT = "environment"
+    FILES = "files"
+    FINALIZE = "finalize"
+    LOST_OUTPUT = "lost-output"
+    SEARCHES = "searches"
+    VARIABLES = "variables"
+
+    @property
+    def option(self) -> str:
+        return f"--ignore-check {self}"
