@@ -5,7 +5,6 @@ import pytest
 from tests.sandbox.jobs import run_until_stopped
 
 
-@pytest.mark.xfail(reason="K1: a library's global that reaches only output is lost", strict=False)
 def test_library_global_that_reaches_only_output(sandbox):
     sandbox.write_program(
         setup="os.call_count = 0",
@@ -13,7 +12,7 @@ def test_library_global_that_reaches_only_output(sandbox):
         end='np.save(output_directory / f"count_{comm.rank}.npy", os.call_count)',
     )
     expected = sandbox.run_reference()
-    sandbox.assert_output_or_error(sandbox.run_with_reclaim(), expected, "call_count")
+    sandbox.assert_output(sandbox.run_with_reclaim(), expected)
 
 
 @pytest.mark.xfail(reason="K10: a variable named like a credential is not compared", strict=False)

@@ -1,5 +1,6 @@
 """Tells the installed packages that may be a part of the model from general-purpose ones."""
 
+import functools
 import importlib.metadata
 import os
 import sys
@@ -21,7 +22,9 @@ GENERAL_PACKAGES = frozenset(
     "typing_extensions urllib3 veros xarray yaml zarr".split()
 )
 # A package that names one of these has connections or threads, which a restore would contradict.
-_RESOURCE_NAMES = frozenset(("Thread", "asyncio", "selectors", "socket", "ssl", "urllib3", "zmq"))
+_RESOURCE_NAMES = frozenset(
+    "Thread asyncio boto3 httpx requests selectors socket ssl urllib3 zmq".split()  # noqa: SIM905
+)
 
 
 def find_model_packages() -> tuple[dict[str, list[types.ModuleType]], list[str]]:
@@ -34,7 +37,7 @@ def find_model_packages() -> tuple[dict[str, list[types.ModuleType]], list[str]]
             continue
         if not (is_program_module(name) and vars(module).get("__file__")):
             continue
-        if not is_installed(name):
+        if not is_installed(name) or is_package_from_source(package):
             own_modules.append(module)
         elif package not in GENERAL_PACKAGES:
             installed.setdefault(package, []).append(module)
@@ -100,7 +103,19 @@ def is_built_from_source(path: str) -> bool:
     entry = _find_installed_entry(path)
     records = entry.parent.glob("*.dist-info/direct_url.json") if entry else ()
     distributions = (importlib.metadata.Distribution.at(record.parent) for record in records)
-    return any(path == str(file.locate()) for item in distributions for file in item.files or ())
+    return any(
+        path == str(file.locate())
+        for item in distributions
+        if (item.read_text("INSTALLER") or "").strip() != "conda"  # Its builds use pip.
+        for file in item.files or ()
+    )
+
+
+@functools.cache
+def is_package_from_source(package: str) -> bool:
+    """Return whether the imported top-level `package` is installed, and yet the user's own."""
+    path = getattr(sys.modules.get(package), "__dict__", {}).get("__file__")
+    return package not in GENERAL_PACKAGES and isinstance(path, str) and is_built_from_source(path)
 
 
 def is_system_path(path: str) -> bool:

@@ -56,9 +56,11 @@ class Holder:
         name: An expression for the object, which is the same in every process of the rank.
         identifier: The last name in that expression that the program's source has.
         library_name: The name of the library's instance that is the object or holds it, if any.
+        package: The installed package whose variables are saved together with these, if any.
     """
 
     library_name: str | None = None
+    package: str | None = None
 
     def __init__(self, name: str, identifier: str, owner: Any) -> None:
         self.name, self.identifier, self._owner = name, identifier, owner
@@ -130,7 +132,7 @@ class Variable(NamedTuple):
 
 def format_name(name: str) -> str:
     """Return the expression for a holder's name, as the program's author would write it."""
-    return "`" + name.replace("\0", "").removeprefix("__main__.").rstrip("'") + "`"
+    return "`" + name.replace("\0", "").removeprefix("__main__.").removeprefix("package ").rstrip("'") + "`"
 
 
 def format_names(names: Iterable[str], max_count: int = 8) -> str:

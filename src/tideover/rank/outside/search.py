@@ -20,6 +20,7 @@ import numpy as np
 
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.mpi.requests import Status
+from tideover.rank.libraries.packages import is_package_from_source
 from tideover.rank.mappings import AlignedMemory
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.holders import (
@@ -72,7 +73,9 @@ def is_own_module(name: object) -> bool:
 
 @functools.cache
 def _is_own_listed_module(name: object) -> bool:
-    if not (isinstance(name, str) and is_program_module(name)) or is_installed(name):
+    if not (isinstance(name, str) and is_program_module(name)):
+        return False
+    if is_installed(name) and not is_package_from_source(name.partition(".")[0]):
         return False
     return not name.startswith(("_sysconfigdata", "mpi4py.", "tideover.veros"))
 
@@ -160,7 +163,7 @@ class Search:
     ) -> Iterator[_Child]:
         kind = type(value)
         if issubclass(kind, np.ndarray):
-            yield from self._visit_array(name, identifier, value)
+            yield from self.visit_array(name, identifier, value)
             return
         if kind in (types.ModuleType, types.FunctionType):
             _note_unlisted_module(vars(value) if kind is types.ModuleType else value.__globals__)
@@ -170,7 +173,7 @@ class Search:
         if content is not None and id(value) not in self._state_ids:
             self.holders.append(content)
         if is_entered:
-            self.holders.append(namespace := Namespace(name, identifier, value, _is_attribute))
+            self.holders.append(namespace := Namespace(name, identifier, value, is_attribute))
             yield from ((f"{name}.{key}", identifier, item) for key, item in namespace.list_items())
             return
         self._postpone((key, identifier, item) for key, item in _list_further_members(name, value))
@@ -200,14 +203,15 @@ class Search:
                     self._postpone([(key, key, cell)])
             yield f"{name}.__defaults__", identifier, value.__defaults__
             yield f"{name}.__kwdefaults__", identifier, value.__kwdefaults__
-        elif children := list(_list_members(name, value)):
+        elif children := list(list_members(name, value)):
             yield from ((child_name, identifier, child) for child_name, child in children)
         elif id(value) not in self._state_ids and not (
             has_attributes or content or kind.__module__.startswith(_STATELESS_PACKAGES)
         ):
             self.opaque_identifiers[name] = identifier
 
-    def _visit_array(self, name: str, identifier: str, value: Any) -> Iterator[_Child]:
+    def visit_array(self, name: str, identifier: str, value: Any) -> Iterator[_Child]:
+        """Add the holders of an array, and yield what it refers to."""
         base, owner = find_base(value)
         is_shared = isinstance(owner, mmap.mmap) and not isinstance(owner, AlignedMemory)
         if isinstance(value, np.ma.MaskedArray):
@@ -215,7 +219,7 @@ class Search:
         if id(value) not in self._state_ids and (
             isinstance(value, np.ma.MaskedArray) or _has_own_attributes(value)
         ):
-            self.holders.append(namespace := Namespace(name, identifier, value, _is_attribute))
+            self.holders.append(namespace := Namespace(name, identifier, value, is_attribute))
             self._postpone((f"{name}.{key}", key, item) for key, item in namespace.list_items())
         if base is not value:
             yield f"{name}\0", identifier, base
@@ -239,7 +243,7 @@ def _may_enter(value: Any, library_name: str | None) -> bool:
     return has_only_attributes(kind) if library_name else is_transparent(value, is_own_module)
 
 
-def _is_attribute(key: object) -> bool:
+def is_attribute(key: object) -> bool:
     return _is_tracked(None, key)
 
 
@@ -285,7 +289,7 @@ def _has_own_attributes(value: Any) -> bool:
     return kind in _PLAIN_NAMESPACE_TYPES or is_own_module(kind.__module__)
 
 
-def _list_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+def list_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     """Yield what a value of the interpreter, NumPy or SciPy refers to."""
     kind = type(value)
     if issubclass(kind, dict):
@@ -326,13 +330,13 @@ def _list_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
 
 
 def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """Like `_list_members`, for the postponed references."""
+    """Like `list_members`, for the postponed references."""
     kind = type(value)
     if issubclass(kind, dict):
         keys = enumerate(dict.keys(value))
         yield from ((f"{name}[key #{i}]", key) for i, key in keys if _is_own_instance(key))
     elif issubclass(kind, queue.Queue):
-        yield from _list_members(f"{name}.queue", list(value.queue))
+        yield from list_members(f"{name}.queue", list(value.queue))
     elif issubclass(kind, threading.local) or kind is threading.Event:
         yield f"{name}.__dict__", vars(value)
     elif kind is logging.Manager:
@@ -348,7 +352,7 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield f"{name}.base", value.base
     elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):
         for key, owner in {None: value, **list_xarray_variables(value)}.items():
-            yield from _list_members(f"{name}[{key!r}].attrs", owner.attrs)
+            yield from list_members(f"{name}[{key!r}].attrs", owner.attrs)
 
 
 def _is_own_instance(value: Any) -> bool:

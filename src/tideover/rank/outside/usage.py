@@ -21,9 +21,14 @@ _NEW_VALUE_NODES = (ast.BinOp, ast.Constant, ast.Dict, ast.List, ast.Set, ast.Un
 
 
 class Usage:
-    """The uses of identifiers in `trees`, which are all of the program's modules."""
+    """The uses of identifiers in `trees`, which are all of the program's modules.
+
+    Attributes:
+        assigned_attributes: The attributes that statements assign, by their owner's identifier.
+    """
 
     def __init__(self, trees: Iterable[ast.Module]) -> None:
+        self.assigned_attributes: defaultdict[str, set[str]] = defaultdict(set)
         self._affecting: set[str] = set()
         self._printed: set[str] = set()
         self._has_reflection = False
@@ -84,6 +89,8 @@ class Usage:
                 owner, "__dict__"
             ):
                 self._reflected.add(get_identifier(owner))
+            case ast.Attribute(owner, attr, ast.Store()):
+                self.assigned_attributes[get_identifier(owner)].add(attr)
             case ast.Global(names) | ast.Nonlocal(names):
                 self._declared.update(names)
             case ast.AugAssign(ast.Name(name)):

@@ -41,6 +41,7 @@ from tideover.rank.outside.holders import (
 )
 from tideover.rank.outside.late_imports import IMPORT_OBSERVER
 from tideover.rank.outside.library_contents import find_content_access
+from tideover.rank.outside.package_search import add_package_variables, get_package
 from tideover.rank.outside.placeholders import LostValue, TrueLostValue
 from tideover.rank.outside.search import (
     LOGGING_NAME,
@@ -129,6 +130,7 @@ class OutsideVariables:
         self._holders, self._objects = search.holders, search.objects
         roots = [*search.add_new_modules(), ("advance", "", advance), ("state", "", state)]
         roots.append((LOGGING_NAME, "logging", logging.Logger.manager))
+        self._packages: set[str] = set()
         self._add_objects(roots, self._walk_state())
         record_factorizations()
         IMPORT_OBSERVER.set_callback(self._add_imported_modules)
@@ -139,6 +141,8 @@ class OutsideVariables:
         holder_count, object_count = len(self._holders), len(objects)
         state_ids = {id(item) for item in encoder.mutables if not has_state_dict(item)}
         search.walk(roots, state_ids, map(resolve_value, objects.values()))
+        if not object_count:
+            self._packages = add_package_variables(search, state_ids)
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})
         self.has_native_code = any(map(is_own_native_code, map(resolve_value, objects.values())))
@@ -254,10 +258,13 @@ class OutsideVariables:
                 obstacles |= _find_obstacles(variable, encoder) or {Location(variable): error.value}
         if encoder.has_waited:
             return self.save(state_arrays)
-        substitution = self._create_substitution(changed, encoder)
+        omitted_packages = self._omit_packages(obstacles)
+        own_changes = [variable for variable in changed if not variable.holder.package]
+        substitution = self._create_substitution(own_changes, encoder, omitted_packages)
         for location, obstacle in obstacles.items():
             substitution.replace_value(location, obstacle)
         omitted = substitution.omitted
+        omitted += (item for item in changed if item.holder.package in omitted_packages)
         for variable, value in _apply_items(substitution.values).items():
             try:
                 nodes[variable] = _encode_content(variable, value, encoder)
@@ -298,6 +305,22 @@ class OutsideVariables:
         }
         return encode_state(fields)
 
+    def _omit_packages(self, obstacles: dict[Location, Any]) -> set[str]:
+        """Remove the installed packages' entries from `obstacles`, and return those packages."""
+        packages = set()
+        for location in list(obstacles):
+            if not (package := location.variable.holder.package):
+                continue
+            del obstacles[location]
+            packages.add(package)
+            if package not in self._reported_labels:
+                self._reported_labels.add(package)
+                self._report(
+                    f"checkpoints omit the variables of the package {package}, since they cannot "
+                    f"hold {location}. Keep in the state whatever it carries between steps"
+                )
+        return packages
+
     def _save_native_memory(self) -> Array | None:
         arrays = (entry.array for entry in self._iterate_state_entries())
         if not (section := self._native_memory and self._native_memory.save(arrays)):
@@ -322,14 +345,17 @@ class OutsideVariables:
             self._get_handles(),
         )
 
-    def _create_substitution(self, changed: list[Variable], encoder: ValueEncoder) -> Substitution:
+    def _create_substitution(
+        self, changed: list[Variable], encoder: ValueEncoder, omitted_packages: Iterable[str] = ()
+    ) -> Substitution:
         search = self._search
+        ignored_packages = _OUTPUT_PACKAGES | self._packages.difference(omitted_packages)
         substitution = Substitution(search, changed, self._list_state_names, encoder, self._refuse)
         substitution.invalidate_library_caches(
             {
                 search.opaque_identifiers[name]
                 for name, value in self.list_opaque_objects()
-                if _get_package(value) not in _OUTPUT_PACKAGES
+                if get_package(value) not in ignored_packages
                 and not (self._get_handles() and is_own_native_code(value))
             }
         )
@@ -585,7 +611,7 @@ class OutsideVariables:
         plot_identifiers = {
             self._search.identifiers[name]
             for name, value in self._objects.items()
-            if code.drawn and _get_package(resolve_value(value)) == "matplotlib"
+            if code.drawn and get_package(resolve_value(value)) == "matplotlib"
         }
         for identifier in sorted(code.drawn & plot_identifiers):
             self._refuse(
@@ -736,11 +762,6 @@ def _iterate_referents(value: Any) -> Iterator[Any]:
         yield value.__self__
     else:
         yield value
-
-
-def _get_package(value: Any) -> str:
-    name = value.__name__ if type(value) is types.ModuleType else type(value).__module__
-    return str(name).partition(".")[0]
 
 
 def _is_resized(variable: Variable) -> bool:
