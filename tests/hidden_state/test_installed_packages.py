@@ -50,6 +50,7 @@ def install_package(sandbox, source, is_from_source):
     (directory / "physics").mkdir(parents=True)
     (directory / "physics" / "__init__.py").write_text(dedent(source))
     (metadata := directory / "physics-1.0.dist-info").mkdir()
+    (metadata / "METADATA").write_text("Name: physics\nVersion: 1.0\n")
     (metadata / "RECORD").write_text("physics/__init__.py,,\n")
     if is_from_source:
         (metadata / "direct_url.json").write_text('{"url": "file:///physics", "dir_info": {}}')

@@ -132,7 +132,8 @@ class Variable(NamedTuple):
 
 def format_name(name: str) -> str:
     """Return the expression for a holder's name, as the program's author would write it."""
-    return "`" + name.replace("\0", "").removeprefix("__main__.").removeprefix("package ").rstrip("'") + "`"
+    name = name.replace("\0", "").removeprefix("__main__.").removeprefix("package ")
+    return "`" + name.rstrip("'") + "`"
 
 
 def format_names(names: Iterable[str], max_count: int = 8) -> str:

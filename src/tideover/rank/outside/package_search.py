@@ -79,7 +79,11 @@ def _add_assigned_attributes(search: Search, packages: Mapping[str, object]) -> 
     for name, value in search.objects.items():
         keys = search.usage.assigned_attributes.get(search.identifiers[name])
         is_module = type(value) is types.ModuleType and value is not sys
-        if keys and is_module and not (is_own_module(value.__name__) or get_package(value) in packages):
+        if (
+            keys
+            and is_module
+            and not (is_own_module(value.__name__) or get_package(value) in packages)
+        ):
             holder = Namespace(name, search.identifiers[name], value, keys.__contains__)
             holder.library_name = holder.package = value.__name__
             search.holders.append(holder)
@@ -100,7 +104,9 @@ def _visit(
     if get_package(value) in packages:
         is_function = kind is types.FunctionType
         if not is_function or vars(value):
-            is_tracked = functools.partial(_is_variable, value) if kind is types.ModuleType else None
+            is_tracked = (
+                functools.partial(_is_variable, value) if kind is types.ModuleType else None
+            )
             search.holders.append(holder := Namespace(name, "", value, is_tracked or is_attribute))
             yield from ((f"{name}.{key}", item) for key, item in holder.list_items())
         if is_function:

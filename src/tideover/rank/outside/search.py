@@ -38,6 +38,7 @@ from tideover.rank.outside.library_contents import (
     list_xarray_variables,
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
+from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
 from tideover.rank.state.memory import find_base
 from tideover.rank.variables import is_installed, is_program_module
@@ -125,6 +126,9 @@ class Search:
                 StepCode(self._trees, self._advance),
             )
         return modules
+
+    def analyze_setup(self) -> SetupValues:
+        return SetupValues(self._trees.values())
 
     def walk(self, roots: list[_Child], state_ids: Set[int], known: Iterable[Any] = ()) -> None:
         """Visit what `roots` reach, other than through the objects in `known`.

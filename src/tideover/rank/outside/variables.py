@@ -11,7 +11,6 @@ import importlib
 import inspect
 import itertools
 import logging
-import types
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -132,6 +131,8 @@ class OutsideVariables:
         roots.append((LOGGING_NAME, "logging", logging.Logger.manager))
         self._packages: set[str] = set()
         self._add_objects(roots, self._walk_state())
+        self._setup_values = search.analyze_setup()
+        self._setup_variables = list(self._setup_values.list_variables(self._holders))
         record_factorizations()
         IMPORT_OBSERVER.set_callback(self._add_imported_modules)
 
@@ -282,6 +283,7 @@ class OutsideVariables:
                 if Location(item) not in obstacles
             ]
             self._report_variables(notable, [x for x in obstacles if x in substitution.values])
+        nodes |= self._encode_setup_values(encoder, nodes.keys() | omitted)
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "omitted": [variable.label for variable in omitted],
@@ -304,6 +306,26 @@ class OutsideVariables:
             "native_memory": self._save_native_memory(),
         }
         return encode_state(fields)
+
+    def _encode_setup_values(
+        self, encoder: ValueEncoder, excluded: set[Variable]
+    ) -> dict[Variable, Any]:
+        """Return the nodes of the unchanged variables that another run of set-up would change."""
+        nodes: dict[Variable, Any] = {}
+        covered_ids = _find_covered_ids(self._walk_state().arrays) if self._setup_variables else ()
+        scratch_labels = self._list_discarded_labels()
+        for variable in self._setup_variables:
+            owner = variable.holder.owner
+            if variable in excluded or variable.label in scratch_labels:
+                continue
+            if type(owner) is WeakValue or id(owner) in covered_ids:
+                continue
+            keys = self._setup_values.list_local_keys(variable)
+            contents = _apply_items({Location(variable, (key,)): CurrentItem() for key in keys})
+            with contextlib.suppress(UnsavableError):
+                content = contents.get(variable, variable.read())
+                nodes[variable] = _encode_content(variable, content, encoder)
+        return nodes
 
     def _omit_packages(self, obstacles: dict[Location, Any]) -> set[str]:
         """Remove the installed packages' entries from `obstacles`, and return those packages."""

@@ -1,0 +1,10 @@
+# K6: a value from the clock in set-up changed at a replacement
+
+- **Found by.** The project's own records.
+- **Symptom.** A seed from the clock or a process id, outside the state, gave other results after a reclaim unless step 0 showed it.
+- **Cause.** A piece held only what steps had changed, and each process ran set-up again.
+- **Fix.** The source shows which identifiers such a call can reach. A piece holds their numbers, arrays and generators.
+- **Rejected.** Comparing all initial values stops programs with `numpy.empty`. Restoring all would store credentials, and replace
+  descriptors and scratch paths. For that reason text stays each process's own.
+- **Cost.** One more pass over the source, and such arrays in every piece.
+- **Test.** `test_k6_values_from_clock_and_process_id_survive_reclaim`.

@@ -1,0 +1,28 @@
+"""Numbers that set-up takes from the clock or the process keep their first values."""
+
+
+def test_k6_values_from_clock_and_process_id_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        import tempfile
+
+        def create_noise(seed):
+            return np.random.default_rng(seed).random(4)
+
+        np.random.seed(time.time_ns() % 2**32)
+        forcing, noise = np.random.rand(4), create_noise(time.time_ns())
+        phase, offset = time.time(), os.getpid()
+        options = {"seed": time.time_ns(), "scratch": tempfile.mkdtemp()}
+        own_scratch, pid, start_time = options["scratch"], os.getpid(), time.monotonic()
+        """,
+        step="""
+        assert (options["scratch"], pid) == (own_scratch, os.getpid())
+        assert time.monotonic() - start_time > 0
+        with open(output_directory / f"{comm.rank}.log", "a") as log:
+            print(*forcing, *noise, phase, 2 * offset, options["seed"], file=log)
+        """,
+    )
+    launcher = sandbox.run_with_reclaim()
+    assert launcher.returncode == 0, launcher.describe_result()
+    lines = sandbox.read_output()["0.log"].splitlines()
+    assert len(lines) == 200 and len(set(lines)) == 1
