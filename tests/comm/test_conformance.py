@@ -226,6 +226,21 @@ def test_mismatched_element_type_in_gatherv_is_an_error(sandbox):
     assert "Gather" in launcher.stderr_path.read_text(), launcher.describe_result()
 
 
+def test_gatherv_accepts_types_with_equal_components(sandbox):
+    """The root's call takes the general path, and the other rank's the fast one."""
+    sandbox.write_program(
+        step="""
+        for dtype, datatype, count in (("u1", MPI.CHAR, 4), ("c16", MPI.DOUBLE, 8)):
+            values, fields = np.full(4, step + comm.rank, dtype), np.zeros(8, dtype)
+            comm.Gatherv(values, [fields, [count, count], datatype])
+            state["u"] += fields.real.sum()
+        """,
+        step_count=4,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher(), expected)
+
+
 def test_unversioned_dlpack_array_is_a_receive_buffer(sandbox):
     """The exporter's `__dlpack__` has no `max_version`, as before DLPack 1.0."""
     sandbox.write_program(

@@ -1,10 +1,11 @@
 """No rank runs far ahead of another, so commits go on and buffered messages stay few."""
 
 import json
+import statistics
 
 import pytest
 
-from tideover.rank.flow_control import MAX_INTERVAL_SENT_BYTES, MAX_INTERVAL_STEPS
+from tideover.rank.flow_control import MAX_INTERVAL_SENT_BYTES, MAX_INTERVAL_STEPS, MAX_LEAD_STEPS
 
 PROGRAM = """\
 import sys, time
@@ -53,6 +54,7 @@ def test_lead_of_fast_rank_is_bounded(sandbox, message_bytes, step_count, max_le
         leads.append(max(steps) - min(steps))
     assert len(leads) == 3 * step_count
     assert max(leads) <= max_lead
+    assert statistics.median(leads) <= 3 * MAX_LEAD_STEPS
 
 
 def test_reclaim_with_send_only_rank_loses_at_most_max_loss(sandbox):

@@ -41,6 +41,7 @@ from tideover.transport.engine.schedules import (
 from tideover.transport.engine.state import Plan
 from tideover.transport.layouts import StagingBuffer
 from tideover.transport.messages import (
+    VECTOR_ELEMENT_TYPES,
     OperationCode,
     Payload,
     allocate_buffer,
@@ -357,9 +358,13 @@ class CollectiveCalls(PointToPoint):
         source: tuple[Sequence[Payload], Datatype],
         target: tuple[list[memoryview], Datatype],
     ) -> None:
-        """Bytes, structs and empty buffers match every element type."""
+        """Types of one byte, structs and empty buffers match every element type."""
         inputs, outputs = source[0], target[0]
-        types = {item.element_type for blocks, item in (source, target) if any(blocks)} - {0}
+        types = {
+            VECTOR_ELEMENT_TYPES[item.element_type]
+            for blocks, item in (source, target)
+            if any(blocks)
+        } - {-1}
         if len(types) > 1 and algorithm != ALLTOALL:
             raise ProgramError(
                 f"{call_name} has a send buffer of {source[1]!r}, but a receive buffer of "

@@ -15,6 +15,7 @@ from tideover.mpi.requests import Request
 from tideover.native.functions import retain_object
 from tideover.native.methods import StaticMemory, install_method, locate_static_memory
 from tideover.native.structures import Int32Array
+from tideover.transport.messages import VECTOR_ELEMENT_TYPES
 
 _METHOD_NAMES = {
     PointToPoint: "Send Isend Recv Irecv Sendrecv",
@@ -38,6 +39,7 @@ def install_fast_calls() -> None:
     for typechar, datatype in DATATYPES_BY_TYPECHAR.items():
         element_types[np.dtype(typechar).num] = datatype.element_type
     constants.element_types = Int32Array.wrap(element_types)
+    constants.vector_element_types = Int32Array.wrap(np.array(VECTOR_ELEMENT_TYPES, np.int32))
     StaticMemory(locate_static_memory()).constants = constants
     for owner, method_names in _METHOD_NAMES.items():
         module = point_to_point if owner in (PointToPoint, Request) else collectives

@@ -14,6 +14,10 @@ from tideover.transport.endpoint import Endpoint
 MAX_INTERVAL_SECONDS = 1.0
 MAX_INTERVAL_STEPS = 64
 MAX_INTERVAL_SENT_BYTES = 32 << 20
+# If steps suddenly become slow, a cut still waits for the lead in steps. A lead of less than
+# MIN_LEAD_SECONDS is accepted, since barriers would then take much of the time.
+MAX_LEAD_STEPS = 2
+MIN_LEAD_SECONDS = 0.005
 
 
 class FlowControl:
@@ -27,6 +31,7 @@ class FlowControl:
         self.barrier_step = 0
         self._endpoint = endpoint
         self._last_barrier: tuple[int, float] | None = None
+        self._max_interval = MAX_INTERVAL_STEPS  # From this rank's lead at the last barrier.
 
     def restore(self, barrier_step: int) -> None:
         """Continue from a piece."""
@@ -36,9 +41,21 @@ class FlowControl:
         """Call within `step`, after the program's calls, so that a receive log has the result."""
         if step < max(self.barrier_step, 1) or self._endpoint.size == 1:
             return
+        arrival_time = time.monotonic()
         interval = reduce_over_job(self._endpoint, "job.run", self._propose_interval(step), min)
+        self._max_interval = self._compute_max_interval(step, time.monotonic() - arrival_time)
         self.barrier_step, self._last_barrier = step + interval, (step, time.monotonic())
         self._endpoint.engine.sent_bytes = 0
+
+    def _compute_max_interval(self, step: int, wait_seconds: float) -> int:
+        """Return the step count in which this rank would gain the largest accepted lead."""
+        if self._last_barrier is None or wait_seconds <= 0:
+            return MAX_INTERVAL_STEPS
+        last_step, last_time = self._last_barrier
+        step_count = step - last_step
+        step_seconds = (time.monotonic() - last_time) / step_count
+        lead_seconds = max(MAX_LEAD_STEPS * step_seconds, MIN_LEAD_SECONDS)
+        return min(int(step_count * lead_seconds / wait_seconds), MAX_INTERVAL_STEPS)
 
     def _propose_interval(self, step: int) -> int:
         """Return a step count of at most twice the last interval, within the limits."""
@@ -50,4 +67,4 @@ class FlowControl:
             self._endpoint.engine.sent_bytes / MAX_INTERVAL_SENT_BYTES,
             0.5,
         )
-        return max(1, min(int((step - last_step) / load), MAX_INTERVAL_STEPS))
+        return max(1, min(int((step - last_step) / load), self._max_interval))

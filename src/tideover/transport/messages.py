@@ -46,6 +46,19 @@ ELEMENT_TYPE_NAMES = (
     *("byte", "bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
     *("float16", "float32", "float64", "longdouble", "complex64", "complex128", "clongdouble"),
 )
+_COMPONENT_TYPE_NAMES = {
+    **{f"uint{bit_count}": f"int{bit_count}" for bit_count in (16, 32, 64)},
+    "complex64": "float32",
+    "complex128": "float64",
+    "clongdouble": "longdouble",
+}
+# What the `v` collectives compare, by element type. -1 matches every type.
+VECTOR_ELEMENT_TYPES = tuple(
+    -1
+    if name in ("byte", "bool", "int8", "uint8")
+    else ELEMENT_TYPE_NAMES.index(_COMPONENT_TYPE_NAMES.get(name, name))
+    for name in ELEMENT_TYPE_NAMES
+)
 
 
 class OperationCode(IntEnum):

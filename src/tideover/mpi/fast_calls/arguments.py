@@ -67,6 +67,7 @@ class Constants(Structure):
     comm_name: PyObject
     operation_name: PyObject
     element_types: Int32Array
+    vector_element_types: Int32Array
 
 
 class ArrayDescription(Structure):

@@ -312,8 +312,8 @@ def _move_vector(
         return DECLINED
     element_type = -1
     for index in range(plan.input_count + plan.output_count):
-        if blocks[index].size and source.element_type:
-            element_type = source.element_type
+        if blocks[index].size:
+            element_type = get_constants().vector_element_types[source.element_type]
     header = begin_call(communicator, pack_call(code, element_type, -1, rank), -1)
     collective = create_collective(engine, header, plan)
     for index in range(plan.input_count + plan.output_count):
