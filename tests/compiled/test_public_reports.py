@@ -155,7 +155,6 @@ def test_temporary_log_renamed_into_output_has_no_repeated_lines_after_rollback(
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="PUB-5", strict=False)
 def test_diskless_netcdf_file_keeps_records_after_reclaim(sandbox):
     """ClimaDiagnostics 33; GEOS-Chem 1464: NetCDF records reach the disk only at the close."""
     pytest.importorskip("netCDF4")

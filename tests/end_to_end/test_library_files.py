@@ -207,7 +207,6 @@ def test_dataset_loaded_from_zarr_in_state(sandbox):
     assert_finishes_without_faults(sandbox)
 
 
-@pytest.mark.xfail(reason="PY-7", strict=False)
 def test_multipage_pdf_opened_in_setup(sandbox):
     """`PdfPages` writes its file sequentially, and keeps the page list and offsets in memory."""
     pytest.importorskip("matplotlib")

@@ -183,3 +183,15 @@ def test_k11_link_to_input_file(sandbox):
     )
     expected = sandbox.run_reference()
     sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "failed: .*grid.txt")
+
+
+def test_standard_output_redirected_to_outside_log_has_each_line_once(sandbox):
+    sandbox.write_program(
+        setup=DELAY_SETUP
+        + "os.dup2(os.open(f'{comm.rank}.log', os.O_WRONLY | os.O_APPEND | os.O_CREAT), 1)",
+        step="delay_rank_one(step); comm.Barrier(); print(step)",
+    )
+    assert_survives_node_loss(sandbox)
+    for rank in range(2):
+        lines = (sandbox.current_directory / f"{rank}.log").read_text().split()
+        assert lines == list(map(str, range(200)))

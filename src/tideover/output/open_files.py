@@ -1,9 +1,11 @@
 """Finds, flushes and validates the files that this process has open in the output directory."""
 
+import contextlib
 import fcntl
 import io
 import logging
 import os
+import re
 import weakref
 from collections.abc import Mapping
 from pathlib import Path
@@ -24,6 +26,12 @@ BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 COMPRESSION_MODULES = ("gzip", "bz2", "lzma", "compression.zstd._zstdfile")
 # The writers of these formats keep an index or a count in memory until they are closed.
 CONTAINER_MODULES = ("tarfile", "zipfile", "wave", "scipy.io._netcdf")
+# So does any writer of PDF, Parquet, Arrow, ZIP, RIFF, TIFF, MP4, Matroska, gzip, xz or Zstandard.
+_CONTAINER_SIGNATURE = re.compile(
+    rb"%PDF-|PAR1[\x00-\x1f]|ARROW1\0|PK\x03\x04|RIFF....(WAVE|AVI )|II[*+]\0|MM\0[*+]|\0\0..ftyp"
+    rb"|\x1a\x45\xdf\xa3|\x1f\x8b\x08\0|\xfd7zXZ\0|\x28\xb5\x2f\xfd",
+    re.DOTALL,
+)
 
 
 class WritableFile(NamedTuple):
@@ -74,6 +82,15 @@ def list_file_handlers() -> list[Any]:
     """Return every `logging.FileHandler` of this process."""
     handlers = [reference() for reference in vars(logging)["_handlerList"]]
     return [handler for handler in handlers if isinstance(handler, logging.FileHandler)]
+
+
+def _has_signature(file: WritableFile) -> bool:
+    """The file monitor's filter exempts this `dir_fd`."""
+    with contextlib.suppress(PermissionError):
+        path = f"/proc/self/fd/{file.descriptor}"
+        with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK, dir_fd=-1), "rb", 0) as stream:
+            return stream.seekable() and bool(_CONTAINER_SIGNATURE.match(stream.read(16)))
+    return False
 
 
 def _detach_logging_handlers(descriptor: int) -> None:
@@ -199,7 +216,8 @@ class OpenFileTracker:
         streams = self._list_streams(file)
         is_text = any(isinstance(stream, io.TextIOWrapper) for stream in streams)
         is_readable = fcntl.fcntl(file.descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR
-        if (is_readable and not is_text) or file.descriptor in self._container_descriptors:
+        is_container = file.descriptor in self._container_descriptors or _has_signature(file)
+        if (is_readable and not is_text) or is_container:
             return "its writer may keep a part of it in memory, as NetCDF, HDF5 and archives do"
         offset = os.lseek(file.descriptor, 0, os.SEEK_CUR)
         if self.offsets.setdefault(file.path, offset) != offset:

@@ -11,6 +11,7 @@ from tideover.live_objects import list_live_objects
 from tideover.output.open_files import get_descriptor, list_writable_files
 from tideover.output.streams import StreamDescription, describe_stream, reopen_stream
 from tideover.output_paths import PLACEHOLDER, contract_paths, expand_paths
+from tideover.rank.files.outside_logs import get_log_path
 from tideover.rank.variables import is_installed, is_program_module
 
 _STREAM_NAMES = ("stdout", "stderr")
@@ -110,7 +111,7 @@ class Redirections:
 
 def _get_path(descriptor: int | None) -> str:
     try:
-        return os.readlink(f"/proc/self/fd/{descriptor}")
+        return get_log_path(os.readlink(f"/proc/self/fd/{descriptor}"))
     except FileNotFoundError:
         return ""
 

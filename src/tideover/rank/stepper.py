@@ -18,6 +18,7 @@ from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.environment_reads import EnvironmentReads
 from tideover.rank.failures import DivergenceError, StateMismatchError, UnsavedVariableError
 from tideover.rank.files.kept_files import find_local_prefix
+from tideover.rank.files.library_writers import LibraryWriters
 from tideover.rank.files.offsets.open_inputs import OpenInputs
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.flow_control import FlowControl
@@ -82,6 +83,7 @@ class Stepper:
         self.group_words: list[memoryview] = []
         self.variables: OutsideVariables | None = None
         self._open_inputs = open_inputs
+        self._library_writers = LibraryWriters(output.path)
         self._link = link
         self._endpoint = link.endpoint
         self._words = link.words
@@ -131,6 +133,7 @@ class Stepper:
         self._late_entries = self.variables = None
         self._end_condition = EndCondition(None, None)
         self._open_inputs.release_program()
+        self._library_writers.release_program()
 
     def run_first_step(self) -> None:
         """Run step 0, which every process runs before it loads a piece."""
@@ -140,6 +143,7 @@ class Stepper:
         use_system_entropy()
         swap_check.verify()
         self._open_inputs.finish_setup()
+        self._library_writers.finish_setup()
         record_origins(self._state, self._origins)
         self._signatures = encode_signatures(self._origins)
         self._late_entries = LateEntries(advance, self._state, self._origins)
@@ -234,6 +238,7 @@ class Stepper:
         variables = self.variables.save(encoded_state.arrays) if self.variables else None
         process = self._process.save()
         self.output.check_open_files()
+        self._library_writers.check_writers()
         self.collect_child_searches()
         return PieceWriter(
             self.get_label(checkpoint_id),

@@ -31,6 +31,12 @@ def get_substitute_directory(output_directory: bytes) -> bytes:
     return os.path.join(parent, _SUBSTITUTE_DIRECTORY_NAME, name)
 
 
+def get_log_path(path: str) -> str:
+    """Return the log for which `path` is a substitute, or else `path`."""
+    _, separator, rest = path.partition(f"/{os.fsdecode(_SUBSTITUTE_DIRECTORY_NAME)}/")
+    return "/" + rest.partition("/")[2] if separator else path
+
+
 class _Substitute:
     """It has the size that the log had, so `tell` is unchanged. A child process may keep it open.
 

@@ -1,0 +1,54 @@
+"""A library's writer may stay open only if it keeps nothing of its file in memory."""
+
+import pytest
+
+from tests.sandbox.fault_runs import assert_survives_reclaim
+
+OPEN_FILE = "file = open(output_directory / f'data_{comm.rank}', '%s')\n"
+DISKLESS = (
+    "import netCDF4; dataset = netCDF4.Dataset(output_directory / f'data_{comm.rank}', 'w', "
+    "format='NETCDF3_CLASSIC', diskless=True, persist=True); dataset.createDimension('t', None); "
+    "dataset.createVariable('u', 'f8', 't')"
+)
+# Set-up and each step.
+STATEFUL_WRITERS = {
+    "pickler": (
+        OPEN_FILE % "wb" + "import pickle; writer = pickle.Pickler(file)",
+        "writer.dump(step)",
+    ),
+    "XML": (
+        OPEN_FILE % "w" + "from xml.sax.saxutils import XMLGenerator; writer = XMLGenerator(file)",
+        "writer.startPrefixMapping(f'p{step}', f'uri{step}')\n"
+        "writer.startElementNS((None, 'a'), 'a', {})",
+    ),
+    "native container": (
+        "descriptor = os.open(output_directory / f'data_{comm.rank}', os.O_WRONLY | os.O_CREAT)",
+        "os.write(descriptor, b'PAR1\\x15')",
+    ),
+    "diskless": (DISKLESS, "dataset['u'][step] = step"),
+    "later diskless": (
+        "dataset = None",
+        f"global dataset\nif step == 3: {DISKLESS}\nif step >= 3: dataset['u'][step] = step",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", STATEFUL_WRITERS)
+def test_writer_with_state_in_memory_stops_the_job(sandbox, name):
+    setup, step = STATEFUL_WRITERS[name]
+    sandbox.write_program(setup=setup, step=step, step_count=20)
+    launcher = sandbox.start_launcher()
+    assert launcher.wait_for_exit() == 1
+    assert "'data_" in launcher.stderr_path.read_text() or "dataset" in launcher.describe_result()
+
+
+def test_writers_without_state_stay_open(sandbox):
+    sandbox.write_program(
+        setup=OPEN_FILE % "w"
+        + "import csv, logging, tqdm, netCDF4\n"
+        + "writer = csv.DictWriter(file, ['step'])\n"
+        + "logging.basicConfig(stream=file, level='INFO')\n"
+        + "grid = netCDF4.Dataset('grid', 'w', diskless=True)",
+        step="writer.writerow({'step': step}); logging.info('step %d', step)",
+    )
+    assert_survives_reclaim(sandbox)
