@@ -32,6 +32,7 @@ OVERWRITE_CODE = {
     "control_append": "open(path, 'a').write('x')",
     "control_read_first": "path.write_text(path.read_text().upper())",
     "truncate": "path.write_text('x')",
+    "empty": "path.write_text('')",
     "replace": "new = output_directory / 'new'; new.write_text('x'); os.replace(new, path)",
 }
 
@@ -39,11 +40,8 @@ OVERWRITE_CODE = {
 @pytest.mark.parametrize(
     "variant",
     [
-        pytest.param(
-            "truncate",
-            id="truncate",
-            marks=pytest.mark.xfail(reason="OPS-3: two ranks claim the file", strict=False),
-        ),
+        "truncate",
+        "empty",
         pytest.param("control_append", id="control_append"),
         pytest.param("control_read_first", id="control_read_first"),
         pytest.param("replace", id="control_replace"),
@@ -58,6 +56,49 @@ def test_overwrite_file_of_other_rank_after_run(sandbox, variant):
     )
     expected = sandbox.run_reference()
     sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
+def test_ranks_overwrite_one_file_in_turn_after_run(sandbox):
+    end = """
+    for rank in (0, 1, 0, 1):
+        if comm.rank == rank:
+            (output_directory / "result").write_text(f"rank {rank}")
+        comm.Barrier()
+    (output_directory / f"copy_{comm.rank}").write_text((output_directory / "result").read_text())
+    with open(output_directory / "summary", "w") as file:
+        comm.Barrier()
+        if comm.rank == 0:
+            file.write("summary")
+    """
+    sandbox.write_program(end=end, step_count=10)
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
+def test_empty_file_outlives_an_earlier_removal_by_another_rank(sandbox):
+    step = """
+    if (step, comm.rank) == (0, 0):
+        (output_directory / "flag").touch()
+    if (step, comm.rank) == (30, 0):
+        (output_directory / "flag").unlink()
+    comm.Barrier()
+    if (step, comm.rank) == (30, 1):
+        (output_directory / "flag").touch()
+    """
+    sandbox.write_program(step=step, step_count=40)
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
+def test_emptying_file_of_other_rank_without_barrier_is_an_error(sandbox):
+    sandbox.write_program(
+        step="if comm.rank == 1: (output_directory / 'result').write_text('data')",
+        end="if comm.rank == 0: (output_directory / 'result').write_text('')",
+        step_count=10,
+    )
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 1
+    assert "rank 0 emptied output file 'result' of rank 1" in launcher.stderr_path.read_text()
 
 
 def test_progress_text_without_newline_is_bounded(sandbox):

@@ -323,10 +323,30 @@ def test_finish_after_takeover_does_not_wait_for_reads_of_all_earlier_receipts(
     assert is_summary_corrupt or read_count <= SUMMARY_INTERVAL_RECORD_COUNT + 3
 
 
-@pytest.mark.xfail(reason="STORE-1: a step's empty file yields to an earlier removal", strict=True)
-def test_empty_file_of_a_step_outlives_an_earlier_removal_by_another_rank(directory, store):
+@pytest.mark.parametrize("is_directory_store", [False, True])
+@pytest.mark.parametrize(("old_path", "path"), [("a", "a/b"), ("a/b", "a")])
+def test_acquired_file_replaces_what_its_earlier_holder_published(
+    directory, store, tmp_path, old_path, path, is_directory_store
+):
+    store = DirectoryStore(tmp_path / "store") if is_directory_store else store
+    (tmp_path / "store").mkdir()
+    publish(store, write_files(directory, {old_path: b"old"}), rank=1)
+    directory.transfers = Transfers(acquired_paths=(path,))
+    publish(store, write_files(directory, {path: b"new"}), is_final=True, ranks=(0, 1))
+    directory.transfers = Transfers(ceded_paths=(path,))
+    publish(store, write_files(directory, {}), rank=1, is_final=True, ranks=(0, 1))
+    assert store.list_keys("output") == [f"output/{path}"]
+    assert store.get(f"output/{path}") == b"new"
+
+
+@pytest.mark.parametrize(("step", "expected"), [(6, {"a": b""}), (4, {})])
+def test_empty_file_of_a_step_outlives_only_an_earlier_removal_by_another_rank(
+    directory, store, step, expected
+):
     publish(store, write_files(directory, {"a": b""}))
+    directory.change_times["a"] = (5, 0)
     publish(store, write_files(directory, {}))
-    for rank, files in enumerate([{}, {"a": b""}]):
-        publish(store, write_files(directory, files), rank=rank, is_final=True, ranks=(0, 1))
-    assert store.read_output() == {"a": b""}
+    publish(store, write_files(directory, {}), is_final=True, ranks=(0, 1))
+    directory.change_times["a"] = (step, 0)
+    publish(store, write_files(directory, {"a": b""}), rank=1, is_final=True, ranks=(0, 1))
+    assert store.read_output() == expected

@@ -13,6 +13,7 @@ from tideover.output.manifest import (
     ChunkReference,
     DirectoryEntry,
     FileEntry,
+    LogicalTime,
     Manifest,
     OutputSection,
     SetupPaths,
@@ -102,13 +103,14 @@ def check_path(path: str, status: os.stat_result) -> None:
 class OutputDirectory:
     """Snapshots and restores the directory `path`, which is created if it does not exist.
 
-    `appended_paths`, `unannounced_directories` and `transfers` are saved in the `Manifest`.
+    Its other public attributes are saved in the `Manifest`.
     """
 
     def __init__(self, path: Path) -> None:
         self.path = Path(path)
         self.path.mkdir(parents=True, exist_ok=True)
         self.appended_paths: set[str] = set()
+        self.change_times: dict[str, LogicalTime] = {}
         self.unannounced_directories: list[str] = []
         self.transfers: Transfers | None = None
         self._directory_creators: dict[str, int] = {}
@@ -194,6 +196,7 @@ class OutputDirectory:
         digests = {reference.digest for reference in section.manifest.list_chunks()}
         self.mark_stored(digests - section.inline_chunks.keys())
         self.appended_paths = set(section.manifest.appended_paths)
+        self.change_times = dict(section.manifest.change_times)
         self.unannounced_directories = list(section.manifest.unannounced_directories)
         self._set_manifest(section.manifest)
 
@@ -268,6 +271,7 @@ class OutputDirectory:
             elif not is_alias(self._root / path):
                 symbolic_links.append(read_symbolic_link(self.path, path))
         self.appended_paths &= tree.keys()
+        self._prune_change_times(tree)
         return Manifest(
             tuple(files),
             tuple(directories),
@@ -278,7 +282,20 @@ class OutputDirectory:
             self.transfers,
             self._open_files.offsets,
             self._setup_paths,
+            dict(self.change_times),
         )
+
+    def _prune_change_times(self, tree: dict[str, os.stat_result]) -> None:
+        """Keep the empty files, and the removed ones that a checkpoint may have published."""
+        if self.change_times:
+            earlier = self._manifest
+            earlier_paths = {*earlier.change_times, *(entry.path for entry in earlier.files)}
+            self.change_times = {
+                path: time
+                for path, time in self.change_times.items()
+                if (not tree[path].st_size if path in tree else path in earlier_paths)
+                and path.isprintable()
+            }
 
     def _set_manifest(self, manifest: Manifest) -> None:
         self._scanner.retain_entries(manifest.files)

@@ -14,6 +14,7 @@ from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.chunks import run_in_threads
 from tideover.output.claims import create_conflict_error
 from tideover.output.copies import compute_contents_digest
+from tideover.output.manifest import LogicalTime
 from tideover.output.receipts import DELETED
 from tideover.store.base import Store
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
@@ -38,6 +39,10 @@ class FinalListing(msgspec.Struct):
         created_paths: Those of `empty_paths` that were created after `job.run`, and so after any
             removal in a step.
         removed_paths: Files that the ranks no longer have, and that `output/` may still hold.
+        truncated_paths: The rank of each of `empty_paths` that was opened after `job.run`.
+        step_paths: The rank of each of `published_paths` that was not.
+        creations: When steps opened `empty_paths`.
+        removals: When steps removed `removed_paths`, or None if that is unknown.
     """
 
     published_paths: set[str] = set()
@@ -45,6 +50,10 @@ class FinalListing(msgspec.Struct):
     created_paths: set[str] = set()
     removed_paths: set[str] = set()
     copies: set[Copy] = set()
+    truncated_paths: dict[str, int] = {}
+    step_paths: dict[str, int] = {}
+    creations: set[tuple[str, LogicalTime]] = set()
+    removals: set[tuple[str, LogicalTime | None]] = set()
 
 
 def get_output_key(path: str) -> str:
@@ -78,6 +87,16 @@ def exchange_listing(
     return merge_listings(listings)
 
 
+def _select_recreated_paths(listing: FinalListing) -> set[str]:
+    """Return the empty files that a step created after the last removal by any rank."""
+    last_times = dict(sorted(listing.creations))
+    return last_times.keys() - {
+        path
+        for path, time in listing.removals
+        if time is None or time >= last_times.get(path, time)
+    }
+
+
 def complete_output(
     store: Store,
     listing: FinalListing,
@@ -90,7 +109,13 @@ def complete_output(
         ProgramError: Two ranks have different contents at one path.
         CorruptDataError: A published file is missing.
     """
+    for path in sorted(listing.truncated_paths.keys() & listing.step_paths.keys()):
+        raise ProgramError(
+            f"rank {listing.truncated_paths[path]} emptied output file {path!r} of rank "
+            f"{listing.step_paths[path]} after job.run; call a Barrier of all ranks before that"
+        )
     removed_paths = listing.removed_paths - listing.published_paths - listing.created_paths
+    removed_paths -= _select_recreated_paths(listing)
     run_in_threads(delete_file, removed_paths)
     empty_paths = listing.empty_paths - listing.published_paths - removed_paths
     run_in_threads(write_empty_file, empty_paths)

@@ -22,6 +22,8 @@ MAX_FOLLOWED_LINK_COUNT = 40  # As in Linux.
 # A digest is used as a file name and as a store key, so decoding validates it.
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 ByteCount = Annotated[int, msgspec.Meta(ge=0)]
+# A step, and the count of its barriers that have been passed. It orders the events of all ranks.
+LogicalTime = tuple[int, int]
 
 
 def compute_digest(data: Bytes) -> str:
@@ -94,11 +96,13 @@ class Transfers(msgspec.Struct, frozen=True, array_like=True):
 
     Attributes:
         created_paths: The files that the rank wrote after `job.run`, and no other rank had.
+        written_paths: All that the rank opened for writing after `job.run`.
     """
 
     acquired_paths: tuple[str, ...] = ()
     ceded_paths: tuple[str, ...] = ()
     created_paths: tuple[str, ...] = ()
+    written_paths: tuple[str, ...] = ()
 
 
 class SetupPaths(msgspec.Struct, frozen=True, array_like=True):
@@ -117,6 +121,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
         unannounced_directories: Those that were created or removed since the last barrier.
         transfers: Set only in the manifest that follows the ranks' exit.
         offsets: Where the next write goes, for each file that is open and not in append mode.
+        change_times: When Python code last opened each empty file, or removed an earlier one.
     """
 
     files: tuple[FileEntry, ...] = ()
@@ -128,6 +133,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
     transfers: Transfers | None = None
     offsets: dict[str, int] = {}
     setup_paths: SetupPaths | None = None
+    change_times: dict[str, LogicalTime] = {}
 
     def list_published_files(self) -> list[FileEntry]:
         """Return `files`, and a copy for each symbolic link that leads to one of them."""

@@ -149,6 +149,7 @@ class Publisher:
         upload_chunks(self._store, section, self._consume)
         transfers = section.manifest.transfers or Transfers()
         acquired_paths, ceded_paths = set(transfers.acquired_paths), set(transfers.ceded_paths)
+        written_paths, times = set(transfers.written_paths), section.manifest.change_times
         files = {entry.path: entry for entry in section.manifest.list_published_files()}
         with self._open_log(rank) as log:
             if absent_paths := (log.announced_versions.keys() | acquired_paths) - files.keys():
@@ -156,6 +157,7 @@ class Publisher:
                 run_in_threads(
                     partial(self._delete_file, guard), _select_clashes(absent_paths, files.keys())
                 )
+            self._delete_foreign_clashes(acquired_paths & files.keys(), guard)
             entries = [entry for entry in files.values() if entry.path not in acquired_paths]
             empty_paths = {
                 entry.path
@@ -171,11 +173,32 @@ class Publisher:
                 empty_paths=empty_paths,
                 created_paths=empty_paths.intersection(transfers.created_paths),
                 removed_paths=absent_paths - ceded_paths,
+                creations={(path, times[path]) for path in empty_paths & times.keys()},
+                removals={(path, times.get(path)) for path in absent_paths - ceded_paths},
+                truncated_paths=dict.fromkeys(empty_paths & written_paths, rank),
+                step_paths=dict.fromkeys(
+                    {entry.path for entry in entries} - written_paths - acquired_paths, rank
+                ),
                 copies={
                     Copy(path, rank, log.owners[path], self._hash_file(files.get(path), section))
                     for path in log.owners.keys() - acquired_paths - ceded_paths
                 },
             )
+
+    def _delete_foreign_clashes(self, acquired_paths: Set[str], guard: Callable[[], bool]) -> None:
+        """The earlier holder may have published a parent as a file, or the path as a directory."""
+
+        def delete_parent(path: str) -> None:
+            if self._store.get_size(get_output_key(path)) is not None:
+                self._delete_file(guard, path)
+
+        def delete_children(path: str) -> None:
+            prefix = get_output_key("")
+            for key in self._store.list_keys(get_output_key(path)):
+                self._delete_file(guard, key.removeprefix(prefix))
+
+        run_in_threads(delete_parent, get_parent_paths(acquired_paths))
+        run_in_threads(delete_children, acquired_paths)
 
     def _delete_file(self, guard: Callable[[], bool], path: str) -> None:
         _check_guard(guard)

@@ -15,6 +15,7 @@ import msgspec
 
 from tideover.mpi.barriers import join_announcements
 from tideover.output.directory import OutputDirectory
+from tideover.output.manifest import LogicalTime
 from tideover.output.open_files import list_writable_files
 from tideover.output.scanner import list_tree
 from tideover.output.sharing.client import OutputClient
@@ -40,11 +41,12 @@ class Announcement(msgspec.Struct, array_like=True):
 
 
 class OutputExchange:
-    """A `BarrierExchange`. It also notes the files that the program appends to."""
+    """A `BarrierExchange`. It also notes which files the program appends to or removes."""
 
-    def __init__(self, rank: int, output: OutputDirectory) -> None:
-        self._rank, self._output = rank, output
-        self._client = OutputClient(rank, output.path)
+    def __init__(self, endpoint: Endpoint, output: OutputDirectory) -> None:
+        self._endpoint, self._rank, self._output = endpoint, endpoint.rank, output
+        self._client = OutputClient(endpoint.rank, output.path)
+        self._barrier_time = (endpoint.step, 0)
         self._is_setup = True
         self._is_stopped = self._surveys = self._is_observed = False
         self._announced_versions: dict[str, tuple[int, int] | None] = {}
@@ -53,12 +55,12 @@ class OutputExchange:
         set_output_directory(*(prefix[:-1] for prefix in self._client.prefixes))
         sys.addaudithook(self._handle_event)
 
-    def finish_setup(self, endpoint: Endpoint) -> None:
+    def finish_setup(self) -> None:
         """Exchange the last directories, and remove rank 0's files, which its steps may change."""
         self._remaining_bytes = 0
         own = self.create_announcement()
         self.apply_announcements(
-            reduce_over_job(endpoint, "job.run", [own] if own else [], join_announcements)
+            reduce_over_job(self._endpoint, "job.run", [own] if own else [], join_announcements)
         )
         self._is_setup = False
         open_paths = {file.path for file in list_writable_files(self._client.prefixes[1])}
@@ -100,6 +102,9 @@ class OutputExchange:
 
     def apply_announcements(self, announcements: list[bytes]) -> None:
         """Call after each barrier."""
+        self._barrier_time = (self._endpoint.step, self._get_time()[1] + 1)
+        if self._is_stopped:
+            self._client.prepare_access("barrier", "", is_observed=self._is_observed)
         if self._surveys:
             self._client.prepare_access("survey", "", is_observed=self._is_observed)
         if not announcements:
@@ -174,12 +179,27 @@ class OutputExchange:
             paths.append(path)
             del paths[:-MAX_DIRECTORY_COUNT]
 
+    def _get_time(self) -> LogicalTime:
+        step = self._endpoint.step
+        return self._barrier_time if self._barrier_time[0] == step else (step, 0)
+
+    def _note_change(self, name: Any, directory_descriptor: int | None = None) -> None:
+        if path := self._client.locate(name, directory_descriptor):
+            self._output.change_times[path] = self._get_time()
+
     def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._is_stopped:
             return
+        if event == "os.rename":
+            self._note_change(arguments[0], arguments[2])
+            self._note_change(arguments[1], arguments[3])
         if event == "open":
+            if arguments[2] & os.O_CREAT:
+                self._note_change(arguments[0])
             if arguments[2] & os.O_APPEND and (path := self._client.locate(arguments[0])):
                 self._output.appended_paths.add(path)
+        elif event == "os.remove":
+            self._note_change(*arguments)
         elif event in ("os.mkdir", "os.rmdir"):
             self._note_directory(self._client.locate(arguments[0], arguments[-1]))
         elif event == "os.rename" and _is_directory(arguments[0]):

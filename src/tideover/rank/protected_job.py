@@ -61,7 +61,7 @@ class ProtectedJob(Job):
         self._shadow = Shadow(link, stepper)
         self._pins = Pins(link, limit)
         self._checks = RestoreChecks(link, stepper)
-        self._exchange = OutputExchange(self._specification.rank, stepper.output)
+        self._exchange = OutputExchange(link.endpoint, stepper.output)
         link.endpoint.barrier_exchange = self._exchange
         self._binding = MainThreadBinding(is_enabled=may_bind(self._specification))
         self._has_reported_end = False
@@ -132,7 +132,7 @@ class ProtectedJob(Job):
         binding = self._binding
         try:
             self._check_step_count(step_count)
-            self._exchange.finish_setup(self._link.endpoint)
+            self._exchange.finish_setup()
             stepper.start(advance, state, self._end_condition)
             if not is_ended(0):
                 stepper.run_first_step()

@@ -137,6 +137,14 @@ class CedeCall(Request, frozen=True):
     is_copied: bool
 
 
+class CompletionCall(Request, frozen=True):
+    """Answered by a tuple with the result of `OutputView.is_complete` on `rank`."""
+
+    rank: int
+    path: str
+    barrier_count: int
+
+
 class BlockCall(Request, frozen=True):
     """Answered by a tuple with the bytes, or with None if the file has changed."""
 
@@ -145,7 +153,9 @@ class BlockCall(Request, frozen=True):
     size: int
 
 
-SharedOutputCall = CatalogCall | HeldPathsCall | DescribeCall | CedeCall | BlockCall
+SharedOutputCall = (
+    CatalogCall | HeldPathsCall | DescribeCall | CedeCall | CompletionCall | BlockCall
+)
 
 
 class SharedOutputRequest(Request, frozen=True):

@@ -13,6 +13,7 @@ from tideover.node.connections.requests import (
     CatalogAction,
     CatalogCall,
     CedeCall,
+    CompletionCall,
     DescribeCall,
 )
 from tideover.node.context import NodeContext
@@ -84,6 +85,9 @@ class RankView:
 
     async def _prepare(self, access: Access, path: str) -> bool:
         view = self.view
+        if access == "barrier":
+            view.barrier_count += 1
+            return True
         if access == "survey":
             holdings, change_count = await self._call_catalog("survey", [""])
             self._surveyed_change_count = change_count if self._is_observed else 0
@@ -147,12 +151,24 @@ class RankView:
             return
         if access == "create" and os.path.lexists(self.view.root / path):
             return
-        if self.view.has_fetched(path):  # The rank rewrites what it has read.
-            await self._acquire(path, "acquire", is_copied=False)
+        # The rank rewrites what it has read, or what a barrier separates from this write.
+        if self.view.has_fetched(path) or (access == "overwrite" and await self._is_complete(path)):
+            await self._acquire(path, "acquire", is_copied=False, is_rewritten=True)
             return
         self.view.announce(path)
         if self.is_catalogued:
-            await self._acquire(path, "add", is_copied=False)
+            await self._acquire(path, "add", is_copied=False, is_rewritten=True)
+
+    async def _is_complete(self, path: str) -> bool:
+        """Return whether only another rank has `path`, and wrote it before a barrier."""
+        view = self.view
+        if not view.barrier_count or view.get_own_status(path) is not None:
+            return False
+        for holding in (await self._call_catalog("look_up", [path]))[0]:
+            call = CompletionCall(rank := holding.ranks[0], path, view.barrier_count)
+            answer: tuple[bool] = await self._peers.call(self._get_group(rank), call, tuple[bool])
+            return answer[0]
+        return False
 
     async def _acquire_tree(self, path: str, *, is_copied: bool) -> None:
         await self._acquire(path, "acquire", is_copied=is_copied)
@@ -163,26 +179,29 @@ class RankView:
             for name in os.listdir(file) if is_copied else ():
                 await self._acquire_tree(f"{path}/{name}", is_copied=True)
 
-    async def _acquire(self, path: str, action: CatalogAction, *, is_copied: bool) -> None:
+    async def _acquire(
+        self, path: str, action: CatalogAction, *, is_copied: bool, is_rewritten: bool = False
+    ) -> None:
         view = self.view
         try:
             if path not in view.acquired_paths:
                 self._acquisition = path, 0
                 for holding in (await self._call_catalog(action, [path]))[0]:
                     self._acquisition = path, holding.acquisition_count
-                    await self._take_over(holding, is_copied=is_copied)
+                    await self._take_over(holding, is_continued=is_copied or is_rewritten)
             if is_copied and not await self.fetch_contents(view.root / path):
                 raise OSError(CHANGED_MESSAGE)
         finally:
             self._acquisition = "", 0
 
-    async def _take_over(self, holding: Holding, *, is_copied: bool) -> None:
+    async def _take_over(self, holding: Holding, *, is_continued: bool) -> None:
+        """With `is_continued`, a later write by an earlier holder is an error."""
         view, path = self.view, holding.path
         ranks = [rank for rank in dict.fromkeys(reversed(holding.ranks)) if rank != view.rank]
 
         async def request_cession(rank: int) -> Description | None:
             previous = Holding(path, (rank,), holding.acquisition_count - 1)
-            call = CedeCall(previous, is_copied)
+            call = CedeCall(previous, is_continued)
             answer: Descriptions = await self._peers.call(self._get_group(rank), call, Descriptions)
             return answer[0]
 

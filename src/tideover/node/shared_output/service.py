@@ -133,6 +133,8 @@ class SharedOutput:
                 if is_updating or rank_view.is_acquiring(call.holding):
                     return None
                 return [rank_view.view.cede(call.holding.path, is_copied=call.is_copied)]
+            case requests.CompletionCall():
+                return (self._ranks[call.rank].view.is_complete(call.path, call.barrier_count),)
             case requests.BlockCall():
                 rank_view = self._ranks[call.source.rank]
                 view, data = rank_view.view, None

@@ -13,8 +13,19 @@ from tideover.system_calls import open_socket_address
 MAX_REQUEST_BYTES = 16384
 
 # A rename is a "move" of its source and a "replace" of its target. "survey" looks up every path.
+# "barrier" only reports that the rank has passed one.
 Access = Literal[
-    "stat", "list", "survey", "read", "overwrite", "update", "create", "remove", "replace", "move"
+    "stat",
+    "list",
+    "survey",
+    "read",
+    "overwrite",
+    "update",
+    "create",
+    "remove",
+    "replace",
+    "move",
+    "barrier",
 ]
 
 _read_link = os.readlink  # A rank wraps the function later.

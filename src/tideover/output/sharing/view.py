@@ -48,11 +48,14 @@ class OutputView:
 
     Attributes:
         acquired_paths: Those that this rank has acquired, and has not ceded since.
+        barrier_count: The barriers of all ranks that this rank has passed after `job.run`.
     """
 
     def __init__(self, rank: int, root: Path, ceded_directory: Path) -> None:
         self.rank, self.root = rank, root
         self.acquired_paths: set[str] = set()
+        self.barrier_count = 0
+        self._write_barrier_counts: dict[str, int] = {}  # At the last write of each path.
         self._ceded_directory = ceded_directory
         self._lock = threading.RLock()
         self._updates: dict[str, tuple[float, Version | None]] = {}
@@ -90,10 +93,19 @@ class OutputView:
         with self._lock:
             self._drop_import(path)
             self._announced_paths.add(path)
+            self._write_barrier_counts[path] = self.barrier_count
 
     def begin_update(self, path: str) -> None:
         """Note that the rank is about to write or replace `path`."""
         self._updates[path] = time.monotonic(), self._get_current_version(path)
+        self._write_barrier_counts[path] = self.barrier_count
+
+    def is_complete(self, path: str, barrier_count: int) -> bool:
+        """Return whether the rank wrote and closed the file `path` before that barrier."""
+        status = self.get_own_status(path)
+        is_earlier = self._write_barrier_counts.get(path, 0) < barrier_count
+        is_file = status is not None and stat.S_ISREG(status.st_mode)
+        return is_earlier and is_file and not has_writer(self.root / path)
 
     def is_updating(self, path: str) -> bool:
         """Return whether to wait with a cession, so that ranks that all append take turns."""
@@ -211,7 +223,10 @@ class OutputView:
             acquired_paths = sorted(self._transferred_paths & self.acquired_paths)
             created_paths = sorted(self.acquired_paths - self._transferred_paths)
             return files, Transfers(
-                tuple(acquired_paths), tuple(sorted(self._ceded)), tuple(created_paths)
+                tuple(acquired_paths),
+                tuple(sorted(self._ceded)),
+                tuple(created_paths),
+                tuple(sorted(self._write_barrier_counts)),
             )
 
     def _get_current_version(self, path: str) -> Version | None:
