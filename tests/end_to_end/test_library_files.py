@@ -53,7 +53,6 @@ def stop_and_resume_job(sandbox, step):
     return sandbox.start_launcher()
 
 
-@pytest.mark.xfail(reason="PY-10", strict=False)
 def test_missed_file_is_reported_after_16_harmless_lookups(sandbox):
     sandbox.write_program(
         step="""
@@ -73,7 +72,6 @@ def test_missed_file_is_reported_after_16_harmless_lookups(sandbox):
     sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "failed: .*event_1")
 
 
-@pytest.mark.xfail(reason="PY-5", strict=False)
 def test_setup_merges_files_of_all_ranks(sandbox):
     sandbox.write_program(
         setup="""

@@ -7,6 +7,7 @@ import pytest
 
 from tests.comm.harness import run_ranks
 from tideover.node.ranks.search_check import find_missed_file
+from tideover.output.search_patterns import PathIndex, match_pattern
 from tideover.rank.output_searches import OutputSearches
 
 
@@ -88,3 +89,26 @@ def test_change_of_a_directory_with_files_of_another_rank_is_an_error(tmp_path, 
 def test_listing_by_all_ranks_is_judged_by_its_constant_filter(tmp_path, search, expected_text):
     _, error = run_search(tmp_path, search, [0, 1])
     assert expected_text in error if expected_text else error is None
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "*",
+        "**/*",
+        "a*",
+        "*1",
+        "a_[0-9]",
+        "a_[!1]",
+        "./a_[0-9]*",
+        "?/*.nc",
+        "a[[]1]",
+        "[]a]_1",
+        "x*",
+    ],
+)
+def test_index_finds_what_the_pattern_matches(pattern):
+    paths = ["a", "a[1]", "a_1", "a_2", "b/a_1", "b/c.nc", "c1"]
+    expected = [path for path in paths if match_pattern(pattern, path)]
+    assert list(PathIndex(paths).iterate_matches(pattern)) == expected
+    assert not list(PathIndex([]).iterate_matches(pattern))

@@ -129,6 +129,11 @@ class OutputDirectory:
         if self._setup_paths is None:
             self._directory_creators[path] = rank
 
+    def add_appended_paths(self, absolute_paths: Iterable[bytes]) -> None:
+        """Note files that were opened in append mode."""
+        for path in map(os.fsdecode, absolute_paths):
+            self.appended_paths.add(os.path.relpath(os.path.realpath(path), self._root))
+
     def finish_setup(self, job_id: str) -> None:
         """Note the paths and the open files that every process of the rank has after step 0."""
         self._open_files.finish_setup()

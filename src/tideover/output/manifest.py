@@ -117,7 +117,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
 
     Attributes:
         hard_links: For each further path of a file, its first path. `files` has both.
-        appended_paths: The files that Python code has opened in append mode.
+        appended_paths: The files that have been opened in append mode.
         unannounced_directories: Those that were created or removed since the last barrier.
         transfers: Set only in the manifest that follows the ranks' exit.
         offsets: Where the next write goes, for each file that is open and not in append mode.

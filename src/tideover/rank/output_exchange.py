@@ -21,6 +21,7 @@ from tideover.output.scanner import list_tree
 from tideover.output.sharing.client import OutputClient
 from tideover.output_paths import set_output_directory
 from tideover.rank.runtime_collectives import reduce_over_job
+from tideover.rank.setup_searches import SetupSearches
 from tideover.transport.endpoint import Endpoint
 
 # For each rank and barrier. Any other directory appears when a rank creates a path below it.
@@ -32,12 +33,13 @@ MAX_SETUP_BYTES = 16 << 20
 class Announcement(msgspec.Struct, array_like=True):
     """`directories` tells whether each path now exists. `files` has modes and contents.
 
+    None withdraws a file that was removed, or has outgrown `MAX_SETUP_BYTES`.
     Contents are reversed: the bootstrap log refuses the directory's path, which a file may mention.
     """
 
     rank: int
     directories: dict[str, bool]
-    files: dict[str, tuple[int, bytes]]
+    files: dict[str, tuple[int, bytes] | None]
 
 
 class OutputExchange:
@@ -52,12 +54,15 @@ class OutputExchange:
         self._announced_versions: dict[str, tuple[int, int] | None] = {}
         self._received_versions: dict[str, tuple[int, int] | None] = {}
         self._remaining_bytes = MAX_SETUP_BYTES
+        self._setup_searches = SetupSearches(endpoint, output.path)
         set_output_directory(*(prefix[:-1] for prefix in self._client.prefixes))
         sys.addaudithook(self._handle_event)
 
-    def finish_setup(self) -> None:
+    def finish_setup(self, *, checks_searches: bool) -> None:
         """Exchange the last directories, and remove rank 0's files, which its steps may change."""
-        self._remaining_bytes = 0
+        if (error := self._setup_searches.find_miss()) and checks_searches:
+            raise error
+        self._remaining_bytes = -1
         own = self.create_announcement()
         self.apply_announcements(
             reduce_over_job(self._endpoint, "job.run", [own] if own else [], join_announcements)
@@ -131,14 +136,23 @@ class OutputExchange:
             if self._is_setup:
                 self._announced_versions[path] = None
         for announcement in decoded if self._rank else ():
-            for path, (mode, data) in announcement.files.items():
-                self._receive_file(path, mode, data[::-1])
+            for path, file in announcement.files.items():
+                if file is not None:
+                    self._receive_file(path, file[0], file[1][::-1])
+                elif self._is_received(path):
+                    (root / path).unlink()
         self._output.unannounced_directories = pending_paths
 
-    def _scan_setup(self) -> dict[str, tuple[int, bytes]]:
+    def _scan_setup(self) -> dict[str, tuple[int, bytes] | None]:
         """A scan also finds what native code and child processes have created."""
-        files = {}
-        for path, status in sorted(list_tree(self._output.path).items()):
+        tree = list_tree(self._output.path)
+        self._setup_searches.enter_barrier(
+            path
+            for path, status in tree.items()
+            if not (stat.S_ISDIR(status.st_mode) or self._is_received(path))
+        )
+        files: dict[str, tuple[int, bytes] | None] = {}
+        for path, status in sorted(tree.items()):
             version = (status.st_size, status.st_mtime_ns)
             if stat.S_ISDIR(status.st_mode):
                 if path not in self._announced_versions:
@@ -146,13 +160,18 @@ class OutputExchange:
             elif self._rank or not stat.S_ISREG(status.st_mode) or not path.isprintable():
                 continue
             elif self._announced_versions.get(path) != version and (
-                0 < status.st_size <= self._remaining_bytes
+                status.st_size <= self._remaining_bytes
             ):
                 self._announced_versions[path] = version
                 self._remaining_bytes -= status.st_size
                 data = (self._output.path / path).read_bytes()
                 files[path] = stat.S_IMODE(status.st_mode), data[::-1]
-        return files
+        for path, announced in list(self._announced_versions.items()):
+            current = tree.get(path)
+            if announced and not (current and announced == (current.st_size, current.st_mtime_ns)):
+                del self._announced_versions[path]
+                files[path] = None
+        return files if self._remaining_bytes >= 0 else {}
 
     def _receive_file(self, path: str, mode: int, data: bytes) -> None:
         file = self._output.path / path

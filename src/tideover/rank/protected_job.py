@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import NoReturn
 
+from tideover.checks import Check
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.mpi.install import install_mpi4py
@@ -132,7 +133,9 @@ class ProtectedJob(Job):
         binding = self._binding
         try:
             self._check_step_count(step_count)
-            self._exchange.finish_setup()
+            self._exchange.finish_setup(
+                checks_searches=Check.SEARCHES not in self._specification.ignored_checks
+            )
             stepper.start(advance, state, self._end_condition)
             if not is_ended(0):
                 stepper.run_first_step()

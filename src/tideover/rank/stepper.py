@@ -123,8 +123,10 @@ class Stepper:
     def collect_child_searches(self) -> None:
         """Report the searches of the output directory that children and native code have made."""
         if self.specification.rank_count > 1:
-            for path in self.files.take_misses():
+            missed_paths, appended_paths = self.files.take_misses()
+            for path in missed_paths:
                 self._searches.add_miss(path)
+            self.output.add_appended_paths(appended_paths)
         self._searches.add_child_searches(self.files.take_searches)
 
     def release_program(self) -> None:

@@ -5,6 +5,7 @@ exchange the patterns through the store, so ranks may exit in any way and in any
 """
 
 import asyncio
+import heapq
 import itertools
 import os
 import time
@@ -18,16 +19,18 @@ from tideover.checks import Check
 from tideover.node.context import NodeContext
 from tideover.node.tasks import run_in_thread
 from tideover.output.search_patterns import (
-    INFERRED_PREFIX,
     LITERAL_PREFIX,
     REMOVED_PREFIX,
-    match_pattern,
+    PathIndex,
+    decompress_paths,
+    is_listing,
 )
-from tideover.rank.output_searches import MAX_PATTERN_COUNT
 
 READER_THREAD_COUNT = 16
 # The interval between early checks doubles from the first to the second value.
 MIN_CHECK_INTERVAL_SECONDS, MAX_CHECK_INTERVAL_SECONDS = 0.5, 60.0
+# An early check compares only this many patterns, and reports of removals per rank.
+MAX_EARLY_ITEM_COUNT = 256
 
 # The ranks that used each pattern, which is relative to the output directory.
 Searches = dict[bytes, set[int]]
@@ -46,27 +49,29 @@ class SearchCheck:
         self._is_compiled = context.settings.program.model is not None
         self._prefix = f"claims/searches/{context.job_id}"
         self._searches: Searches = {}
-        self._stored_data = msgspec.msgpack.encode(self._searches)
-        self._removed_paths: defaultdict[int, set[str]] = defaultdict(set)
+        self._search_count = self._stored_search_count = 0
+        self._removed_paths: defaultdict[int, list[bytes]] = defaultdict(list)
         self._lock = asyncio.Lock()
         self._earlier_patterns: set[bytes] = set()
         self._check_time, self._interval_seconds = 0.0, MIN_CHECK_INTERVAL_SECONDS
 
     def add_search(self, rank: int, pattern: bytes) -> None:
         """Record a search by a rank of this instance."""
-        if (text := os.fsdecode(pattern)).startswith(REMOVED_PREFIX):
-            self._removed_paths[rank].add(text.removeprefix(REMOVED_PREFIX))
+        if pattern.startswith(REMOVED_PREFIX):
+            self._removed_paths[rank].append(pattern.removeprefix(REMOVED_PREFIX))
             return
         self._searches.setdefault(pattern, set()).add(rank)
-        self._context.tasks.start(self.store_searches())
+        self._search_count += 1
+        if self._search_count <= MAX_EARLY_ITEM_COUNT:  # The others wait for the ranks' exit.
+            self._context.tasks.start(self.store_searches())
 
     async def store_searches(self) -> None:
         """Call when the ranks have exited, before that is reported."""
         async with self._lock:
-            if (data := msgspec.msgpack.encode(self._searches)) != self._stored_data:
-                key = f"{self._prefix}/{self._group}"
+            if (search_count := self._search_count) != self._stored_search_count:
+                key, data = f"{self._prefix}/{self._group}", msgspec.msgpack.encode(self._searches)
                 await self._context.call_store(self._context.store.put, key, data)
-                self._stored_data = data
+                self._stored_search_count = search_count
 
     async def describe_missed_file_early(self) -> str | None:
         """Call at each checkpoint. Reads only the searches of group 0 and of two neighbours."""
@@ -84,10 +89,10 @@ class SearchCheck:
         earlier_patterns, self._earlier_patterns = self._earlier_patterns, set(searches)
         searches = {
             pattern: ranks
-            for pattern, ranks in searches.items()
-            if not _is_listing(os.fsdecode(pattern)) or (pattern in earlier_patterns and 0 in ranks)
+            for pattern, ranks in itertools.islice(searches.items(), MAX_EARLY_ITEM_COUNT)
+            if not is_listing(os.fsdecode(pattern)) or (pattern in earlier_patterns and 0 in ranks)
         }
-        return await self._find_missed_file(searches)
+        return await self._find_missed_file(searches, MAX_EARLY_ITEM_COUNT)
 
     async def describe_missed_file(self) -> str | None:
         """Call when all instances have exited."""
@@ -97,13 +102,20 @@ class SearchCheck:
         searches = await self._context.call_store(self._read_searches, keys)
         return await self._find_missed_file(searches)
 
-    async def _find_missed_file(self, searches: Searches) -> str | None:
+    async def _find_missed_file(
+        self, searches: Searches, report_count: int | None = None
+    ) -> str | None:
         if not searches:
             return None
-        files = {
-            rank: {*paths, *self._removed_paths[rank]} for rank, paths in self._list_files().items()
-        }
-        return await run_in_thread(find_missed_file, searches, files, self._is_compiled)
+        files = self._list_files()
+        reports = {rank: self._removed_paths[rank][:report_count] for rank in files}
+
+        def check_rank(rank: int) -> str | None:
+            removed_paths = itertools.chain.from_iterable(map(decompress_paths, reports[rank]))
+            paths = {*files[rank], *removed_paths}
+            return find_missed_file(searches, {rank: paths}, self._is_compiled)
+
+        return await run_in_thread(lambda: next(filter(None, map(check_rank, files)), None))
 
     def _read_searches(self, keys: Iterable[str]) -> Searches:
         searches: Searches = {}
@@ -119,27 +131,16 @@ def find_missed_file(
 ) -> str | None:
     """Return an error message if a rank's search matches a file of another rank."""
     patterns = {os.fsdecode(pattern): ranks for pattern, ranks in searches.items()}
-    literals = [pattern for pattern in patterns if pattern.startswith(LITERAL_PREFIX)]
-    others = (pattern for pattern in patterns if not pattern.startswith(LITERAL_PREFIX))
-    for pattern in [*itertools.islice(others, MAX_PATTERN_COUNT), *literals]:
-        ranks = patterns[pattern]
-        if len(ranks) > 1 and _is_listing(pattern):
+    indices = {rank: PathIndex(paths) for rank, paths in files.items()}
+    for pattern, ranks in patterns.items():
+        if len(ranks) > 1 and is_listing(pattern):
             continue  # Ranks that all list a directory select their own files from it.
-        name = pattern.removeprefix(LITERAL_PREFIX)
-        for rank, paths in files.items():
-            if (searcher := min(ranks - {rank}, default=None)) is None:
-                continue
-            if name != pattern:
-                path = name if name in paths else None
-            else:
-                path = next((path for path in paths if match_pattern(pattern, path)), None)
-            if path is not None:
+        for rank, index in indices.items():
+            searcher = next((item for item in heapq.nsmallest(2, ranks) if item != rank), None)
+            if searcher is not None and (path := next(index.iterate_matches(pattern), None)):
+                name = pattern.removeprefix(LITERAL_PREFIX)
                 return _describe_miss(searcher, name, path, rank, is_compiled)
     return None
-
-
-def _is_listing(pattern: str) -> bool:
-    return os.path.basename(pattern) == "*" or pattern.startswith(INFERRED_PREFIX)
 
 
 def _describe_miss(searcher: int, pattern: str, path: str, rank: int, is_compiled: bool) -> str:

@@ -8,7 +8,7 @@ from tideover.output.search_patterns import INFERRED_PREFIX, infer_pattern
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.run_directory import RunDirectory
 from tideover.rank.files.watch import FileWatch
-from tideover.rank.output_searches import MAX_PATTERN_COUNT, ReportedSearches
+from tideover.rank.output_searches import ReportedSearches
 
 
 class ModelSearches(ReportedSearches):
@@ -43,7 +43,7 @@ class ModelSearches(ReportedSearches):
 
     def end_startup(self) -> None:
         """Exempt the pending searches, which only look for the files of an earlier run."""
-        self.startup_patterns = tuple(self._take_pending()[:MAX_PATTERN_COUNT])
+        self.startup_patterns = tuple(self._take_pending())
 
     def report_pending(self, *steps: int, includes_startup: bool = False) -> None:
         """Report the new searches, except those for the rank's restart files of any step.

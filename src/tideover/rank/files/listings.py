@@ -8,29 +8,33 @@ import psutil
 from tideover.output.search_patterns import infer_pattern
 from tideover.rank.files.system_call_filter import FileRequest
 
-MAX_MISSED_PATH_COUNT = 64
-
 
 class MissTracker:
-    """Finds the paths below `directory` that steps open for reading, and that do not exist."""
+    """Finds the paths below `directory` that steps open for reading, and that do not exist.
+
+    It also finds those that are opened for appending.
+    """
 
     def __init__(self, directory: bytes) -> None:
         self._prefixes = _list_prefixes(directory)
         self._paths: dict[bytes, None] = {}
+        self._appended_paths: set[bytes] = set()
 
     def observe(self, request: FileRequest, step: int) -> None:
         """Observe a waiting call. It reads only the node's own disk."""
-        if step < 0 or request.action != "open" or request.flags & os.O_CREAT or not request.paths:
+        path = request.paths[0] if request.action == "open" and request.paths else b""
+        if not path.startswith(self._prefixes):
             return
-        path = request.paths[0]
-        is_candidate = path.startswith(self._prefixes) and len(self._paths) < MAX_MISSED_PATH_COUNT
-        if is_candidate and not os.path.lexists(path):
+        if request.flags & os.O_APPEND:
+            self._appended_paths.add(path)
+        if step >= 0 and not (request.flags & os.O_CREAT or os.path.lexists(path)):
             self._paths[path] = None
 
-    def take_paths(self) -> list[bytes]:
-        """Return the paths since the last call."""
-        paths, self._paths = self._paths, {}
-        return list(paths)
+    def take_paths(self) -> tuple[list[bytes], list[bytes]]:
+        """Return the missing and the appended paths since the last call."""
+        paths = list(self._paths), list(self._appended_paths)
+        self._paths, self._appended_paths = {}, set()
+        return paths
 
 
 def _list_prefixes(directory: bytes) -> tuple[bytes, ...]:

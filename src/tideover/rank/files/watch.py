@@ -185,11 +185,12 @@ class FileWatch:
         """Return the patterns that the monitor has inferred from listings since the last call."""
         return msgspec.msgpack.decode(self._call(Command("take_searches")), type=list[bytes])
 
-    def take_misses(self) -> list[bytes]:
-        """Return the missing output files that steps have tried to open since the last call."""
+    def take_misses(self) -> tuple[list[bytes], list[bytes]]:
+        """Return the result of `MissTracker.take_paths`."""
         if not self.is_filtered or os.getpid() != self._pid:
-            return []
-        return msgspec.msgpack.decode(self._call(Command("take_misses")), type=list[bytes])
+            return [], []
+        data = self._call(Command("take_misses"))
+        return msgspec.msgpack.decode(data, type=tuple[list[bytes], list[bytes]])
 
     def take_accesses(self) -> list[Access]:
         """Return the paths in the output directory that children have used since the last call."""

@@ -1,0 +1,9 @@
+# Set-up missed other ranks' files
+
+Found by an independent tester (a language model).
+
+- **Symptom.** A merge of all ranks' tiles in set-up had one tile, and a file of rank 0 above 16 MiB read as absent.
+- **Cause.** All searches of set-up were exempt, as looking for an earlier run's files.
+- **Fix.** Searches and files get the count of collective calls as their time, and `job.run` stops if a search missed an earlier file. Rank 0's empty files are shared, and a stale copy is withdrawn.
+- **Cost.** One more reduction at `job.run`. Point-to-point messages do not count as synchronisation.
+- **Test.** `tests/end_to_end/test_missed_files.py`, `test_setup_merges_files_of_all_ranks`.
