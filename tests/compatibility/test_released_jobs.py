@@ -1,5 +1,7 @@
 """A job that a release has stopped resumes with the same final bits, in every mode."""
 
+import json
+import subprocess
 from pathlib import Path
 
 import psutil
@@ -10,7 +12,10 @@ from tests.compiled.gated_models import assert_reference_result, prepare_job, re
 from tests.compiled.test_image_faults import FORCING, IGNORED_TRACES
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files, wait_until
+from tests.end_to_end.test_library_files import write_veros_program
+from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.releases import RELEASES, install_release
+from tideover.node.startup.program import describe_differences
 from tideover.rank.compiled.process_files import list_mappings
 
 
@@ -98,3 +103,35 @@ def test_python_program_resumes(sandbox, release):
     sandbox.assert_output(launcher, expected)
     assert "resumed from step" in launcher.stderr_path.read_text()
     assert sandbox.run_tideover("check").returncode == 0
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_veros_resumes(sandbox, release):
+    write_veros_program(sandbox, 'print("step", variables.itt, flush=True)')
+    expected = sandbox.run_reference()
+    run_and_stop_release(
+        sandbox,
+        release,
+        sandbox.store,
+        ("model.py", sandbox.step_seconds),
+        lambda: "step 5" in sandbox.commands[1].stdout_path.read_text(),
+    )
+    launcher = sandbox.start_launcher()
+    sandbox.assert_output(launcher, expected)
+    assert "resumed from step" in launcher.stderr_path.read_text()
+
+
+@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("name", ["acc", "stencil"])
+def test_example_has_the_identity_of_the_release(sandbox, release, name):
+    """Another identity would refuse the resume of the release's job."""
+    code = (
+        "import json, tideover.node.startup.program as p;"
+        f"program = p.Program('tideover.examples.{name}', True, ());"
+        "print(json.dumps(p.compute_identity(program, ())))"
+    )
+    expected, actual = (
+        json.loads(subprocess.check_output([Path(executable).with_name("python"), "-c", code]))
+        for executable in (install_release(release), TIDEOVER)
+    )
+    assert describe_differences(expected, actual) == []

@@ -22,8 +22,9 @@ from tideover.rank.compiled.inputs import iterate_inputs
 from tideover.rank.compiled.settings import EXECUTABLE_KEY, ModelSettings
 
 RUNTIME_PACKAGE = "tideover"
-# Programs and model adapters that ship with the runtime are scanned like the user's own code.
-SCANNED_PACKAGES = ("tideover.examples", "tideover.veros")
+# The libraries that it imports are part of a job's identity. Its source changes with the runtime.
+ADAPTER_PACKAGE = "tideover.veros"
+SCANNED_PACKAGES = ("tideover.examples", ADAPTER_PACKAGE)
 # A rank gets the runtime's implementation under this name, whatever is installed.
 REPLACED_PACKAGE = "mpi4py"
 INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
@@ -96,7 +97,7 @@ def _describe_script(program: Program) -> dict[str, str]:
     identity = {
         "python": f"{sys.version_info.major}.{sys.version_info.minor}",
         "arguments": shlex.join(program.arguments).encode(errors="backslashreplace").decode(),
-        **scan.source_digests,
+        **_remove_adapter_digests(scan.source_digests),
     }
     if program.is_module:
         identity["main module"] = program.target
@@ -104,6 +105,11 @@ def _describe_script(program: Program) -> dict[str, str]:
         for name, version in find_versions(package).items():
             identity[f"version of {name}"] = version
     return identity
+
+
+def _remove_adapter_digests(identity: dict[str, str]) -> dict[str, str]:
+    prefix = f"module {ADAPTER_PACKAGE}"
+    return {key: value for key, value in identity.items() if not is_inside(key, prefix)}
 
 
 def describe_differences(expected: dict[str, str], actual: dict[str, str]) -> list[str]:
@@ -119,6 +125,7 @@ def describe_differences(expected: dict[str, str], actual: dict[str, str]) -> li
     def remove_index(key: str, value: str) -> tuple[str, str]:
         return re.sub(r"^input file \d+", "", key), value
 
+    expected = _remove_adapter_digests(expected)  # Version 0.1.0 recorded them.
     common = set(starmap(remove_index, expected.items()))
     common &= set(starmap(remove_index, actual.items()))
     changes = expected.items() ^ actual.items()
