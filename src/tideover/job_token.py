@@ -1,6 +1,7 @@
 """Finds or creates the secret that authenticates a job's connections and its file server."""
 
 import ctypes
+import hmac
 import os
 import secrets
 import stat
@@ -58,6 +59,11 @@ def load_or_create_token(token_file: Path | None = None) -> str:
     if token is None:
         raise ConfigurationError(f"the token file {path} is a link to a missing file")
     return token
+
+
+def derive_image_key(token: str) -> bytes:
+    """Return the key for the environment in a process image. It does not reveal `token`."""
+    return hmac.digest(os.fsencode(token), b"tideover process image", "sha256")
 
 
 def _create_token_file(path: Path) -> None:

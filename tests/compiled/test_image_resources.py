@@ -6,41 +6,14 @@ import sys
 
 import pytest
 
+from tests.compiled.slow_models import build_gated_model, run_and_stop_job, start_gated_job
 from tests.sandbox.compiled_models import build_model, run_job, run_reference, start_job
-from tests.sandbox.harness import wait_until
 
-# From step 10 on, each step takes 50 ms while the file GATE exists.
-C_GATE = 'if (step >= 10) puts("gate"), usleep(access("GATE", F_OK) ? 0 : 50000);'
-GATED_STEP_COUNT = 1200
 UNLINKED_FILE = """
     sprintf(path, "scratch.%d", rank);
     int descriptor = open(path, O_RDWR | O_CREAT, 0644);
     pwrite(descriptor, &u, 8, 0);
 """
-
-
-def build_gated_model(sandbox, step="", **sections):
-    """Return the output under mpiexec, and close the gate."""
-    gate_path = sandbox.root / "gate"
-    step += C_GATE.replace("GATE", str(gate_path))
-    build_model(sandbox, "c", GATED_STEP_COUNT, step=step, **sections)
-    expected = run_reference(sandbox)
-    gate_path.touch()
-    return expected
-
-
-def start_gated_job(sandbox, *options):
-    launcher = start_job(sandbox, *options)
-    wait_until(lambda: "gate" in launcher.stdout_path.read_text() or launcher.has_exited())
-    assert not launcher.has_exited(), launcher.describe_result()
-    return launcher
-
-
-def run_and_stop_job(sandbox):
-    launcher = start_gated_job(sandbox)
-    sandbox.run_tideover("stop")
-    assert launcher.wait_for_exit() == 130, launcher.describe_result()
-    (sandbox.root / "gate").unlink()
 
 
 @pytest.mark.parametrize(
@@ -159,6 +132,18 @@ def test_scratch_files_move_with_the_image(sandbox):
     run_and_stop_job(sandbox)
     shutil.rmtree(sandbox.root / "tmp")
     (sandbox.root / "tmp").mkdir()
+    sandbox.assert_output(run_job(sandbox), expected)
+
+
+def test_name_of_a_removed_scratch_file_stays_allowed(sandbox):
+    setup = """
+        char name[4096];
+        sprintf(name, "%s/nameXXXXXX", getenv("TMPDIR"));
+        close(mkstemp(name)), unlink(name);
+        """
+    step = 'if (step % 100 == 0) fclose(fopen(name, "w")), unlink(name);'
+    expected = build_gated_model(sandbox, setup=setup, step=step)
+    run_and_stop_job(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
 
 

@@ -634,3 +634,25 @@ def test_absolute_link_to_an_own_file_is_published(sandbox):
     )
     expected = run_reference(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
+
+
+@pytest.mark.xfail(reason="EXEC-23: with restart files, a child ignores SIGTERM", strict=True)
+def test_child_process_of_a_client_model_ends_on_sigterm(sandbox):
+    build_model(
+        sandbox,
+        "c",
+        declarations='#include "tideover.h"',
+        setup="tideover_get_restart_directory();",
+        step="""
+        if (step == 20) u += system("kill -TERM $$");
+        const char *directory = tideover_begin_checkpoint(step, step == 20);
+        if (directory) {
+            sprintf(path, "%s/state", directory);
+            fclose(fopen(path, "w"));
+            tideover_end_checkpoint();
+        }
+        """,
+        flags=get_client_flags(),
+    )
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox), expected)

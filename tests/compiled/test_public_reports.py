@@ -216,7 +216,6 @@ def test_modification_time_of_input_survives_reclaim(sandbox):
     sandbox.assert_output(run_model_with_reclaim(sandbox, "--input", "control.txt"), expected)
 
 
-@pytest.mark.xfail(reason="PUB-10", strict=False)
 def test_resume_without_variable_that_resembles_credential_does_not_alter_result(sandbox):
     """DMTCP 1170: an environment variable loses its value at a restart."""
     name = "PASSIVE_TRACER_COUNT"

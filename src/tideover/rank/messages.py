@@ -17,6 +17,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
         restart_directory: Where a compiled model's client writes its restart files.
         is_loopback: All nodes of the job are on this machine.
         may_bind: The rank may bind itself to a core.
+        image_key: Encrypts the environment in a process image.
         is_setup_repeated: Another process of the rank has run set-up and step 0.
         input_names: The `--input` files that a compiled model gets.
         log_paths: Those of `NodeSettings`.
@@ -39,6 +40,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     restart_directory: str = ""
     is_loopback: bool = False
     may_bind: bool = True
+    image_key: bytes = b""
     is_setup_repeated: bool = False
     input_names: tuple[str, ...] = ()
     log_paths: tuple[str, ...] = ()

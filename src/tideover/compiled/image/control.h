@@ -21,7 +21,7 @@
 extern int tideover_has_control_area;
 void tideover_end_workers(void), tideover_restart_workers(void);
 int tideover_update_pid(void); /* Returns the real id. Only the model's own process may call it. */
-void tideover_discard_stop_signals(void);
+void tideover_discard_stop_signals(void), tideover_check_read_variables(void);
 void tideover_transfer_locks(int previous_id, int id);
 
 /* Returns `path`, or a copy in `buffer` with "self" for the model's process id. */

@@ -1,11 +1,6 @@
-"""The environment of a model's process, with no credential in its image.
-
-A variable that looks like one stays in the control area, which each node fills from its own
-environment. So the model can read it, but it is in an image only if the model copies it.
-"""
+"""The environment of a model's process. sealed_variables.py keeps its values out of the pages."""
 
 import os
-import re
 from collections.abc import Sequence
 
 from tideover.compiled.image.paused_process import (
@@ -17,37 +12,25 @@ from tideover.compiled.image.paused_process import (
 
 # The NetCDF library copies the store's keys when it starts, so the model gets none of these.
 _WITHHELD_PREFIXES = ("TIDEOVER_", "AWS_", "AZURE_", "GOOGLE_", "PMI_", "PMIX_")
-_SECRET_NAME = re.compile(
-    r"TOKEN|SECRET|PASS|CREDENTIAL|COOKIE|JWT|KEY|AUTH|WEBHOOK|SESSION"
-    r"|(^|_)(PAT|SAS|DSN)($|_)|._PWD$",
-    re.IGNORECASE,
-)
-_SECRET_VALUE = re.compile(
-    r"://[^/\s]*@|PRIVATE KEY-|(sig|signature|token|password)=", re.IGNORECASE
-)
+# These stay in the control area, which each node fills with its own values.
+_NODE_DEFAULTS = {"TMPDIR": "/tmp"}
 # With rseq the kernel writes to the thread's memory, which a restore unmaps.
 _TUNABLE = "glibc.pthread.rseq=0"
 
 
-def list_secret_names() -> tuple[str, ...]:
+def list_node_variables() -> tuple[str, ...]:
     """Return the variables that go to the control area."""
-    return tuple(
-        name
-        for name, value in os.environ.items()
-        if not name.startswith((*_WITHHELD_PREFIXES, "LD_"))
-        and (_SECRET_NAME.search(name) or _SECRET_VALUE.search(value))
-    )
+    return tuple(name for name in _NODE_DEFAULTS if name in os.environ)
 
 
 def create_environment(rank: int, size: int) -> dict[str, str]:
     """Return the variables with which the process starts."""
     tunables = filter(None, (os.environ.get("GLIBC_TUNABLES"), _TUNABLE))
-    secret_names = list_secret_names()
     return {
         **{
             name: value
             for name, value in os.environ.items()
-            if not (name.startswith(_WITHHELD_PREFIXES) or name in secret_names)
+            if not name.startswith(_WITHHELD_PREFIXES)
         },
         "GLIBC_TUNABLES": ":".join(tunables),
         "PWD": DIRECTORY_PATH,
@@ -57,8 +40,8 @@ def create_environment(rank: int, size: int) -> dict[str, str]:
     }
 
 
-def write_secrets(process: PausedProcess, names: Sequence[str]) -> None:
-    """Fill the control area's slots. A variable that this node lacks is empty."""
+def write_node_variables(process: PausedProcess, names: Sequence[str]) -> None:
+    """Fill the control area's slots. Those of an earlier release's image also hold credentials."""
     for index, name in enumerate(names):
-        text = os.fsencode(f"{name}={os.environ.get(name, '')}\0")
+        text = os.fsencode(f"{name}={os.environ.get(name, _NODE_DEFAULTS.get(name, ''))}\0")
         process.write_bytes(VARIABLES_ADDRESS + index * VARIABLE_SIZE, text)

@@ -103,7 +103,10 @@ class ScratchEntry(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ScratchTree(msgspec.Struct, frozen=True, array_like=True):
-    """What `mkstemp` or `mkdtemp` has created at `path`. Its own entry is the first, named "."."""
+    """What `mkstemp` or `mkdtemp` has created at `path`. Its own entry is the first, named ".".
+
+    There are no `entries` if the model has removed it.
+    """
 
     path: bytes
     entries: tuple[ScratchEntry, ...]
@@ -126,6 +129,16 @@ class KernelState(msgspec.Struct, frozen=True):
     structures: bytes
 
 
+class SealedVariable(msgspec.Struct, frozen=True, array_like=True):
+    """The value of an environment variable, which has zeros at `address` in the pages."""
+
+    name: bytes
+    address: int
+    nonce: bytes
+    digest: bytes
+    ciphertext: bytes
+
+
 class ProcessImage(msgspec.Struct, frozen=True):
     """All of a process but its pages.
 
@@ -136,6 +149,7 @@ class ProcessImage(msgspec.Struct, frozen=True):
         page_ranges: The address and size of each run of the section's pages, as 64-bit integers.
         restore_count: The restores that the process has been through.
         server_state: The handle tables of the server of its MPI calls.
+        temporary_directory: The first process's TMPDIR, which the model may have copied.
     """
 
     instruction_sets: tuple[str, ...]
@@ -148,6 +162,8 @@ class ProcessImage(msgspec.Struct, frozen=True):
     kernel_state: KernelState
     server_state: Any
     scratch_trees: tuple[ScratchTree, ...] = ()
+    sealed_variables: tuple[SealedVariable, ...] = ()
+    temporary_directory: bytes = b""
 
 
 class ImageIndex(msgspec.Struct, frozen=True):

@@ -18,7 +18,11 @@ from tideover.compiled.calls.server import Server
 from tideover.compiled.image import threads
 from tideover.compiled.image.address_space import AddressSpace
 from tideover.compiled.image.descriptors import Descriptors
-from tideover.compiled.image.environment import create_environment, list_secret_names, write_secrets
+from tideover.compiled.image.environment import (
+    create_environment,
+    list_node_variables,
+    write_node_variables,
+)
 from tideover.compiled.image.format import ProcessImage, RestoreRefusedError
 from tideover.compiled.image.kernel_state import (
     adopt_stack_limit,
@@ -32,6 +36,7 @@ from tideover.compiled.image.pages import PAGE_BYTES, Addresses, merge_pages, sp
 from tideover.compiled.image.paused_process import DESCRIPTOR_VARIABLE, PausedProcess
 from tideover.compiled.image.process_resources import ProcessResources
 from tideover.compiled.image.requirements import check_instruction_sets, list_instruction_sets
+from tideover.compiled.image.sealed_variables import SealedVariables
 from tideover.errors import ProgramError
 from tideover.mpi.communicator import Comm
 from tideover.output.background_writers import wait_for_writers
@@ -46,6 +51,7 @@ class Launch(NamedTuple):
     Attributes:
         handle_collective: Called after each collective of all ranks, while the model waits in it.
         is_shared: The ranks have one working directory.
+        key: With `checks_environment`, the arguments of `SealedVariables`.
     """
 
     command: Sequence[str]
@@ -56,6 +62,8 @@ class Launch(NamedTuple):
     open_stdin: Callable[[], BinaryIO]
     outside_files: OutsideFiles
     is_shared: bool
+    key: bytes
+    checks_environment: bool
 
 
 class Capture(NamedTuple):
@@ -81,7 +89,9 @@ class Model:
         self._descriptors = Descriptors(self._root, launch.outside_files)
         self._slots: Addresses = np.empty(0, np.uint64)
         self._vdso_entry_points: dict[str, int] = {}
-        self._secret_names = list_secret_names()
+        self._node_variables = list_node_variables()
+        self._variables = SealedVariables(launch.key, is_checked=launch.checks_environment)
+        self._temporary_directory = os.environb.get(b"TMPDIR", b"")
         self._channel = Channel()
         self._connection, model_end = socket.socketpair()
         environment = create_environment(launch.world.rank, launch.world.size)
@@ -109,7 +119,8 @@ class Model:
         self._attach()
         with self._pause() as process:
             self._children.record_startup()
-            write_secrets(process, self._secret_names)
+            write_node_variables(process, self._node_variables)
+            self._variables.locate_values(process)
             self._vdso_entry_points = AddressSpace(process, self._root).read_vdso_entry_points()
 
     def restore(self, image: ProcessImage, pages: memoryview) -> None:
@@ -126,12 +137,14 @@ class Model:
                 space = AddressSpace(process, self._root)
                 space.rebuild(image, ranges, pages, outside_files.may_grow)
                 self._descriptors.finish_restore(process, image.descriptors, image.restore_count)
-                write_secrets(process, image.secret_names)
+                write_node_variables(process, image.secret_names)
+                self._variables.restore_values(process, image.sealed_variables)
                 restore_kernel_state(process, image.kernel_state)
         except OSError as error:
             raise RestoreRefusedError(str(error)) from error
         self._slots, self._vdso_entry_points = split_ranges(ranges), image.vdso_entry_points
-        self._secret_names = image.secret_names
+        self._node_variables = image.secret_names
+        self._temporary_directory = image.temporary_directory
         self.server.load_state_dict(image.server_state)
 
     @contextlib.contextmanager
@@ -141,6 +154,7 @@ class Model:
         wait_for_writers(self._describe_running_child)
         with self._pause() as process, contextlib.ExitStack() as cleanup:
             space = AddressSpace(process, self._root, self._embedded_paths)
+            cleanup.enter_context(self._variables.erase_values(process))
             resources = self._inspect_resources()
             mappings = space.describe_mappings(resources)
             descriptors = self._descriptors.capture(process, resources)
@@ -149,7 +163,7 @@ class Model:
             image = ProcessImage(
                 instruction_sets=list_instruction_sets(),
                 vdso_entry_points=self._vdso_entry_points,
-                secret_names=self._secret_names,
+                secret_names=self._node_variables,
                 mappings=mappings,
                 page_ranges=ranges.tobytes(),
                 descriptors=descriptors,
@@ -157,6 +171,8 @@ class Model:
                 kernel_state=capture_kernel_state(process, self._root),
                 server_state=self.server.state_dict(),
                 scratch_trees=self._launch.outside_files.capture_scratch_files(),
+                sealed_variables=self._variables.entries,
+                temporary_directory=self._temporary_directory,
             )
             page_bytes = len(self._slots) * PAGE_BYTES
             yield Capture(image, page_bytes, lambda buffer: process.read_ranges(ranges, buffer))
@@ -244,6 +260,9 @@ def prepare_restore(image: ProcessImage) -> None:
     """Call before the `Model` is created. Raise `RestoreRefusedError` if this node differs."""
     check_instruction_sets(image.instruction_sets)
     adopt_stack_limit(image.kernel_state)
+    if os.path.isabs(image.temporary_directory):
+        with contextlib.suppress(OSError):  # Only a model that has copied the path needs it.
+            os.makedirs(image.temporary_directory, 0o700)
 
 
 def _is_exiting(pid: int) -> bool:

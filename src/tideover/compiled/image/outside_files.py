@@ -18,6 +18,7 @@ from tideover.rank.files.scope import FileScope
 from tideover.rank.files.watch import FileWatch
 
 _CHUNK_BYTES = 1 << 26  # MessagePack limits one value to 4 GiB.
+_MAX_MISSING_PATH_COUNT = 1000  # Each scratch unit of Fortran leaves one.
 
 
 class OutsideFiles:
@@ -41,9 +42,13 @@ class OutsideFiles:
         return self._watch.is_filtered and self._scope.includes(bytes(path))
 
     def capture_scratch_files(self) -> tuple[ScratchTree, ...]:
-        """Return those that exist."""
-        trees = map(_read_tree, self._watch.get_scratch_paths())
-        return tuple(tree for tree in trees if tree.entries)
+        """A model may remove a scratch file and use its name later, so such names count too."""
+        trees = [_read_tree(path) for path in self._watch.get_scratch_paths()]
+        missing_paths = [tree.path for tree in trees if not tree.entries]
+        if old_paths := set(missing_paths[:-_MAX_MISSING_PATH_COUNT]):
+            trees = [tree for tree in trees if tree.path not in old_paths]
+            self._watch.set_scratch_paths([tree.path for tree in trees])
+        return tuple(trees)
 
     def restore_scratch_files(self, trees: Sequence[ScratchTree]) -> None:
         """A tree that differs gets new inodes, which the rank's previous process cannot reach."""

@@ -84,8 +84,9 @@ void tideover_run_hook(void) {
     call_stub();
     tideover_transfer_locks(previous_pid, tideover_update_pid());
     sigprocmask(SIG_SETMASK, &mask, NULL);
+    tideover_check_read_variables();
     tideover_restart_workers();
-    /* The driver has put those that may be credentials where no image includes them. */
+    /* The driver has put those that each node supplies where no image includes them. */
     for (char *variable = (char *)VARIABLES_ADDRESS; is_first && *variable; variable += VARIABLE_SIZE)
         putenv(variable);
     errno = error_number;

@@ -54,7 +54,9 @@ def locate_file(
     if not path.is_absolute():
         return bytes(root / path)
     has_code = reference.digest is not None
-    for candidate in filter(Path.exists, (path, libraries.get(path.name, path))):
+    # A name proves nothing: it may be that of a link's target, or the executable's on one node.
+    other_paths = (libraries.get(path.name, path), *libraries.values()) if has_code else ()
+    for candidate in filter(Path.exists, (path, *other_paths)):
         actual = create_reference(candidate, root, has_code=has_code)
         has_grown = not has_code and actual.size > reference.size and may_grow(candidate)
         if has_grown or (actual.size, actual.digest) == (reference.size, reference.digest):

@@ -93,6 +93,8 @@ class ImageRunner:
             self._inputs.open_stdin,
             outside_files,
             settings.shared_directory is not None,
+            specification.image_key,
+            Check.ENVIRONMENT not in specification.ignored_checks,
         )
         self._verification = VerificationSchedule(specification.rank)
         self._is_shared = settings.shared_directory is not None

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tideover.errors import CorruptDataError
+from tideover.job_token import derive_image_key
 from tideover.node.cache.buffers import Buffer
 from tideover.node.cache.bundles import Bundle
 from tideover.node.cache.capacity import check_cache_capacity, count_initial_bundles
@@ -274,6 +275,7 @@ class Instance:
                 ignored_checks=context.settings.ignored_checks,
                 ignored_files=context.settings.ignored_files,
                 may_bind=context.settings.may_bind,
+                image_key=derive_image_key(context.settings.token),
                 seed=context.settings.seed,
                 imported_step=context.settings.imported_step,
                 restart_directory=str(self._restart_directory / str(rank)),

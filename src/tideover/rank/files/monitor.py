@@ -267,7 +267,7 @@ class _Session:
         elif command.name == "list_open_logs":
             self._send(self._open_logs)
         elif command.name == "get_scratch_paths" and self._outside_writes:
-            paths = sorted(self._outside_writes.scratch_paths)
+            paths = list(self._outside_writes.scratch_paths)
             self._send(messages.Reply(record=msgspec.msgpack.encode(paths)))
         elif command.name in ("end_step", "take_changes"):
             changes = self._ledger.journal.take_erased_logs()
@@ -293,7 +293,7 @@ class _Session:
         elif command.name in ("add_lookups", "allow_growth"):
             getattr(self._ledger, command.name)(command.patterns)
         elif command.name == "set_scratch_paths" and self._outside_writes:
-            self._outside_writes.scratch_paths = set(command.patterns)
+            self._outside_writes.scratch_paths = dict.fromkeys(command.patterns)
         elif command.name == "select_local_files":
             self._ledger.journal.select_local_files(command.patterns[0])
         elif command.name == "list_open_logs":

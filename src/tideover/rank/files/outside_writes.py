@@ -27,14 +27,14 @@ class OutsideWriteCheck:
 
     Attributes:
         has_new_files: Whether `check_open_files` is due at the end of the step.
-        scratch_paths: The real paths that `mkstemp` and `mkdtemp` have created.
+        scratch_paths: The real paths that `mkstemp` and `mkdtemp` have created, in that order.
     """
 
     def __init__(self, scope: FileScope, driver_pid: int) -> None:
         self.has_new_files = False
         self._scope = scope.include_system_directories()
         self._driver_pid = driver_pid
-        self.scratch_paths: set[bytes] = set()
+        self.scratch_paths: dict[bytes, None] = {}
         # An input may be open for reading and writing, so only a change shows a write.
         # For each such file: the thread that opened it, and its size and modification time.
         self._open_files: dict[bytes, tuple[int, tuple[int, int] | None]] = {}
@@ -137,7 +137,7 @@ class OutsideWriteCheck:
 
     def _add_scratch_path(self, path: bytes) -> None:
         if not os.path.lexists(path):
-            self.scratch_paths.add(path)
+            self.scratch_paths[path] = None
 
     def _is_scratch(self, path: bytes) -> bool:
         while path and path not in self.scratch_paths:
