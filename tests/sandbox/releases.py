@@ -2,6 +2,7 @@
 
 import fcntl
 import functools
+import os
 import subprocess
 import sys
 import sysconfig
@@ -29,8 +30,11 @@ def install_release(commit):
             (site_directory / "release.pth").write_text(search_path)
             python = executable.with_name("python")
             subprocess.run([python, "-m", "compileall", "-q", directory / "src"], check=True)
-            # This import compiles the engine, if the release has one.
-            subprocess.run([python, "-c", "import tideover.rank.job"], check=True)
+            # The first job compiles the engine, which must not count against a test's timeout.
+            command = [python, "-m", "tideover", "run", "--fresh", "--store", directory / "store"]
+            environment = {**os.environ, "TIDEOVER_TOKEN": os.urandom(16).hex()}
+            example = ["-m", "tideover.examples.stencil", "--steps", "3"]
+            subprocess.run([*command, *example], cwd=directory, env=environment, check=True)
             executable.write_text(SCRIPT.format(python=python))
             executable.chmod(0o755)
     return executable

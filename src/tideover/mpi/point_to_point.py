@@ -183,25 +183,28 @@ class PointToPoint:
     def Send_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
         return self._create_persistent_send(
             buf, dest, lambda comm, view: Request(comm, comm._start_send(view, dest, tag))
-        )
+        )._set_creating_call(self, "Send_init", buf, dest, tag)
 
     Rsend_init = Send_init
 
     def Ssend_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
         return self._create_persistent_send(
             buf, dest, lambda comm, view: comm._start_synchronous_send(view, dest, tag)
-        )
+        )._set_creating_call(self, "Ssend_init", buf, dest, tag)
 
     def Bsend_init(self, buf: Any, dest: int, tag: int = 0) -> Prequest:
         return self._create_persistent_send(
             buf, dest, lambda comm, view: comm._start_buffered_send(view, dest, tag)
-        )
+        )._set_creating_call(self, "Bsend_init", buf, dest, tag)
 
     def Recv_init(self, buf: Any, source: int = ANY_SOURCE, tag: int = ANY_TAG) -> Prequest:
+        call = (self, "Recv_init", buf, source, tag)
         if source == PROC_NULL:
-            return Prequest(lambda: Request(self))
+            return Prequest(lambda: Request(self))._set_creating_call(*call)
         view = parse_buffer(buf, True, False)[0]
-        return self._create_persistent(lambda comm: comm._create_receive_request(view, source, tag))
+        return self._create_persistent(
+            lambda comm: comm._create_receive_request(view, source, tag)
+        )._set_creating_call(*call)
 
     def Probe(
         self, source: int = ANY_SOURCE, tag: int = ANY_TAG, status: Status | None = None

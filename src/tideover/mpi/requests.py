@@ -276,14 +276,16 @@ add_unsupported_methods(Request, REQUEST_ALTERNATIVES)
 class Prequest(Request):
     """A persistent request. `_start` begins one operation."""
 
-    __slots__ = ("__weakref__", "_copies", "_setup_start", "_start")
+    __slots__ = ("__weakref__", "_call", "_copies", "_setup_start", "_start")
 
     _start: Callable[[], Request] | None
     _copies: "list[weakref.ref[Prequest]]"  # All references to this request, which share the list.
+    _call: tuple[Any, ...] | None  # The communicator, the method's name and its arguments.
 
     def __new__(cls, request: Request | Callable[[], Request] | None = None) -> Self:
         self = super().__new__(cls, request if isinstance(request, Request) else None)
         self._start, self._copies = None if isinstance(request, Request) else request, []
+        self._call = None
         if isinstance(request, Prequest):
             self._start, self._copies = request._start, request._copies
         self._copies[:] = [item for item in self._copies if item() is not None]
@@ -314,6 +316,15 @@ class Prequest(Request):
         self._start = None
 
     free = Free
+
+    def _set_creating_call(self, *call: Any) -> Self:
+        self._call = call
+        return self
+
+    def _get_creating_call(self) -> tuple[Any, ...] | None:
+        """Return None unless a repetition of that call gives an equivalent request."""
+        is_inactive = self._start is not None and self._comm is None
+        return self._call if is_inactive and len(self._copies) == 1 else None
 
     def _save_setup_status(self) -> "PointToPoint | None":
         """Only a standard send can be active at a step boundary, and it is complete there."""

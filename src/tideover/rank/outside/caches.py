@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any
 
+from tideover.rank.outside.lazy_forms import LazyFormRewriter
 from tideover.rank.outside.syntax import get_identifier, get_key, is_report, list_identifiers
 
 # A block's analysis follows this many levels of calls, which bounds its time in a large program.
@@ -137,13 +138,22 @@ class Guard:
         return _find_local_sources(self._function)
 
     @functools.cached_property
+    def local_identifiers(self) -> set[str]:
+        """The identifiers in the condition, and in the local variables that it reads."""
+        return set().union(*map(list_identifiers, self._expressions))
+
+    @functools.cached_property
     def _condition(self) -> list[ast.AST]:
+        return list(self._code.walk(self._expressions, max_depth=1))
+
+    @functools.cached_property
+    def _expressions(self) -> list[ast.expr]:
         expressions, visited = [self.statement.test], set[str]()
         for expression in expressions:  # The list grows.
             for name in set(list_identifiers(expression)) - visited:
                 visited.add(name)
                 expressions += self._sources.get(name, ())
-        return list(self._code.walk(expressions, max_depth=1))
+        return expressions
 
     @functools.cached_property
     def _operands(self) -> list[ast.expr]:
@@ -178,7 +188,7 @@ class StepCode:
     """
 
     def __init__(self, trees: Mapping[str, ast.Module], advance: object) -> None:
-        nodes = [node for tree in trees.values() for node in ast.walk(tree)]
+        nodes = [x for tree in trees.values() for x in ast.walk(LazyFormRewriter().visit(tree))]
         self._definitions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
         self.functions: dict[str, list[ast.stmt]] = {}
         for function in self._definitions:
@@ -265,7 +275,7 @@ class StepCode:
 
     def list_comparisons(self, name: str) -> list[Guard]:
         """Return the blocks whose own condition tests `name` for equality."""
-        guards = (item for item, _ in self._guards if name in list_identifiers(item.statement.test))
+        guards = (item for item, _ in self._guards if name in item.local_identifiers)
         return [guard for guard in guards if name in guard.compared]
 
     def is_reset(self, names: set[str], guard: Guard) -> bool:
@@ -429,6 +439,11 @@ def _iterate_triggers(test: ast.expr, outcome: bool) -> Iterator[tuple[str, obje
         case ast.Compare(left, [ast.Is() | ast.IsNot() as operator], [ast.Constant(None)]):
             if isinstance(operator, ast.Is) == outcome and _is_variable(left):
                 yield get_key(left), None
+            match left:
+                case ast.Call(
+                    ast.Name("getattr"), [_, ast.Constant(str(name)), ast.Constant(None)]
+                ):
+                    yield from [(name, None)] if isinstance(operator, ast.Is) == outcome else ()
         case ast.Call(ast.Name("hasattr"), [_, ast.Constant(str(name))]) if not outcome:
             yield name, ...
         case _ if _is_variable(test):

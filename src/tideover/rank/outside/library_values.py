@@ -23,6 +23,7 @@ from tideover.errors import CorruptDataError
 from tideover.output.open_files import list_writable_files
 from tideover.rank.outside.factorizations import build_factors, split_factors
 from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
+from tideover.rank.outside.recreated_values import RECREATING_BUILDERS, split_recreated_value
 
 _NUMERICAL_PACKAGES = (
     "scipy._lib.array_api_compat.",
@@ -88,7 +89,7 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
             function, arguments, state, *items = value.__reduce_ex__(2)
             if function is vars(copyreg)["__newobj__"] and arguments == (kind,) and not any(items):
                 return "instance", (kind, state)
-    return split_process_value(value)
+    return split_recreated_value(value) or split_process_value(value)
 
 
 def build_library_value(builder_name: str, arguments: tuple[Any, ...]) -> Any:
@@ -168,6 +169,7 @@ def _build_memory_stream(state: tuple[Any, ...]) -> Any:
 
 _BUILDERS: dict[str, Any] = {
     **PROCESS_BUILDERS,
+    **RECREATING_BUILDERS,
     "factors": build_factors,
     "memory_stream": _build_memory_stream,
     "partial": lambda function, items, keywords: functools.partial(function, *items, **keywords),

@@ -1,39 +1,74 @@
 """What a restore assigns in place of a value that no checkpoint can hold, and of its cache key."""
 
 import sys
+from types import FrameType
 from typing import Any, NoReturn
 
 from tideover.rank.failures import UnsavedVariableError
 
 _BINARY_OPERATORS = "add and floordiv matmul mod mul or pow sub truediv xor".split()  # noqa: SIM905
 _OPERATIONS = (
-    *"abs array bool call contains delitem enter eq exit float format fspath ge getitem gt index "  # noqa: SIM905
-    "int iter le len lt ne neg next reduce_ex repr setattr setitem str".split(),
+    *"abs array bool call contains delitem enter exit float format fspath ge getitem gt index "  # noqa: SIM905
+    "int iter le len lt neg next reduce_ex repr setattr setitem str".split(),
     *(prefix + name for name in _BINARY_OPERATORS for prefix in ("", "r")),
 )
-_INSPECTING_MODULES = ("tideover.rank.", "tideover.output.", "tideover.veros.")
+_INSPECTING_MODULES = ("tideover.rank.", "tideover.output.", "tideover.veros.", "tideover.live_")
+_DISPATCHING_MODULES = ("abc", "collections.abc", "dataclasses", "functools", "inspect", "typing")
+_RELEASING_METHODS = ("Free", "cleanup", "close", "destroy", "free", "shutdown")
+
+
+def _is_inspection(frame: FrameType) -> bool:
+    while frame.f_back and frame.f_globals.get("__name__") in _DISPATCHING_MODULES:
+        frame = frame.f_back
+    return str(frame.f_globals.get("__name__")).startswith(_INSPECTING_MODULES)
 
 
 class LostValue:
     """Raises `UnsavedVariableError` with `message` at any use.
 
-    The message is also appended to `errors`, since the program may catch the exception.
+    The message is also appended to `errors`, since the program may catch the exception. Only
+    what follows from the value's class, `class_name` as in `module:name`, has an answer.
     """
 
-    __slots__ = ("_errors", "_message")
+    __slots__ = ("_class_name", "_errors", "_message")
+    _class_name: str
     _errors: list[str]
     _message: str
 
-    def __init__(self, message: str, errors: list[str]) -> None:
+    def __init__(self, message: str, errors: list[str], class_name: str = "") -> None:
+        object.__setattr__(self, "_class_name", class_name)
         object.__setattr__(self, "_message", message)
         object.__setattr__(self, "_errors", errors)
 
     def __getattr__(self, name: str) -> Any:
-        if str(sys._getframe(1).f_globals.get("__name__")).startswith(_INSPECTING_MODULES):
+        if _is_inspection(sys._getframe(1)):
             raise AttributeError(name)
-        if name in ("close", "destroy", "Free", "free"):  # This process has nothing to release.
-            return lambda: None
+        if name in _RELEASING_METHODS:  # This process has nothing to release.
+            return lambda *arguments, **keywords: None
+        if name == "int" and sys._getframe(1).f_globals.get("__name__") == "matplotlib.pyplot":
+            raise AttributeError(name)  # `close` tests whether its argument is a UUID.
         self._raise_error()
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """`isinstance` reads this."""
+        return type(self) if _is_inspection(sys._getframe(1)) else self._find_class()
+
+    def __eq__(self, other: object) -> bool:
+        if self._find_class().__eq__ is not object.__eq__ or issubclass(type(other), LostValue):
+            self._raise_error()
+        return False
+
+    __hash__ = object.__hash__
+
+    def _find_class(self) -> Any:
+        module_name, _, name = self._class_name.partition(":")
+        kind: Any = sys.modules.get(module_name)
+        for part in name.split("."):
+            kind = getattr(kind, part, None)
+        if not isinstance(kind, type):
+            self._raise_error()
+        return kind
 
     def _raise_error(self, *arguments: object, **keywords: object) -> NoReturn:
         self._errors.append(self._message)
@@ -51,6 +86,14 @@ class TrueLostValue(LostValue):
 
     def __bool__(self) -> bool:
         return True
+
+
+def create_lost_value(value: object, message: str) -> LostValue:
+    """Return the placeholder of `value`."""
+    kind = type(value)
+    has_truth_test = any(hasattr(kind, name) for name in ("__bool__", "__len__"))
+    class_name = f"{kind.__module__}:{kind.__qualname__}"
+    return (LostValue if has_truth_test else TrueLostValue)(message, [], class_name)
 
 
 class StaleKey:

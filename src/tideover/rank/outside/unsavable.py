@@ -14,22 +14,27 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable
 from typing import Any, NamedTuple
 
-import numpy as np
 import xxhash
 
 from tideover.mpi.communicator import Comm
 from tideover.rank.outside.caches import Guard, StepCode
 from tideover.rank.outside.holders import UNBOUND, WHOLE, Namespace, Variable, WeakValue
+from tideover.rank.outside.own_instances import (
+    compute_attribute_digest,
+    is_numeric,
+    list_own_instances,
+)
 from tideover.rank.outside.placeholders import (
     STALE_KEY_TYPES,
     LostKey,
-    LostValue,
     StaleKey,
-    TrueLostValue,
+    create_lost_value,
 )
 from tideover.rank.outside.search import LOGGING_NAME, Search
 from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.state.value_digests import compute_value_digest
+
+_PASSIVE_PACKAGES = ("_blake2", "_hashlib", "builtins", "collections", "rich", "tqdm")
 
 
 class Location(NamedTuple):
@@ -58,11 +63,15 @@ class Location(NamedTuple):
 
 
 class Recomputation(NamedTuple):
-    """Once the program has assigned `location`, `values` must have these digests if `keys` do."""
+    """Once the program has assigned `location`, `values` must have these digests if `keys` do.
+
+    So must `attributes`, which has results of `compute_attribute_digest`.
+    """
 
     location: Location
     keys: dict[Location, int | None]
     values: dict[Location, int | None]
+    attributes: dict[Location, int | None]
 
 
 class Substitution:
@@ -105,7 +114,7 @@ class Substitution:
                 f"of the type {type_name}. Add the handler before job.run"
             )
         elif is_saved_elsewhere(obstacle) or not (
-            holder.library_name or self._search.usage.may_affect_results(variable.identifier)
+            holder.library_name or self._may_affect_results(location)
         ):
             if location.path:
                 self.values[location] = CurrentItem()
@@ -113,16 +122,24 @@ class Substitution:
         elif not (variable.key or location.path):
             self._refuse(message)
         else:
-            kind = TrueLostValue if _is_always_true(location.read()) else LostValue
             values = self._invalidate_cache(location, name, obstacle)
             if values and isinstance(obstacle, Comm):  # See `mpi.creations`.
                 self.omitted += (item.variable for item in (location, *values))
                 return
             if values or not self._is_certain_loss(location, name):
-                self.values |= {location: kind(message, [])} | values
+                self.values |= {location: create_lost_value(location.read(), message)} | values
                 return
             self._refuse(message)
         self.omitted.append(variable)
+
+    def _may_affect_results(self, location: Location) -> bool:
+        """A call such as `append` or `update` has no other effect only on some types."""
+        variable, usage = location.variable, self._search.usage
+        kind = type(location.read() if variable.key or location.path else variable.holder.owner)
+        is_passive = str(kind.__module__).partition(".")[0] in _PASSIVE_PACKAGES
+        return usage.may_affect_results(variable.identifier) or (
+            not is_passive and variable.identifier in usage.receivers
+        )
 
     def invalidate_library_caches(self, identifiers: Iterable[str]) -> None:
         """Make the program repeat each block that only passes a new key to one of `identifiers`."""
@@ -203,22 +220,29 @@ class Substitution:
         self, location: Location, name: str, guard: Guard, keys: Iterable[Location]
     ) -> bool:
         """Return False if `guard` may compute another value, and no digest would show that."""
+        instances = list_own_instances(location.read(), self._known_ids)
+        evolving_names = self._code.accumulated | self._code.mutated
+        if any(evolving_names.intersection(vars(item)) for item in instances):
+            return False  # A new instance would lack a sum or a count.
         if not keys and self._code.is_reset({name, *guard.list_triggers(name)}, guard):
             return True  # A difference could as well come from the program's own invalidation.
+        digest = compute_attribute_digest(location.read(), self._known_ids)
+        attributes: dict[Location, int | None] = {location: digest} if instances else {}
         members = [
             item
             for member in sorted(guard.assigned & self._locations.keys() - guard.tested - {name})
             for item in self._find_locations(member, location)
         ]
         compute_digest = functools.partial(compute_number_digest, known_ids=self._known_ids)
-        values = {item: compute_digest(item.read()) for item in members if _is_numeric(item.read())}
-        if self._is_evolving(guard):
-            values[location] = compute_digest(location.read())
-            if values[location] is None:
-                return False
-        if values:
+        values = {item: compute_digest(item.read()) for item in members if is_numeric(item.read())}
+        # Also without changing inputs, since the object may have a position of its own.
+        if (digest_of_value := compute_digest(location.read())) is not None:
+            values[location] = digest_of_value
+        elif self._is_evolving(guard):
+            return False
+        if values or attributes:
             key_digests = {key: compute_digest(key.read()) for key in keys}
-            self.recomputations.append(Recomputation(location, key_digests, values))
+            self.recomputations.append(Recomputation(location, key_digests, values, attributes))
         return True
 
     def _is_evolving(self, guard: Guard) -> bool:
@@ -320,7 +344,7 @@ class _NumberHasher(pickle.Pickler):
         kind = type(value)
         if id(value) in self._known_ids or isinstance(value, type | types.ModuleType):
             return ""
-        if _is_numeric(value) or kind is bytes:
+        if is_numeric(value) or kind is bytes:
             self.hasher.update(compute_value_digest(value).to_bytes(8))
             return ""
         if kind is types.FunctionType:
@@ -330,16 +354,12 @@ class _NumberHasher(pickle.Pickler):
 
 def compute_number_digest(value: Any, known_ids: Container[int]) -> int | None:
     """Return None if `value` does not show its content. Objects of `known_ids` are left out."""
-    if _is_numeric(value) or type(value) is str:
+    if is_numeric(value) or type(value) is str:
         return compute_value_digest(value)
     with contextlib.suppress(Exception):  # Any library's `__reduce__` runs here.
         (pickler := _NumberHasher(known_ids)).dump(value)
         return pickler.hasher.intdigest()
     return None
-
-
-def _is_numeric(value: Any) -> bool:
-    return issubclass(type(value), int | float | complex | np.ndarray | np.generic)
 
 
 def _can_assign(location: Location, value: Any) -> bool:
@@ -350,10 +370,6 @@ def _can_assign(location: Location, value: Any) -> bool:
 def _is_in_state_dict(location: Location) -> bool:
     owner = location.variable.holder.owner
     return has_state_dict(owner) and location.variable.key in owner.state_dict()
-
-
-def _is_always_true(value: Any) -> bool:
-    return not any(hasattr(type(value), name) for name in ("__bool__", "__len__"))
 
 
 def is_saved_elsewhere(value: Any) -> bool:

@@ -29,6 +29,7 @@ class Usage:
 
     def __init__(self, trees: Iterable[ast.Module]) -> None:
         self.assigned_attributes: defaultdict[str, set[str]] = defaultdict(set)
+        self.receivers: set[str] = set()  # Those on which a statement calls `append` or the like.
         self._affecting: set[str] = set()
         self._printed: set[str] = set()
         self._has_reflection = False
@@ -109,9 +110,10 @@ class Usage:
                 self._sources[target].update(list_identifiers(node))
             return
         match node:
-            case ast.Expr(ast.Call(ast.Attribute(ast.Name(), attr), arguments, keywords)) if (
+            case ast.Expr(ast.Call(ast.Attribute(ast.Name(name), attr), arguments, keywords)) if (
                 attr in _MUTATING_METHODS
             ):
+                self.receivers.add(name)
                 for argument in (*arguments, *keywords):
                     self._visit(argument)
                 return

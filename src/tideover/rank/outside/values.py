@@ -10,6 +10,7 @@ import ctypes
 import enum
 import functools
 import gc
+import importlib
 import inspect
 import io
 import logging
@@ -35,10 +36,16 @@ from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve_value
 from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
-from tideover.rank.outside.placeholders import STALE_KEY_TYPES, LostKey, LostValue, TrueLostValue
+from tideover.rank.outside.placeholders import (
+    STALE_KEY_TYPES,
+    LostKey,
+    LostValue,
+    TrueLostValue,
+    create_lost_value,
+)
 from tideover.rank.outside.process_values import wait_for_task
 from tideover.rank.outside.search import SCALAR_TYPES, is_own_module
-from tideover.rank.outside.unsavable import CurrentItem
+from tideover.rank.outside.unsavable import CurrentItem, is_saved_elsewhere
 from tideover.rank.state.codec import encode_state
 from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import Identity, UnsupportedValueError
@@ -166,7 +173,15 @@ class ValueEncoder:
     def _encode_object(self, value: Any) -> tuple[Any, ...]:
         kind = type(value)
         if issubclass(kind, LostValue):
-            return ("lost", kind.__name__, value._message)
+            return ("lost", kind.__name__, value._message, value._class_name)
+        if len(self._pending_ids) > 1 and is_saved_elsewhere(value) and not _is_closed(value):
+            # The restore of the open inputs replaces this.
+            message = "a step has put an open input file where no restore can assign it"
+            advice = "Keep it in a variable, an attribute, a list or a dict"
+            return self._encode_object(create_lost_value(value, f"{message}. {advice}"))
+        is_module = kind is types.ModuleType and sys.modules.get(value.__name__) is value
+        if is_module and _is_available(value.__name__, self._packages):
+            return ("module", value.__name__)
         if kind in STALE_KEY_TYPES.values():
             return ("stale", self.encode(kind.__bases__[1](value)))
         if kind is ctypes.c_void_p and self._handles and self._handles.is_block(value.value or 0):
@@ -263,6 +278,14 @@ def is_bound_method(value: Any) -> bool:
     return not isinstance(value.__self__, types.ModuleType | type | None)
 
 
+def _is_closed(stream: Any) -> bool:
+    return isinstance(stream, io.IOBase) and stream.closed
+
+
+def _is_available(module_name: str, packages: Container[str]) -> bool:
+    return module_name.partition(".")[0] in packages and not is_own_module(module_name)
+
+
 def _is_own_function(function: types.FunctionType) -> bool:
     name = function.__globals__.get("__name__", "")
     is_imported = getattr(sys.modules.get(name), "__dict__", None) is function.__globals__
@@ -322,8 +345,12 @@ class ValueDecoder:
 
     def _decode_object(self, fields: list[Any]) -> Any:
         match fields:
-            case ["lost", class_name, message]:
-                return _LOST_TYPES[class_name](message, self._errors)
+            case ["lost", kind_name, message, class_name]:
+                return _LOST_TYPES[kind_name](message, self._errors, class_name)
+            case ["module", name]:
+                if not _is_available(name, self._packages):
+                    raise KeyError(name)
+                return importlib.import_module(name)
             case ["stale", node]:
                 return STALE_KEY_TYPES[type(value := self.decode(node))](value)
             case ["pointer", address]:

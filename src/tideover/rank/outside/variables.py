@@ -40,6 +40,7 @@ from tideover.rank.outside.holders import (
 )
 from tideover.rank.outside.late_imports import IMPORT_OBSERVER
 from tideover.rank.outside.library_contents import find_content_access
+from tideover.rank.outside.own_instances import compute_attribute_digest
 from tideover.rank.outside.package_search import add_package_variables, get_package
 from tideover.rank.outside.placeholders import LostValue, TrueLostValue
 from tideover.rank.outside.search import (
@@ -203,6 +204,11 @@ class OutsideVariables:
                     if compute_number_digest(key.read(), encoder) != digests[key]
                 ]
                 for digests in (check.keys, check.values)
+            )
+            values += (
+                key
+                for key, digest in check.attributes.items()
+                if compute_attribute_digest(key.read(), encoder) != digest
             )
             if values and not keys:
                 self._refuse(
@@ -517,8 +523,8 @@ class OutsideVariables:
                 values.append((variable, self._keep_current_items(variable, value)))
         for parts in () if is_import else record.get("recomputations", ()):
             with self._report_missing_objects():
-                (location,), keys, digests = map(decode_digests, parts)
-                self._recomputations.append(Recomputation(location, keys, digests))
+                (location,), *digests = map(decode_digests, parts)
+                self._recomputations.append(Recomputation(location, *digests))
         return values
 
     def _keep_current_items(self, variable: Variable, value: Any) -> Any:
@@ -754,7 +760,7 @@ def _apply_items(values: dict[Location, Any]) -> dict[Variable, Any]:
 def _encode_recomputation(check: Recomputation, encoder: ValueEncoder) -> list[Any]:
     return [
         [(key.variable.label, encoder.encode(key.path), digest) for key, digest in digests.items()]
-        for digests in ({check.location: None}, check.keys, check.values)
+        for digests in ({check.location: None}, check.keys, check.values, check.attributes)
     ]
 
 
