@@ -121,7 +121,6 @@ def test_k9_position_in_pipe(sandbox):
     assert_survives_reclaim(sandbox, step=40, error_pattern="pipe|source")
 
 
-@pytest.mark.xfail(reason="K11", strict=False)
 def test_k11_daemon_thread_without_writer_name(sandbox):
     sandbox.write_program(
         setup="""
@@ -141,7 +140,6 @@ def test_k11_daemon_thread_without_writer_name(sandbox):
     assert_survives_reclaim(sandbox, error_pattern="thread")
 
 
-@pytest.mark.xfail(reason="K11", strict=False, run=False)
 def test_k11_daemon_thread_that_was_busy_for_30_seconds(sandbox):
     sandbox.write_program(
         setup="""
@@ -171,7 +169,6 @@ def test_k11_daemon_thread_that_was_busy_for_30_seconds(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "failed: .*thread")
 
 
-@pytest.mark.xfail(reason="K11", strict=False)
 def test_k11_link_to_input_file(sandbox):
     (sandbox.current_directory / "grid.txt").write_text("grid")
     sandbox.write_program(
@@ -182,7 +179,7 @@ def test_k11_link_to_input_file(sandbox):
         step_count=10,
     )
     expected = sandbox.run_reference()
-    sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "failed: .*grid.txt")
+    sandbox.assert_output(sandbox.start_launcher(), expected)
 
 
 def test_standard_output_redirected_to_outside_log_has_each_line_once(sandbox):

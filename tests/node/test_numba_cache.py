@@ -1,4 +1,4 @@
-"""A node's cache of compiled functions. See the README's known issues."""
+"""A node's cache of compiled functions."""
 
 import shutil
 
@@ -30,7 +30,6 @@ def compute_diagnostic(u):
 """
 
 
-@pytest.mark.xfail(reason="STORE-7", strict=False)
 @with_control
 def test_stale_numba_cache_on_one_node_changes_no_output(sandbox, has_trigger):
     """STORE-7. All nodes have equal sources. The spare's cache predates an edit of constants.py."""

@@ -1,14 +1,18 @@
+import itertools
 import multiprocessing
 import os
 import queue
+import re
 import subprocess
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
 
+from tests.sandbox.harness import wait_until
 from tideover.errors import ProgramError
 from tideover.output import background_writers
 from tideover.output.background_writers import wait_for_background_writers
@@ -99,34 +103,80 @@ def test_process_that_waits_for_its_child_finishes_and_one_that_waits_for_work_i
         process.start()
     wait_for_background_writers(tmp_path)
     assert (tmp_path / "a").read_text() == "data"
-    assert processes[1] not in background_writers._endless_workers
+    assert processes[1].is_alive()
     queue.put(None)
     for process in processes:
         process.join()
 
 
-@pytest.mark.parametrize("writes", [False, True])
-def test_endless_daemon_thread_is_no_error(tmp_path, monkeypatch, capfd, writes):
-    monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", 0.1)
-    has_started, is_stopped = threading.Event(), threading.Event()
+@pytest.fixture(autouse=True)
+def workers(monkeypatch):
+    workers = background_writers.DaemonWorkers()
+    workers.start_setup()
+    monkeypatch.setattr(background_writers, "daemon_workers", workers)
+    return workers
+
+
+@pytest.mark.parametrize("is_process", [False, True])
+@pytest.mark.parametrize("kind", ["timer", "writer", "started by a step"])
+def test_endless_daemon_is_an_error_unless_it_is_a_timer(
+    tmp_path, monkeypatch, workers, is_process, kind
+):
+    monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", 60 if kind == "timer" else 0.1)
+    has_started, is_stopped = multiprocessing.RawValue("b"), multiprocessing.RawValue("b")
 
     def poll():
-        while not is_stopped.is_set():
-            has_started.set()
-            time.sleep(0.01)
+        if kind == "writer":
+            workers.note_write()
+        has_started.value = True
+        while not is_stopped.value:
+            time.sleep(0.1)
 
-    def poll_and_write():
-        poll()
-        (tmp_path / "file").write_text("data")
+    worker = (multiprocessing.Process if is_process else threading.Thread)(target=poll, daemon=True)
+    worker.start()
+    wait_until(lambda: has_started.value, period_seconds=0.01)
+    if kind != "started by a step":
+        workers.finish_setup()
+    error = pytest.raises(ProgramError, match=re.escape(f"{worker.name!r} is still at work"))
+    try:
+        for _ in range(2):
+            with nullcontext() if kind == "timer" else error:
+                wait_for_background_writers(tmp_path)
+    finally:
+        is_stopped.value = True
+        worker.join()
 
-    thread = threading.Thread(target=poll_and_write if writes else poll, daemon=True)
+
+@pytest.mark.parametrize("queue_class", [queue.Queue, queue.SimpleQueue])
+def test_daemon_thread_of_setup_finishes_its_items_whatever_it_calls(
+    tmp_path, workers, queue_class
+):
+    items, results = queue_class(), []
+
+    def serve():
+        while item := items.get():
+            time.sleep(0.05)
+            results.append(item)
+
+    thread = threading.Thread(target=serve, daemon=True)
     thread.start()
-    has_started.wait()
-    for _ in range(2):
+    workers.finish_setup()
+    wait_for_background_writers(tmp_path)
+    for item in (1, 2):
+        items.put(item)
         wait_for_background_writers(tmp_path)
-    is_stopped.set()
+        assert results[-1:] == [item]
+    items.put(0)
     thread.join()
-    assert capfd.readouterr().err.count("did not become idle") == writes
+
+
+def test_writer_that_makes_progress_is_awaited_beyond_the_timeout(tmp_path, monkeypatch):
+    cpu_seconds = itertools.count(step=1000)
+    monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", 0.001)
+    monkeypatch.setattr(background_writers, "measure_cpu_seconds", lambda _: next(cpu_seconds))
+    threading.Thread(target=write_after_delay, args=[tmp_path / "a"]).start()
+    wait_for_background_writers(tmp_path)
+    assert (tmp_path / "a").read_text() == "data"
 
 
 def test_helper_that_waits_for_its_next_request_is_accepted(tmp_path, monkeypatch):

@@ -4,12 +4,13 @@ A checkpoint that missed their writes would lose them, since no replacement repe
 """
 
 import contextlib
+import math
+import mmap
 import os
 import re
 import sys
 import threading
 import time
-import traceback
 import weakref
 from collections.abc import Callable, Container, Iterable, Iterator
 from pathlib import Path
@@ -19,27 +20,87 @@ import psutil
 
 from tideover.console import print_message
 from tideover.errors import ProgramError
-from tideover.system_calls import list_child_pids
+from tideover.output.worker_activity import (
+    Activity,
+    get_activity,
+    get_process_activity,
+    has_writing_code,
+    runs_own_code,
+)
+from tideover.system_calls import create_memory_file, list_child_pids
 
 TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.002
 _COMMAND_LINE = Path("/proc/self/cmdline").read_bytes()
-# A thread whose innermost frame has one of these names waits for work.
-_IDLE_FUNCTIONS = {
-    ("threading", "wait"),
-    ("selectors", "select"),
-    ("concurrent.futures.thread", "_worker"),
-    ("multiprocessing.connection", "_recv"),
-}
-# The kernel functions in which a process waits for work.
-_IDLE_WAIT_CHANNELS = re.compile(
-    "pipe_(read|wait)|futex|poll|select|unix_|accept|sk_wait|sig|pause"
-)
-# A daemon thread may write output if its running code uses a name with one of these prefixes.
-_WRITER_PREFIXES = ("write", "save", "dump", "to_", "tofile", "Dataset", "File", "task_done")
+# Writers that use less CPU time than this during `TIMEOUT_SECONDS` make no progress.
+MIN_CPU_SECONDS = 0.3
 
-# The workers that have exceeded the timeout once.
-_endless_workers: weakref.WeakSet[Any] = weakref.WeakSet()
+
+class DaemonWorkers:
+    """The daemon threads and the processes of `multiprocessing`, some of which never end.
+
+    Such a *timer* is not awaited while it sleeps. It was started in set-up or by a library, and has
+    never been seen to wait for an item or to open an output file.
+    """
+
+    def __init__(self) -> None:
+        self._timers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._setup_threads: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._writing_threads: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._pid = os.getpid()
+        self._has_child_written: mmap.mmap | bytearray = bytearray(1)
+
+    def start_setup(self) -> None:
+        """Call in a new process, before it forks a worker."""
+        self._pid = os.getpid()
+        with open(create_memory_file("tideover-workers"), "r+b", buffering=0) as file:
+            file.truncate(1)
+            self._has_child_written = mmap.mmap(file.fileno(), 1)
+
+    def finish_setup(self) -> None:
+        """Note the workers that exist."""
+        self._setup_threads.update(threading.enumerate())
+        self._timers.update([*self._setup_threads, *_list_children()])
+        self.describe_worker()
+
+    def note_write(self) -> None:
+        """Call in the thread or forked process that opens an output file for writing."""
+        self._writing_threads.add(threading.current_thread())
+        if os.getpid() != self._pid:
+            self._has_child_written[0] = True
+
+    def describe_worker(self) -> str | None:
+        """Return one that is at work."""
+        threads = set(threading.enumerate()) - {threading.current_thread()}
+        names = [f"the thread {item.name!r}" for item in threads if self._is_thread_at_work(item)]
+        for child in _list_children():
+            activity = self._note_activity(child, get_process_activity(child.pid))
+            is_timer = child in self._timers and not self._has_child_written[0]
+            if activity is Activity.BUSY or (activity is Activity.SLEEPING and not is_timer):
+                names.append(f"the process {child.name!r}")
+        return min(names, default=None)
+
+    def _is_thread_at_work(self, thread: threading.Thread) -> bool:
+        if getattr(getattr(thread, "_target", None), "__name__", "") == "_handle_results":
+            # The last argument of a pool's result handler holds the unfinished tasks.
+            return bool(getattr(thread, "_args", [None])[-1])
+        is_own, is_writer = runs_own_code(thread), thread in self._writing_threads
+        if not (thread.daemon and (is_own or is_writer or has_writing_code(thread))):
+            return False
+        activity = self._note_activity(thread, get_activity(thread))
+        if activity is Activity.SLEEPING:
+            return is_writer or (is_own and thread not in self._timers)
+        if activity is Activity.READING:
+            return is_own and thread not in self._setup_threads
+        return activity is Activity.BUSY
+
+    def _note_activity(self, worker: object, activity: Activity) -> Activity:
+        if activity is Activity.AWAITING_ITEM:
+            self._timers.discard(worker)
+        return activity
+
+
+daemon_workers = DaemonWorkers()
 
 
 def wait_for_background_writers(
@@ -49,24 +110,19 @@ def wait_for_background_writers(
 
     `rank_pids` are not examined, since each file that this opens waits for the file monitor.
     """
-    wait_for_daemon_workers()
     wait_for_writers(
         lambda: (
-            _describe_busy_thread() or _describe_writing_child(directory, adoptive_pid, rank_pids)
+            daemon_workers.describe_worker()
+            or _describe_busy_thread()
+            or _describe_writing_child(directory, adoptive_pid, rank_pids)
         )
     )
 
 
 def wait_for_daemon_workers() -> None:
-    """Wait for daemon threads and `multiprocessing`. They may be endless, which is no error."""
+    """Call before the exit. That ends those that take longer, as it does under `python`."""
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while workers := [item for item in _iterate_busy_workers() if item not in _endless_workers]:
-        if time.monotonic() > deadline:
-            _endless_workers.update(workers)
-            print_message(
-                f"{', '.join(repr(item.name) for item in workers)} did not become idle within "
-                f"{TIMEOUT_SECONDS:g} s, so checkpoints do not wait for it, and can miss its output"
-            )
+    while daemon_workers.describe_worker() and time.monotonic() < deadline:
         time.sleep(_POLL_SECONDS)
 
 
@@ -88,76 +144,51 @@ def iterate_process_trees(pids: Iterable[int]) -> Iterator[psutil.Process]:
         yield from iterate_process_trees(list_child_pids(pid))
 
 
+def measure_cpu_seconds(pids: Iterable[int]) -> float:
+    """Return the CPU time of the processes `pids`, and of their present and former descendants."""
+    seconds = 0.0
+    for process in iterate_process_trees(pids):
+        with contextlib.suppress(psutil.Error):
+            seconds += sum(process.cpu_times()[:4])
+    return seconds
+
+
 def wait_for_writers(describe_writer: Callable[[], str | None]) -> None:
-    """Raise `ProgramError` if `describe_writer` still finds one after `TIMEOUT_SECONDS`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    """Raise `ProgramError` if `describe_writer` finds one for `TIMEOUT_SECONDS` without progress.
+
+    Otherwise only the agent's `--step-timeout` bounds the wait.
+    """
+    deadline, cpu_seconds, has_reported = 0.0, -math.inf, False
     while writer := describe_writer():
         if time.monotonic() > deadline:
-            raise ProgramError(
-                f"{writer} is still at work {TIMEOUT_SECONDS:g} s after the end of its step, so a "
-                "checkpoint could miss its output. Wait for it within the step. A thread that "
-                "writes no output can have daemon=True instead"
-            )
+            previous_seconds = cpu_seconds
+            cpu_seconds = measure_cpu_seconds([os.getpid()]) - time.thread_time()
+            if cpu_seconds - previous_seconds < MIN_CPU_SECONDS:
+                raise ProgramError(
+                    f"{writer} is still at work after the end of its step, and has made no "
+                    f"progress for {TIMEOUT_SECONDS:g} s, so a checkpoint could miss its output. "
+                    "Wait for it within the step, or let it wait for its work on a queue. Start an "
+                    "endless thread that writes no output in set-up, with daemon=True"
+                )
+            if deadline and not has_reported:
+                has_reported = True
+                print_message(f"a rank has been waiting for {writer} for {TIMEOUT_SECONDS:g} s")
+            deadline = time.monotonic() + TIMEOUT_SECONDS
         time.sleep(_POLL_SECONDS)
 
 
 def _describe_busy_thread() -> str | None:
     for thread in threading.enumerate():
-        is_candidate = not thread.daemon and thread is not threading.current_thread()
-        if is_candidate and thread is not threading.main_thread() and not _is_idle(thread):
+        is_own = thread in (threading.current_thread(), threading.main_thread())
+        if not (thread.daemon or is_own) and not get_activity(thread).is_idle:
             return f"the thread {thread.name!r}"
     return None
 
 
-def _is_idle(thread: threading.Thread) -> bool:
-    if getattr(thread, "pending_work_items", None):  # The manager of a ProcessPoolExecutor.
-        return False
-    # A thread that was just woken still has its waiting frame, but the kernel shows it as running.
-    try:
-        is_sleeping = psutil.Process(thread.native_id).status() == psutil.STATUS_SLEEPING
-    except psutil.NoSuchProcess:
-        return True
-    frame = sys._current_frames().get(thread.ident or 0)
-    return frame is None or (
-        is_sleeping and (frame.f_globals.get("__name__"), frame.f_code.co_name) in _IDLE_FUNCTIONS
-    )
-
-
-def _iterate_busy_workers() -> Iterator[Any]:
-    for thread in threading.enumerate():
-        if not thread.daemon or thread is threading.current_thread():
-            continue
-        if getattr(getattr(thread, "_target", None), "__name__", "") == "_handle_results":
-            # The last argument of a pool's result handler holds the unfinished tasks.
-            is_busy = bool(getattr(thread, "_args", [None])[-1])
-        else:
-            is_busy = _has_writing_code(thread) and not _is_idle(thread)
-        if is_busy:
-            yield thread
-    # `active_children` would reap processes that the program may wait for by their ids.
-    for child in list(getattr(sys.modules.get("multiprocessing.process"), "_children", ())):
-        if child.pid and _is_process_busy(child.pid):
-            yield child
-
-
-def _has_writing_code(thread: threading.Thread) -> bool:
-    if (innermost_frame := sys._current_frames().get(thread.ident or 0)) is None:
-        return False
-    for frame, _ in traceback.walk_stack(innermost_frame):
-        package = frame.f_globals.get("__name__", "").partition(".")[0]
-        is_examined = package != "tideover" and package not in sys.stdlib_module_names
-        if is_examined and any(name.startswith(_WRITER_PREFIXES) for name in frame.f_code.co_names):
-            return True
-    return False
-
-
-def _is_process_busy(pid: int) -> bool:
-    """A process that sleeps, or waits for a child or for the file monitor, is at work."""
-    with contextlib.suppress(psutil.Error, OSError):
-        if _IDLE_WAIT_CHANNELS.search(Path(f"/proc/{pid}/wchan").read_text()):
-            return False
-        return psutil.Process(pid).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_STOPPED)
-    return False
+def _list_children() -> list[Any]:
+    """`active_children` would reap processes that the program may wait for by their ids."""
+    children = list(getattr(sys.modules.get("multiprocessing.process"), "_children", ()))
+    return [child for child in children if child.pid]
 
 
 def _describe_writing_child(
@@ -173,7 +204,7 @@ def _describe_writing_child(
     for child in iterate_process_trees(pids):
         with contextlib.suppress(psutil.Error):
             if may_write_to(child, directory) or (
-                _runs_in(child, directory) and not _waits_for_input(child)
+                runs_in(child, directory) and not _waits_for_input(child)
             ):
                 return f"the child process {child.name()!r}"
     return None
@@ -194,7 +225,7 @@ def _waits_for_input(process: psutil.Process) -> bool:
     return False
 
 
-def _runs_in(process: psutil.Process, directory: Path) -> bool:
+def runs_in(process: psutil.Process, directory: Path) -> bool:
     """Return whether it was started for `directory`, as by `Popen(..., cwd=directory)`."""
     root = directory.resolve()
     return Path(process.cwd()).is_relative_to(root) and not Path.cwd().is_relative_to(root)

@@ -26,6 +26,7 @@ from tideover.rank.global_generators import add_library_generators, seed_default
 from tideover.rank.job import set_current_job
 from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.messages import RankSpecification
+from tideover.rank.numba_cache import isolate_numba_cache
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import PROCESS_ID, SharedWords
 from tideover.rank.standard_output import StepMarker
@@ -73,6 +74,7 @@ def run_rank(
     try:
         if not is_module or is_program_module(target):  # Not the driver of a compiled model.
             LibraryLoader(add_library_generators)
+        isolate_numba_cache(output.path.parent / ".numba")
         stepper.environment.start()
         job.start_setup(log_descriptor)
         files.lookups.start()

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from tideover.mpi.barriers import join_announcements
+from tideover.output.background_writers import daemon_workers
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import LogicalTime
 from tideover.output.open_files import list_writable_files
@@ -56,12 +57,14 @@ class OutputExchange:
         self._remaining_bytes = MAX_SETUP_BYTES
         self._setup_searches = SetupSearches(endpoint, output.path)
         set_output_directory(*(prefix[:-1] for prefix in self._client.prefixes))
+        daemon_workers.start_setup()
         sys.addaudithook(self._handle_event)
 
     def finish_setup(self, *, checks_searches: bool) -> None:
         """Exchange the last directories, and remove rank 0's files, which its steps may change."""
         if (error := self._setup_searches.find_miss()) and checks_searches:
             raise error
+        daemon_workers.finish_setup()
         self._remaining_bytes = -1
         own = self.create_announcement()
         self.apply_announcements(
@@ -205,6 +208,7 @@ class OutputExchange:
     def _note_change(self, name: Any, directory_descriptor: int | None = None) -> None:
         if path := self._client.locate(name, directory_descriptor):
             self._output.change_times[path] = self._get_time()
+            daemon_workers.note_write()
 
     def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._is_stopped:

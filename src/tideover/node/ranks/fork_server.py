@@ -161,8 +161,9 @@ def _serve(connection: socket.socket, file_monitor: socket.socket, program: Prog
                         report_exit(process_ids.pop(pid), exit_code)
                     elif pid in process_ids:
                         exited_ids.add(process_ids.pop(pid))
-            for process_id in [item for item in exited_ids if remaining[item].have_exited()]:
-                report_exit(process_id, 0)
+            for process_id in list(exited_ids):
+                if (final_code := remaining[process_id].get_exit_code()) is not None:
+                    report_exit(process_id, final_code)
             if connection.fileno() not in ready:
                 continue
             message, descriptors = receive_message(connection, decoder)

@@ -19,6 +19,7 @@ from tideover.node.shared_output.peers import Peers
 from tideover.node.shared_output.rank_view import RankView
 from tideover.node.tasks import run_in_thread
 from tideover.output.manifest import Transfers
+from tideover.output.outside_links import copy_outside_targets
 from tideover.output.sharing.client import MAX_REQUEST_BYTES, AccessRequest
 from tideover.output.sharing.view import OutputView
 from tideover.protocol.messages import Failure
@@ -80,6 +81,8 @@ class SharedOutput:
         transfers = {}
         for rank, rank_view in self._ranks.items():
             placeholders, transfers[rank] = await run_in_thread(rank_view.view.finish)
+            if self._context.settings.program.model is None:  # A model's inputs are links.
+                await run_in_thread(copy_outside_targets, rank_view.view.root)
             for file in placeholders:
                 if not await rank_view.fetch_contents(file):
                     raise ProgramError(

@@ -1,0 +1,109 @@
+"""Tells whether a thread or a process of the program is at work, or waits for work."""
+
+import contextlib
+import enum
+import re
+import sys
+import threading
+import traceback
+import types
+from pathlib import Path
+
+import psutil
+
+from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
+
+# A thread whose innermost frame has one of these names waits for work.
+_IDLE_FUNCTIONS = {
+    ("threading", "wait"),
+    ("selectors", "select"),
+    ("concurrent.futures.thread", "_worker"),
+    ("multiprocessing.connection", "_recv"),
+}
+# The kernel functions in which a thread waits for input.
+_INPUT_CHANNELS = re.compile("pipe_(read|wait)|poll|select|unix_|accept|sk_wait|sig|pause")
+# A library's thread may write output if its running code uses a name with one of these prefixes.
+_WRITER_PREFIXES = ("write", "save", "dump", "to_", "tofile", "Dataset", "File", "task_done")
+
+
+class Activity(enum.Enum):
+    """`AWAITING_ITEM` is `IDLE` on a queue or an event. `READING` is any other wait for input."""
+
+    IDLE = enum.auto()
+    AWAITING_ITEM = enum.auto()
+    READING = enum.auto()
+    SLEEPING = enum.auto()
+    BUSY = enum.auto()
+
+    @property
+    def is_idle(self) -> bool:
+        return self in (Activity.IDLE, Activity.AWAITING_ITEM)
+
+
+def get_activity(thread: threading.Thread) -> Activity:
+    """Return what another thread of this process does now."""
+    if getattr(thread, "pending_work_items", None):  # The manager of a ProcessPoolExecutor.
+        return Activity.BUSY
+    # A thread that was just woken still has its waiting frame, but the kernel shows it as running.
+    try:
+        channel = Path(f"/proc/self/task/{thread.native_id}/wchan").read_text()
+        is_blocked = psutil.Process(thread.native_id).status() == psutil.STATUS_SLEEPING
+    except (OSError, psutil.NoSuchProcess):
+        return Activity.IDLE
+    if (frame := _get_frame(thread)) is None:
+        return Activity.IDLE
+    if not is_blocked:
+        return Activity.BUSY
+    if (function := (frame.f_globals.get("__name__"), frame.f_code.co_name)) in _IDLE_FUNCTIONS:
+        return Activity.IDLE if function[0] == "selectors" else Activity.AWAITING_ITEM
+    if "futex" in channel:
+        return Activity.AWAITING_ITEM if _waits_for_item(thread, frame) else Activity.BUSY
+    if _INPUT_CHANNELS.search(channel):
+        return Activity.READING
+    return Activity.SLEEPING if "nanosleep" in channel else Activity.BUSY
+
+
+def runs_own_code(thread: threading.Thread) -> bool:
+    """Return whether the thread's stack has a function that is no library's."""
+    return any(
+        INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(frame.f_code.co_filename).parts)
+        for frame in _list_examined_frames(thread)
+    )
+
+
+def has_writing_code(thread: threading.Thread) -> bool:
+    """Return whether a function on the thread's stack calls something like `write`."""
+    names = (name for frame in _list_examined_frames(thread) for name in frame.f_code.co_names)
+    return any(name.startswith(_WRITER_PREFIXES) for name in names)
+
+
+def get_process_activity(pid: int) -> Activity:
+    """A process that waits for a child or for the file monitor is `BUSY`."""
+    with contextlib.suppress(psutil.Error, OSError):
+        channel = Path(f"/proc/{pid}/wchan").read_text()
+        if "futex" in channel or _INPUT_CHANNELS.search(channel):
+            return Activity.AWAITING_ITEM
+        if psutil.Process(pid).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_STOPPED):
+            return Activity.SLEEPING if "nanosleep" in channel else Activity.BUSY
+    return Activity.IDLE
+
+
+def _waits_for_item(thread: threading.Thread, frame: types.FrameType) -> bool:
+    """`SimpleQueue.get` has no frame. Unlike a wait for the GIL, its futex(2) has no timeout."""
+    with contextlib.suppress(OSError):
+        arguments = Path(f"/proc/self/task/{thread.native_id}/syscall").read_text().split()
+        return arguments[4:5] == ["0x0"] and "get" in frame.f_code.co_names
+    return False
+
+
+def _get_frame(thread: threading.Thread) -> types.FrameType | None:
+    return sys._current_frames().get(thread.ident or 0)
+
+
+def _list_examined_frames(thread: threading.Thread) -> list[types.FrameType]:
+    innermost_frame, frames = _get_frame(thread), []
+    for frame, _ in traceback.walk_stack(innermost_frame) if innermost_frame else ():
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if package != "tideover" and package not in sys.stdlib_module_names:
+            frames.append(frame)
+    return frames
