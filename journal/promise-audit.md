@@ -131,7 +131,7 @@ The recorder writes a new value to the store every second, and every machine rep
 
 - No later line that only this agent printed is stored.
 - At most four new values reached its machine between the line and the agent's end.
-- It was lost with its machine, or its machine read no new value for over 3 s in that period.
+- It was lost with its machine. The runs in this file also [accepted](bug-k43-changed-checks.md) an exit during a store outage.
 
 On `891d59b` 248 lines were missing, from seven agents. All had a notice: five left while the store had no power, and two while its disk
 and their link were slow. No line was missing because of a worker's power loss or destruction. On `e65f9bd` 360 lines were missing, from
@@ -219,13 +219,13 @@ Cases 1 to 15 are from the first two rounds, whose random faults found no wrong 
 | 3 | An input's change time is ahead of its node's clock | Both Python jobs on separate machines failed at their start, with no fault: "a spare's set-up overwrote" the input | The file monitor compared change times with the clock. | Fixed in `534df1f` |
 | 4 | A step searches the output directory for other ranks' files, and its rank then moves or is resumed | A partial merge with exit code 0. Without faults the job stopped. | Only the last process's searches were stored. | Fixed in `572e9d3` |
 | 5 | A step writes a cache file once, and later steps read it | The job stopped, although the program is correct | Any file from a step counted as state. | Fixed in `83fd629` |
-| 6 | Set-up names a directory with `os.urandom` | `FileExistsError` at a resume. It worked before set-up's `os.urandom` was seeded. | Every process of a rank draws the same name. | Kept and documented; the audit now accepts the error |
+| 6 | Set-up names a directory with `os.urandom` | `FileExistsError` at a resume. It worked before set-up's `os.urandom` was seeded. | Every process of a rank draws the same name. | **Open** (K30); the audit reports it |
 | 7 | Case 4's merge under `--exec` | Other files than under `mpiexec`, with exit code 0 | There was no check. The first fix exempted the first step after every relaunch. | Fixed in `e7a5012` and `891d59b`. `compiled.md` lists the searches that stay unchecked. |
 | 8 | A model under `--exec` fails at every checkpoint | Nine rollbacks to step 0 in 300 s, with no stop. Seen on `6a9ab9b`. | The limit of three counts failures without a further step, and the checkpoint's step varies. The first fix, `cbc1268`, changed the coordinator's counter, but a model's failures are counted by its agent: two patterns still had 16 and 11 crashes. | Fixed in `e65f9bd`: the sixth crash stops the job, and it resumes to the right result |
 | 9 | A node loses power, or leaves while the store is down or full | Up to 154 lines per job on separate machines are missing from `logs`. The agents printed them all. | The agent's [last lines](#lines-missing-from-the-logs) were never written. | Kept, and documented in `operations.md`. The audit now reports any other missing line. |
 | 10 | Case 4's merge by a shell in a Python job | Other files than under `mpiexec`, with exit code 0 | A child process raises no audit event in the rank. | Fixed in `e65f9bd` |
 | 11 | Under `--exec`, the first step after a rollback reads a cache file that its earlier execution wrote outside the working directory | A correct program stops: the file "has appeared". Also on `d20a790`. | A launch's first step counts as set-up, and the file cannot be told from a restart file of a step that was rolled back. | Fixed: such a file is [recognised as a cache](outside-files.md#late-stops), and the 51 patterns under `--exec` then passed in one run. Before, deleting only the file that the message names did not help in eight resumes: two ranks' files were named in turn. |
-| 12 | A rollback to a checkpoint before step 4, in which `mpi_workload` first fills a cache of communicators | All ranks are relaunched, with a message. The result is right. Seen with the seeds 306 and 406. | The rollback cannot remove a communicator outside the state. | An exception to P5 that `communication.md` states. The audit now [recognises it](#cases-12-14-and-15). |
+| 12 | A rollback to a checkpoint before step 4, in which `mpi_workload` first fills a cache of communicators | All ranks are relaunched, with a message. The result is right. Seen with the seeds 306 and 406. | The rollback cannot remove a communicator outside the state. | An exception to P5 that `communication.md` states. **Open** (K37); the audit [reports it](#cases-12-14-and-15). |
 | 13 | A node is paused for 12 s just as `drain` starts | `drain` said that the node had left. It rejoined, and took over a rank 22 s later. Seen once, on `891d59b`. | The command returns if the node is absent from the status and a call to it fails, even with a timeout. | Now an error, unless the node has received the request. It has a unit test, but the audit was not repeated after it, nor after the change that keeps the file monitor out of a capture. |
 | 14 | A notice arrives about 2 s after an agent's start | The signal killed the agent, whose exit code was not 75. The job's result was right. | Nothing blocked SIGTERM during the imports. | [Fixed](#cases-12-14-and-15) |
 | 15 | The store loses power, and a node leaves meanwhile | Reported under P1: one bundle of a store commit has no upload event. | The node reported its upload up to 1 s before it wrote the event. | [Fixed](#cases-12-14-and-15). The check is unchanged. |
@@ -239,7 +239,7 @@ the audit expects it. A thread that waits for an event passes.
 fault interrupts the creating call, so that only some caches are filled, and was not built. The audit accepts one relaunch for each
 event that names the rollback's step and the step that filled the cache. A first version knew only step 4. A run with seed 406 on three
 nodes then reported a relaunch at step 84: a resume at step 84 had filled the cache again, and a revocation led back to step 84.
-The audit now derives that step from the last launch of all ranks.
+The audit then derived that step from the last launch of all ranks. A [review](bug-k43-changed-checks.md) has since removed the exemption.
 
 **14.** SIGTERM was blocked only after the command line, NumPy and the CPU probe. The entry point now blocks it first, so that
 every later thread and the re-executed interpreter inherit the mask, and `import tideover` loads nothing. The same gap existed at the

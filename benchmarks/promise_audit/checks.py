@@ -156,7 +156,6 @@ def check_signals(
     restarts: list[tuple[float, int]],
     live_ends: list[Item],
     is_compiled: bool,
-    cache_relaunches: list[tuple[float, int]],
 ) -> Iterator[str]:
     """Check the cost of each isolated fault. A shadow's reports would hide a stall."""
     for fault in recording.faults:
@@ -184,8 +183,6 @@ def check_signals(
                 yield f"P4: {kind} caused restarts at {steps} and a stall of {stall_seconds:.1f} s"
         # With no commit left to restore, all ranks start again from set-up.
         if is_relaunch or (kind == "kill_pair" and not before["store_step"]):
-            continue
-        if any(start < time < end for time, _ in cache_relaunches):
             continue
         old_records = {item["rank"]: item for item in live_ends if item["time"] < start}
         for rank, record in {record["rank"]: record for record in records}.items():

@@ -2,8 +2,7 @@
 
 import json
 import math
-import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -11,12 +10,6 @@ from pathlib import Path
 from benchmarks.promise_audit.recording import Item
 
 CLOCK_SKEW_SECONDS = 0.05
-# The step in which `mpi_workload` fills its cache of communicators. No other workload has one.
-CACHE_STEP = 4
-_CACHE_ROLLBACK = re.compile(
-    r"the communicator that step (\d+) created at line \d+ of __main__ is kept outside "
-    r"the state, so a rollback to step (\d+) cannot remove it"
-)
 
 
 def read_log(job_directory: Path) -> list[Item]:
@@ -166,33 +159,3 @@ def check_loads(log: list[Item], events: list[Item], notes: list[str]) -> Iterat
         if len(steps) > 1:
             yield f"P2: generation {generation} started at the steps {sorted(steps)}"
     notes.append(f"{len(first_resumes)} generations")
-
-
-def find_cache_relaunches(events: list[Item]) -> list[tuple[float, int]]:
-    """Return the time and step of each relaunch for a rollback to before a cache was filled.
-
-    docs/communication.md states that exception. The cache is filled in `CACHE_STEP`, and again in
-    the first step of each later launch of all ranks. The job must have named exactly that step.
-    """
-    relaunches, fill_step = [], CACHE_STEP
-    for event in events:
-        if event["event"] == "recovery_finished" and event["kind"] in ("start", "relaunch"):
-            fill_step = max(CACHE_STEP, event["step"])
-        elif event["event"] == "recovery_started":
-            match = _CACHE_ROLLBACK.search(event["reason"])
-            if match and int(match[2]) <= int(match[1]) == fill_step:
-                relaunches.append((event["time"], int(match[2])))
-    return relaunches
-
-
-def check_relaunches(
-    steps: list[int], cache_relaunches: list[tuple[float, int]], notes: list[str]
-) -> Iterator[str]:
-    """Report each relaunch at `steps` that is not among `cache_relaunches`."""
-    exempt_steps = Counter(step for _, step in cache_relaunches)
-    for step in steps:
-        if exempt_steps[step]:
-            exempt_steps[step] -= 1
-            notes.append(f"relaunch at step {step}, before a cache of communicators was filled")
-        else:
-            yield f"P5: all ranks were relaunched at step {step}"

@@ -5,12 +5,10 @@ it reads. A report thus shows that the store was writable and that the machine c
 """
 
 import contextlib
-import math
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from itertools import pairwise
 
 from benchmarks.promise_audit.recording import Item
 from tideover.errors import StoreError
@@ -21,7 +19,6 @@ PROBE_KEY = "probe"
 PROBE_PERIOD_SECONDS = 1.0
 # A log's write interval and its retry delay are 1 s each. Two more probes allow for the write.
 MAX_PROBE_COUNT = 4
-MIN_OUTAGE_SECONDS = 3.0
 
 
 def write_probes(store: Store, is_finished: threading.Event) -> None:
@@ -46,8 +43,8 @@ def check_missing_lines(
 ) -> Iterator[str]:
     """A missing line is among the last of each agent that printed it.
 
-    That agent was lost with its machine, or exited during a store outage. `messages` are the
-    supervisors' reports, in their order of arrival.
+    That agent was lost with its machine. `messages` are the supervisors' reports, in their order
+    of arrival.
     """
     messages_by_host, printer_hosts = defaultdict(list), defaultdict(set)
     for message in messages:
@@ -66,10 +63,6 @@ def check_missing_lines(
         end_time = (exit_report or reports[-1])["time"]
         probe_times = [item["time"] for item in reports if item["kind"] == "probe"]
         probe_count = sum(start_time < probe_time <= end_time for probe_time in probe_times)
-        has_outage = any(
-            second - first > MIN_OUTAGE_SECONDS and first < end_time and second > start_time
-            for first, second in pairwise([*probe_times, math.inf])
-        )
         cause = f"exited with code {exit_report['exit_code']}" if exit_report else "was lost"
         summary = (
             f"{host} {cause} at {end_time:.0f}: {len(indices)} missing lines in its last "
@@ -81,5 +74,7 @@ def check_missing_lines(
             for item in lines[indices[0] :]
         ):
             yield f"logs: a later line is stored: {summary}"
-        if probe_count > MAX_PROBE_COUNT or (exit_report and not has_outage):
+        if exit_report:
+            yield f"logs: the agent was not lost: {summary}"
+        elif probe_count > MAX_PROBE_COUNT:
             yield f"logs: the store was available: {summary}"

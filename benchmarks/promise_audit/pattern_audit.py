@@ -55,7 +55,6 @@ INCORRECT_PATTERNS = [
     "keep_state_in_temporary_file",
     "merge_output_in_shell",
     "merge_output_of_other_ranks",
-    "name_directory_with_urandom",
 ]
 # A part of each failure's diagnosis.
 DIAGNOSES = {

@@ -111,7 +111,6 @@ def name_directory_with_uuid(context: Context) -> StepFunction:
 
 @register_pattern
 def name_directory_with_urandom(context: Context) -> StepFunction:
-    """Breaks the contract: in set-up, every process of a rank draws the same name."""
     (context.data_directory / os.urandom(8).hex()).mkdir()
     return lambda _: None
 

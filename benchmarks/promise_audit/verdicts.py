@@ -12,8 +12,6 @@ from benchmarks.promise_audit.clients import check_calls
 from benchmarks.promise_audit.history import (
     CLOCK_SKEW_SECONDS,
     check_history,
-    check_relaunches,
-    find_cache_relaunches,
     read_events,
     read_log,
 )
@@ -102,7 +100,6 @@ def audit_job(
 ) -> tuple[list[str], list[str]]:
     """Return the violations and the notes for one job with faults."""
     restarts = checks.find_restarts(recording, rank_count)
-    cache_relaunches = find_cache_relaunches(read_events(recording.job_directory))
     live_ends, replays = split_replays(recording.records, rank_count, restarts)
     notes = [
         f"{len(recording.records)} reports",
@@ -114,7 +111,7 @@ def audit_job(
     violations = [
         *checks.check_results(recording, reference),
         *checks.check_restarts(recording, restarts),
-        *checks.check_signals(recording, restarts, live_ends, case.is_compiled, cache_relaunches),
+        *checks.check_signals(recording, restarts, live_ends, case.is_compiled),
         *check_replays(replays, CLOCK_SKEW_SECONDS if correct_time else 0),
         *check_calls(recording, reference),
         *check_history(recording.job_directory, notes, correct_time),
@@ -123,7 +120,7 @@ def audit_job(
     notes.append(f"stalls {stalls} s")
     if not case.is_compiled:
         steps = [step for step in checks.find_relaunches(recording, restarts) if step > 1]
-        violations += check_relaunches(steps, cache_relaunches, notes)
+        violations += [f"P5: all ranks were relaunched at step {step}" for step in steps]
     violations += [
         f"operations: the launcher exited with {fault['exit_code']} after {fault['kind']}"
         for fault in recording.faults

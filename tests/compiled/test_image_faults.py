@@ -71,6 +71,9 @@ def test_reclaim_crash_sudden_loss_total_loss_and_squeeze(job):
     gated.start_gated(job, 2, 2, "--failure-timeout", "3s", "--faults", "trace.json", *arguments)
     wait_until(lambda: job.read_events(history.NoticeReceived)[1:], "the squeeze")
     wait_for_commit(job, *job.wait_for_status(lambda status: status.nodes).nodes)
+    # The last step must lie beyond every step that was rolled back, whose lines are printed.
+    highest_step = max(step for _, step in read_steps(job, 0))
+    wait_until(lambda: read_steps(job, 0)[-1][1] > highest_step, f"step {highest_step + 1}")
     gated.open_gate(job)
 
     assert job.finish()["skipped_fault_count"] == 0

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.harness import STENCIL
+from tests.end_to_end.harness import JOB_NAME, STENCIL, read_files
 from tideover.cli.main import main
 
 TRACES = Path(__file__).parents[2] / "examples" / "traces"
@@ -136,6 +136,8 @@ def test_a_finished_job_gives_the_inputs(job, read_plan):
     assert (inputs["node_count"], inputs["ranks_per_node"]) == (6, 1)
     # A piece also has the halo buffers and the generators.
     assert 8 * 64**3 < inputs["state_bytes"] < 1.1 * 8 * 64**3
+    bundle_bytes = max(map(len, read_files(job.store_path / JOB_NAME / "checkpoints").values()))
+    assert inputs["state_bytes"] == pytest.approx(bundle_bytes, abs=16_384)
     assert inputs["duration_seconds"] == pytest.approx(150 * inputs["step_seconds"])
     names = ("step_seconds", "pause_seconds", "link_bytes_per_second", "store_bytes_per_second")
     assert {origins[name] for name in names} == {"measured"}

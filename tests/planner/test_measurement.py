@@ -1,5 +1,7 @@
 """Costs that are read from the event log of a simulated job, whose true costs are known."""
 
+from statistics import median
+
 import pytest
 
 from tests.simulation.run import run_scenario
@@ -16,10 +18,11 @@ def measure_world(world, entries):
     return measure_inputs(records[0].job, records[-1].newest_commit, condense_entries(entries))
 
 
-def test_costs_and_reclaims_are_recovered_from_the_log():
+@pytest.mark.parametrize("time_spread", [0.2, 0.5])
+def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
     scenario = Scenario(
         step_count=400,
-        time_spread=0.2,
+        time_spread=time_spread,
         transfer_seconds=1.5,
         setup_seconds=2.0,
         boot_seconds=6.0,
@@ -34,10 +37,11 @@ def test_costs_and_reclaims_are_recovered_from_the_log():
     values = measure_world(world, world.entries)
     assert (values["node_count"], values["ranks_per_node"]) == (3, 2)
     assert (values["notice_seconds"], values["sudden_share"]) == pytest.approx((25, 1 / 3))
-    expected = {"step_seconds": 0.4, "duration_seconds": 160, "setup_seconds": 2, "boot_seconds": 6}
+    expected = {"step_seconds": 0.4, "duration_seconds": 160, "setup_seconds": 2}
     assert {name: values[name] for name in expected} == pytest.approx(expected, rel=0.25)
-    # A commit waits for the slowest of three transfers, whose times vary by a fifth.
-    assert 1.5 < values["state_bytes"] / values["link_bytes_per_second"] < 1.5 * 1.2
+    assert values["boot_seconds"] == pytest.approx(median(world.boot_durations[:3]), rel=0.05)
+    # A commit waits for the slowest of three transfers, whose times vary by `time_spread`.
+    assert 1.5 < values["state_bytes"] / values["link_bytes_per_second"] < 1.5 * (1 + time_spread)
     assert values["switch_seconds"] < 0.4
     # The simulated bootstrap log takes a whole transfer, before the set-up starts.
     assert 0.5 < values["restore_seconds"] < 3

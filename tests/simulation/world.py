@@ -27,6 +27,7 @@ class World(Scheduler):
         self.random = random.Random(scenario.seed)
         self.entries = []
         self.hosts = {}
+        self.boot_durations = []
         self.step_count = math.inf if scenario.is_open_ended else scenario.step_count
         # The attempts that an injected defect of the ranks has spoiled.
         self.failed_attempts = set()
@@ -111,7 +112,8 @@ class World(Scheduler):
         for _ in range(self.scenario.group_count + self.scenario.spare_count - usable_count):
             self._booting_count += 1
             delay = max(0.0, self.no_capacity_until - self.now)
-            self.call_later(delay + self.draw(self.scenario.boot_seconds), self._finish_boot)
+            self.boot_durations.append(self.draw(self.scenario.boot_seconds))
+            self.call_later(delay + self.boot_durations[-1], self._finish_boot)
 
     def _start_cluster(self):
         for _ in range(self.scenario.group_count + self.scenario.spare_count):
