@@ -1,11 +1,13 @@
 """The open files of a job that starts from another job's checkpoint."""
 
+import gzip
 import re
 
 import pytest
 
 from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.jobs import require_success
+from tests.sandbox.releases import install_release
 
 
 def start_job(sandbox, *options, job="job", program):
@@ -76,8 +78,66 @@ def test_extension_reads_its_own_input(sandbox, setup, expression):
         assert sandbox.read_output()["last_0.txt"] == b"2.0", "the steps have read original.txt"
 
 
-def test_extension_refuses_open_output_file_that_source_lacks(sandbox):
-    sandbox.write_program(step_count=5)
+@pytest.mark.parametrize("is_changed", [False, True])
+@pytest.mark.parametrize(
+    ("setup", "expression"),
+    [
+        ("file = open('forcing', 'rb')", "file.read(8)"),
+        ("descriptor = os.open('forcing', os.O_RDONLY)", "os.read(descriptor, 8)"),
+        ("import gzip; file = gzip.open('forcing')", "file.read(8)"),
+    ],
+)
+def test_extension_continues_a_binary_input_only_after_the_same_bytes(
+    sandbox, setup, expression, is_changed
+):
+    def write_forcing(header):
+        data = header + b"".join(b"%8d" % index for index in range(50))
+        path = sandbox.current_directory / "forcing"
+        path.write_bytes(gzip.compress(data, mtime=0) if "gzip" in setup else data)
+
+    write_forcing(b"")
+    step = f"(output_directory / 'last').write_bytes({expression})"
+    sandbox.write_program(setup=setup, step=step, step_count="int(sys.argv[2])")
+    require_success(start_job(sandbox, job="source", program=("model.py", 0, 20)), "it succeeds")
+    write_forcing(b"   " * is_changed)
+    launcher = start_job(sandbox, "--restart-from", "source", program=("model.py", 0, 40))
+    assert assert_success_or_error(launcher, "cannot continue 'forcing'") != is_changed
+    assert is_changed or int(sandbox.read_output()["last"]) == 39
+
+
+def test_extension_of_a_released_job_refuses_another_open_input(sandbox):
+    for name in ("a.txt", "b.txt"):
+        (sandbox.current_directory / name).write_text("1\n" * 50)
+    sandbox.write_program(
+        setup="file = open(sys.argv[3])", step="file.readline()", step_count="int(sys.argv[2])"
+    )
+    options = (
+        "--store",
+        sandbox.store,
+        "--job",
+        "source",
+        "--spares",
+        0,
+        "model.py",
+        0,
+        20,
+        "a.txt",
+    )
+    require_success(sandbox.start_command(install_release("6543837"), "run", *options), "it ends")
+    launcher = start_job(sandbox, "--restart-from", "source", program=("model.py", 0, 40, "b.txt"))
+    assert not assert_success_or_error(launcher, r"set-up now opens 'b\.txt'")
+
+
+@pytest.mark.parametrize(
+    "source_setup",
+    [
+        "",
+        "(output_directory / f'table-{comm.rank}0.csv').write_text('closed')",
+        "grid = open(output_directory / f'grid-{comm.rank}.bin', 'w')",
+    ],
+)
+def test_extension_refuses_open_output_file_that_source_lacks(sandbox, source_setup):
+    sandbox.write_program(setup=source_setup, step_count=5)
     require_success(start_job(sandbox, job="source", program=("model.py", 0)), "the source ends")
     setup = 'table = open(output_directory / f"table-{comm.rank}.csv", "w")'
     sandbox.write_program(setup=setup, step="print(step, file=table)", step_count=10)
@@ -101,4 +161,4 @@ def test_extension_checks_text_before_input_position(sandbox, text, is_accepted)
     require_success(start_job(sandbox, job="source", program=("model.py", 0, 4)), "the source ends")
     path.write_text(text)
     launcher = start_job(sandbox, "--restart-from", "source", program=("model.py", 0, 8))
-    assert assert_success_or_error(launcher, "the text before it has changed") == is_accepted
+    assert assert_success_or_error(launcher, "the data before it has changed") == is_accepted

@@ -40,6 +40,7 @@ from tideover.output.setup_names import (
     DIRECTORY,
     FILE,
     create_alias,
+    have_equal_suffixes,
     is_alias,
     match_names,
     rename_setup_path,
@@ -225,10 +226,15 @@ class OutputDirectory:
     def _adopt_imported_names(
         self, own: SetupPaths, renames: dict[str, str], manifest: Manifest
     ) -> None:
-        """`manifest` is from another program, so only open files and their parents are renamed."""
-        kinds = own.kinds
+        """`manifest` is from another program, so only files that both keep open are paired."""
+        kinds, source_open_paths = own.kinds, {*manifest.offsets, *manifest.appended_paths}
         for path, target in renames.items():
-            if any(Path(item).is_relative_to(path) for item in self._list_open_paths()):
+            is_continued = any(Path(item).is_relative_to(target) for item in source_open_paths)
+            if (
+                is_continued
+                and have_equal_suffixes(path, target)
+                and any(Path(item).is_relative_to(path) for item in self._list_open_paths())
+            ):
                 self._rename_path(path, target)
                 kinds = {
                     target + item[len(path) :] if Path(item).is_relative_to(path) else item: kind

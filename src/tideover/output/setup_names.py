@@ -52,6 +52,11 @@ def match_names(own: Mapping[str, str], saved: Mapping[str, str]) -> dict[str, s
     return renames
 
 
+def have_equal_suffixes(first: str, second: str) -> bool:
+    """Return whether two paths have equal letters in their suffixes, which may have numbers too."""
+    return len({"".join(filter(str.isalpha, Path(path).suffix)) for path in (first, second)}) == 1
+
+
 def rename_setup_path(root: Path, path: str, target: str) -> None:
     """Apply a result of `match_names`, also to the `logging` handlers that rotate files by name."""
     if not os.path.lexists(root / path):

@@ -313,7 +313,7 @@ class Stepper:
             is_imported=piece.header.step == self.specification.imported_step,
         )
         self._flow_control.restore(piece.header.barrier_step)
-        self._open_inputs.restore(piece.header.open_inputs)
+        self._open_inputs.restore(piece.header.open_inputs, is_import=is_import)
         restore_global_generators(piece.header.global_generators)
 
     def check_first_step(self) -> None:

@@ -21,6 +21,7 @@ import xxhash
 from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.output.open_files import is_compressor
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.offsets import native_streams, python_streams
 from tideover.rank.files.offsets.native_streams import NativeStream
@@ -46,7 +47,8 @@ class _Descriptor(NamedTuple):
 class _SavedInput(msgspec.Struct, frozen=True):
     """`is_required`: steps cannot continue without this stream. `arguments` can reopen it.
 
-    `context_digest` covers the `_CONTEXT_BYTES` that precede the position of a text stream.
+    `context_digest` covers the `_CONTEXT_BYTES` that precede the position of a sequential reader,
+    or `context_offset` if the position is no offset in the file.
     """
 
     key: _StreamKey
@@ -56,6 +58,7 @@ class _SavedInput(msgspec.Struct, frozen=True):
     bindings: list[Binding]
     field_names: list[str] | None
     context_digest: int | None = None
+    context_offset: int | None = None
 
 
 class _SavedInputs(msgspec.Struct, frozen=True):
@@ -139,7 +142,7 @@ class OpenInputs:
         )
         return msgspec.msgpack.encode(saved)
 
-    def restore(self, data: bytes) -> None:
+    def restore(self, data: bytes, *, is_import: bool = False) -> None:
         """Return to a result of `save`. Call after all other variables are restored."""
         if not data:  # The piece is from version 0.1.0.
             return
@@ -148,7 +151,7 @@ class OpenInputs:
         inputs = self._find_inputs()
         if not (inputs or saved.inputs):
             return
-        if saved.job_id not in (None, self._job_id):
+        if is_import if saved.job_id is None else saved.job_id != self._job_id:
             self._check_import(saved, inputs)
         variables, saved_keys = StreamVariables(*self._roots), {item.key for item in saved.inputs}
         # The assignments below must not close a stream that another variable is about to get.
@@ -171,6 +174,8 @@ class OpenInputs:
     def _check_import(self, saved: _SavedInputs, inputs: dict[_StreamKey, _Input]) -> None:
         """Raise `ProgramError` unless another job's positions apply to this program's inputs."""
         own_paths, source_paths = set(self._list_setup_paths()), set(saved.setup_paths)
+        if saved.job_id is None:  # Earlier pieces do not say which inputs set-up had opened.
+            source_paths = {item.key[0] for item in saved.inputs if _is_named_input(item.key)}
         for item in (item for item in saved.inputs if _is_named_input(item.key)):
             path = os.path.join(self._scope.working_prefix, item.key[0])
             is_reopened = item.key[0] not in own_paths and (item.is_required or item.bindings)
@@ -180,8 +185,9 @@ class OpenInputs:
             is_comparable = item.context_digest is not None and os.path.exists(path)
             if is_comparable and self._is_checked(path):
                 with open(path, "rb") as file:
-                    if _hash_context(file.fileno(), item.position) != item.context_digest:
-                        raise self._create_import_error(path, "the text before it has changed")
+                    offset = item.context_offset or int(item.position.offset)
+                    if _hash_context(file.fileno(), offset) != item.context_digest:
+                        raise self._create_import_error(path, "the data before it has changed")
         for key, each in inputs.items():
             if each.is_in_iterator and key[0] in own_paths - source_paths:
                 raise self._create_import_error(each.descriptor.path, "the source did not read it")
@@ -216,10 +222,22 @@ class OpenInputs:
         if is_late and is_required and arguments is None:
             self._refuse(item, "a later step opened it, and an iterator or native code holds it")
         field_names = getattr(item.get_dict_reader(), "_fieldnames", None)
-        has_context = _is_text(stream) and _is_named_input(key)
-        digest = _hash_context(item.descriptor.number, position) if has_context else None
+        digest = context_offset = None
+        if is_sequential and _is_named_input(key):
+            # A decompressor or a decoder has read beyond its position.
+            is_compressed = is_compressor(type(getattr(stream, "buffer", stream)))
+            if is_compressed or int(position.offset) > os.fstat(item.descriptor.number).st_size:
+                context_offset = _get_file_offset(item)
+            digest = _hash_context(item.descriptor.number, context_offset or int(position.offset))
         return _SavedInput(
-            key, position, is_required, arguments, item.bindings, field_names, digest
+            key,
+            position,
+            is_required,
+            arguments,
+            item.bindings,
+            field_names,
+            digest,
+            context_offset,
         )
 
     def _is_checked(self, path: bytes) -> bool:
@@ -379,9 +397,9 @@ def _is_named_input(key: _StreamKey) -> bool:
     return bool(key[0]) and not key[0].startswith(_OUTPUT_PREFIX)
 
 
-def _hash_context(descriptor: int, position: StreamPosition) -> int | None:
-    """Return None if `position` is no byte offset in the file, as with a decoder's state."""
-    if (offset := int(position.offset)) > os.fstat(descriptor).st_size:
+def _hash_context(descriptor: int, offset: int) -> int | None:
+    """Return None if the file ends before `offset`."""
+    if offset > os.fstat(descriptor).st_size:
         return None
     byte_count = min(offset, _CONTEXT_BYTES)
     return xxhash.xxh3_64_intdigest(os.pread(descriptor, byte_count, offset - byte_count))
