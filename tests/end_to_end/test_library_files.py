@@ -229,7 +229,6 @@ def test_multipage_pdf_opened_in_setup(sandbox):
     assert_survives_reclaim(sandbox, error_pattern="pdf")
 
 
-@pytest.mark.xfail(reason="PY-9", strict=False)
 def test_directory_that_appears_in_setup_glob(sandbox):
     """Each forcing year is a directory, as a zarr store is."""
 

@@ -109,7 +109,6 @@ def test_k9_edit_between_reads_of_two_ranks(sandbox):
     run_with_input_change(sandbox, edit_after_checkpoint, "rate.txt")
 
 
-@pytest.mark.xfail(reason="K9", strict=False)
 def test_k9_position_in_pipe(sandbox):
     sandbox.write_program(
         setup="""

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -146,6 +147,53 @@ def test_optional_input_may_not_appear_or_vanish(setup):
     os.remove("option")
     with pytest.raises(DivergenceError, match=r"opt.* has (been removed|lost a match)"):
         RankProcess(setup).restore(piece_with)
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "glob.glob('forcing/*')",
+        "glob.glob('forcing/*/wind')",
+        "list(os.scandir('forcing'))",
+        "list(os.walk('forcing'))",
+        "os.path.isdir('forcing/2')",
+    ],
+)
+def test_directory_may_not_appear_or_vanish(setup):
+    write_file("forcing/1/wind")
+    piece_without = RankProcess(setup).save()
+    RankProcess(setup).restore(piece_without)
+    wait_for_clock_tick()
+    write_file("forcing/2/wind")
+    with pytest.raises(DivergenceError, match=r"'forcing/2.* has appeared"):
+        RankProcess(setup).restore(piece_without)
+
+    piece_with = RankProcess(setup).save()
+    shutil.rmtree("forcing/2")
+    with pytest.raises(DivergenceError, match=r"has (been removed|lost a match)"):
+        RankProcess(setup).restore(piece_with)
+
+
+def test_directories_that_the_program_creates_may_appear():
+    setup = "glob.glob('run/*'); os.makedirs('run/logs', exist_ok=True)"
+    original = RankProcess(setup)
+    wait_for_clock_tick()
+    original.run_steps("os.mkdir('run/plots')")
+    piece = original.save()
+    os.rmdir("run/logs")  # The next node has another disk.
+    RankProcess(setup).restore(piece)
+
+
+@pytest.mark.parametrize("use", ["", "read('b.py')", "read('output/b.py')"])
+def test_script_that_setup_only_archives_may_appear_and_change(use):
+    write_file("a.py")
+    setup = "[shutil.copy(name, 'output') for name in glob.glob('*.py')]"
+    piece = RankProcess(setup).save()
+    wait_for_clock_tick()
+    write_file("a.py", "2")
+    write_file("b.py")
+    with pytest.raises(DivergenceError, match=r"'b\.py'") if use else nullcontext():
+        RankProcess(f"{setup}; {use}").restore(piece)
 
 
 @pytest.mark.parametrize("offset_seconds", [-300, 300])

@@ -2,12 +2,14 @@
 
 import os
 import re
+import sys
 
 import pytest
 
 from tests.rank.file_processes import RankProcess, kill_processes
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import system_call_filter
+from tideover.rank.files.watch import FileWatch
 
 OPENAT2 = """
 import ctypes, struct
@@ -53,3 +55,21 @@ def test_openat2_works_and_is_observed(tmp_path):
     (tmp_path / "input").write_text("22")
     with pytest.raises(DivergenceError, match="has changed"):
         process.run_steps(OPENAT2)
+
+
+def test_forked_child_closes_the_listener_before_other_handlers_run(monkeypatch):
+    """A handler's open would otherwise wait for ever once the monitor is dead."""
+    links = []
+    start = FileWatch.start
+
+    def list_links():
+        links.extend(os.path.realpath(f"/proc/self/fd/{number}") for number in range(256))
+
+    def register_and_start(*arguments, **keywords):
+        os.register_at_fork(after_in_child=list_links)
+        sys.modules["__main__"].links = links
+        start(*arguments, **keywords)
+
+    monkeypatch.setattr(FileWatch, "start", register_and_start)
+    process = RankProcess("os.fork() or os._exit(not links or 'seccomp' in str(links))")
+    assert process.evaluate("os.wait()[1]") == 0

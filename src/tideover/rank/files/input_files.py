@@ -5,7 +5,7 @@ import functools
 import glob
 import os
 import time
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Iterable
 from datetime import datetime
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from tideover.rank.failures import DivergenceError
 from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
 from tideover.rank.files.record import InputRecord, hash_name_pattern, hash_path
 from tideover.rank.files.scope import FileScope
+from tideover.system_calls import read_birth_time
 
 _ADVICE = (
     "Undo the change to resume the job, discard the job with --fresh, or continue in a new --job "
@@ -27,12 +28,13 @@ class InputFiles:
     """
 
     def __init__(self, scope: FileScope, fingerprints: Fingerprints, rank: int, pid: int) -> None:
-        self.record = InputRecord(scope.working_prefix)
+        self.record = InputRecord(scope.working_prefix, has_directories=True)
         self._scope, self._fingerprints, self._rank, self._pid = scope, fingerprints, rank, pid
         self._start_ns = time.time_ns()
         self._change_times: dict[bytes, int] = {}  # Of the files in use, when that use began.
         self._is_restored = self._has_started_steps = False
         self._patterns: list[bytes] = []
+        self._exempt_paths: set[bytes] = set()
         self._launch: tuple[int, set[bytes]] = (0, set())
         self._opened_paths: set[bytes] = set()
         self._held_paths: set[bytes] = set()
@@ -93,6 +95,12 @@ class InputFiles:
         self._patterns = [
             item for item in patterns if scope.includes(item) and not scope.is_optional(item)
         ]
+
+    def exempt_paths(self, paths: Iterable[bytes]) -> None:
+        """Note the files that set-up has read without any effect on the steps."""
+        for path in paths:
+            self._exempt_paths.add(path)
+            self.remove(path)
 
     def finish_setup(self, written_paths: Collection[bytes]) -> None:
         """An input that set-up has overwritten is compared only with other processes' set-up."""
@@ -232,9 +240,15 @@ class InputFiles:
         """Omit the patterns that match a file of any rank's set-up."""
         self.record.setup_end_ns, self.record.lookups = self._get_setup_end_time(), {}
         for pattern in self._patterns:
-            matches = self._list_matches(pattern)
-            if not any(map(self._is_generated, matches.values())):
-                self.record.lookups[pattern] = set(matches)
+            matches = self._list_matches(pattern, has_directories=True)
+            paths = matches.values()
+            if not any(self._is_generated(path) for path in paths if not os.path.isdir(path)):
+                # A directory's change time follows its entries.
+                self.record.lookups[pattern] = {
+                    key
+                    for key, path in matches.items()
+                    if not os.path.isdir(path) or 0 < read_birth_time(path) < self._start_ns
+                }
 
     def _compare_lookups(self, original: InputRecord, written_paths: Container[bytes]) -> None:
         own_prefix, prefix = map(glob.escape, (self._scope.working_prefix, original.working_prefix))
@@ -243,19 +257,29 @@ class InputFiles:
             expected = original.lookups.get(pattern, original.lookups.get(translated))
             if expected is None:
                 continue
-            matches = self._list_matches(pattern)
+            has_directories = original.has_directories
+            matches = self._list_matches(pattern, has_directories=has_directories)
             # A match of the original may be exempt now.
-            names = map(os.path.basename, glob.iglob(pattern, recursive=True))
-            if expected - matches.keys() and expected - set(map(hash_path, names)):
+            paths = glob.iglob(pattern, recursive=True)
+            keys = (_hash_match(pattern, path, is_nested=has_directories) for path in paths)
+            if expected - matches.keys() and expected - set(keys):
                 event = "has lost a match" if glob.has_magic(pattern) else "has been removed"
                 raise self._create_error(pattern, event)
             for key, path in matches.items():
-                if key not in expected and os.path.realpath(path) not in written_paths:
+                is_new = not os.path.isdir(path) or read_birth_time(path) > original.setup_end_ns
+                if key not in expected and is_new and os.path.realpath(path) not in written_paths:
                     raise self._create_error(path, "has appeared")
 
-    def _list_matches(self, pattern: bytes) -> dict[int, bytes]:
-        paths = filter(self._scope.includes, glob.iglob(pattern, recursive=True))
-        return {hash_path(os.path.basename(path)): path for path in filter(os.path.isfile, paths)}
+    def _list_matches(self, pattern: bytes, *, has_directories: bool) -> dict[int, bytes]:
+        return {
+            _hash_match(pattern, path, is_nested=has_directories): path
+            for path in glob.iglob(pattern, recursive=True)
+            if path not in self._exempt_paths
+            and (
+                (os.path.isfile(path) and self._scope.includes(path))
+                or (has_directories and os.path.isdir(path) and self._scope.includes(path + b"/_"))
+            )
+        }
 
     def _compare_versions(self, path: bytes, recorded: Fingerprint) -> None:
         own = self.record.fingerprints[path]
@@ -300,6 +324,13 @@ class InputFiles:
             f"{self._scope.describe(path)}, which {reader} reads, {event} since the job "
             f"started{note}. {_ADVICE}{self._scope.describe_exemption(path)}"
         )
+
+
+def _hash_match(pattern: bytes, path: bytes, *, is_nested: bool) -> int:
+    """Hash the last name, or with `is_nested` all from the pattern's first wildcard on."""
+    names = pattern.split(b"/")
+    index = next((index for index, name in enumerate(names) if glob.has_magic(name)), -1)
+    return hash_path(b"/".join(path.split(b"/")[index if is_nested else -1 :]))
 
 
 def _get_change_time(path: bytes) -> int:

@@ -1,5 +1,6 @@
 """Interprets a rank's system calls as reads of inputs, and as writes and reads of its own files."""
 
+import collections
 import contextlib
 import importlib.util
 import os
@@ -71,6 +72,7 @@ class FileLedger:
         self._restored_step: int | None = None
         self._is_restored = self._has_returned = False
         self._new_inputs: set[bytes] = set()
+        self._read_counts: collections.Counter[bytes] = collections.Counter()  # In set-up.
         self._diagnoses: dict[bytes, str] = {}
         self._updates: dict[bytes, _Update] = {}
         # A path whose reads may be a probe, and the reader's count of bytes before them.
@@ -139,6 +141,8 @@ class FileLedger:
             if request.action == "create":
                 if request.mode == PRIVATE_DIRECTORY_MODE and not os.path.lexists(path):
                     self._add_unique_path(real_path)
+                elif request.mode and not (self._scope.is_compiled or os.path.lexists(path)):
+                    self._writes.add_directory(real_path)
                 if self.temporary_files.is_private(real_path):
                     self.temporary_files.observe_write(real_path, step, is_replaced=False)
                 continue
@@ -218,6 +222,11 @@ class FileLedger:
     def add_lookups(self, patterns: list[bytes]) -> None:
         """Note what set-up has looked for; see `LookupRecorder`."""
         self._inputs.add_lookups(patterns)
+
+    def exempt_sources(self, paths: list[bytes]) -> None:
+        """Note the files that set-up has copied to the output. A restore brings back the copies."""
+        counts = collections.Counter(paths)
+        self._inputs.exempt_paths(path for path in paths if counts[path] == self._read_counts[path])
 
     def finish_setup(self) -> None:
         """Note the end of step 0."""
@@ -419,6 +428,8 @@ class FileLedger:
     ) -> None:
         if diagnosis := self.temporary_files.diagnose_read(real_path):
             self._diagnoses[path] = diagnosis
+        if self._step < 0:
+            self._read_counts[path] += 1
         is_written = real_path in self._writes
         if self._has_returned and is_written:
             if self._is_inexact_log(real_path):

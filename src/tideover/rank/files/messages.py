@@ -66,6 +66,7 @@ class Command(msgspec.Struct, frozen=True):
         "end_step",
         "check_open_files",
         "add_lookups",
+        "exempt_sources",
         "allow_growth",
         "select_local_files",
         "take_changes",

@@ -290,7 +290,7 @@ class _Session:
             self._ledger.observe(command.request, self._words[messages.STEP], lambda _: None)
         elif command.name == "check_open_files":
             self._ledger.check_open_files(command.open_files)
-        elif command.name in ("add_lookups", "allow_growth"):
+        elif command.name in ("add_lookups", "allow_growth", "exempt_sources"):
             getattr(self._ledger, command.name)(command.patterns)
         elif command.name == "set_scratch_paths" and self._outside_writes:
             self._outside_writes.scratch_paths = dict.fromkeys(command.patterns)

@@ -20,6 +20,7 @@ class InputRecord(msgspec.Struct):
         setup_paths: The files that the first process read through step 0.
         generated_paths: Those of them that changed after its start: another rank wrote them.
         lookups: For each glob pattern that its set-up looked for, the hashed names of the matches.
+        has_directories: `lookups` includes directories, and hashes more than the last name.
         growing_paths: The inputs to which another program may append, since steps read them.
         cache_names: `hash_name_pattern` of the files that a step has written and then read.
         setup_end_ns: When all ranks of the first launch had finished step 0.
@@ -33,6 +34,7 @@ class InputRecord(msgspec.Struct):
     setup_end_ns: int = 0
     growing_paths: set[bytes] = set()
     cache_names: set[int] = set()
+    has_directories: bool = False
 
 
 class WriteRecord(msgspec.Struct):

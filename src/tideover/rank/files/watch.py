@@ -35,6 +35,16 @@ from tideover.transport.messages import SETUP_STEP
 _FILE_EVENTS = ("open", "os.remove", "os.rmdir", "os.rename", "os.mkdir")
 
 _decoder = msgspec.msgpack.Decoder(messages.Reply)
+_listeners: list[io.FileIO] = []
+
+
+def _close_listeners() -> None:
+    while _listeners:
+        _listeners.pop().close()
+
+
+# Registered at the import, to precede a rank's other handlers, which may open files.
+os.register_at_fork(after_in_child=_close_listeners)
 
 
 class FileWatch:
@@ -50,7 +60,7 @@ class FileWatch:
     def __init__(self, registry: socket.socket, specification: RankSpecification) -> None:
         self._registry, self._specification = registry, specification
         self._lock = threading.RLock()
-        self.lookups = LookupRecorder()
+        self.lookups = LookupRecorder(specification.output_directory)
         self.is_filtered = self._is_calling = False
         self._record = b""
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
@@ -144,6 +154,8 @@ class FileWatch:
         """Check the files that set-up has left open for writing."""
         if patterns := self.lookups.stop():
             self._call(Command("add_lookups", patterns=patterns))
+        if paths := self.lookups.list_archived_sources():
+            self._call(Command("exempt_sources", patterns=paths))
         files = [file for file in list_writable_files("") if not file.is_deleted]
         open_files = [(os.fsencode(file.path), file.is_append) for file in files]
         self._call(Command("check_open_files", open_files=open_files))
@@ -227,7 +239,7 @@ class FileWatch:
 
         A child would outlive the rank, and its calls would wait for ever.
         """
-        os.register_at_fork(after_in_child=io.FileIO(listener).close)
+        _listeners.append(io.FileIO(listener))
 
     def _call_with_logs(self, command: Command, *, is_optional: bool = False) -> None:
         """`command` needs flushed logs, and may begin or end the use of their substitutes."""

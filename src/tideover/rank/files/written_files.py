@@ -46,6 +46,13 @@ class WrittenFiles:
         """Note that another process would give this file or directory another name."""
         self._unique_paths.add(path)
 
+    def add_directory(self, path: bytes) -> None:
+        """Observe the creation of a directory, which is thus no input that appears."""
+        if self._step > 0:
+            self.record.step_files[hash_path(path)] = self._step
+        else:
+            self.record.setup_paths.add(path)
+
     def overwrite(self, path: bytes, *, is_append: bool, is_readable: bool) -> None:
         """Observe the creation or truncation of `path`. Raise `ProgramError` to prevent it."""
         self.check_conflict(path, is_destructive=True)

@@ -25,6 +25,7 @@ from tideover.output.open_files import is_compressor
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.offsets import native_streams, python_streams
 from tideover.rank.files.offsets.native_streams import NativeStream
+from tideover.rank.files.offsets.pipe_streams import PipeStreams
 from tideover.rank.files.offsets.python_streams import OpenArguments, StreamPosition
 from tideover.rank.files.offsets.stream_variables import Binding, StreamVariables, VariableName
 from tideover.rank.files.scope import FileScope
@@ -98,6 +99,7 @@ class OpenInputs:
         self._roots: tuple[object, object] = (None, None)
         self._runtime_descriptors: set[_Descriptor] = set()
         self._runtime_descriptors = set(self._list_descriptors())
+        self._pipes = PipeStreams()
         self._descriptors: list[_Descriptor] = []
         self._python_inputs: list[_Input] = []
         self._bound_streams: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -124,6 +126,7 @@ class OpenInputs:
 
     def finish_setup(self) -> None:
         """Call after step 0."""
+        self._pipes.finish_setup()
         inputs = self._find_inputs()
         self._setup_keys = set(inputs)
         self._setup_names = [binding.name for item in inputs.values() for binding in item.bindings]
@@ -136,6 +139,12 @@ class OpenInputs:
 
     def save(self) -> bytes:
         """Return the positions. Raise `DivergenceError` if another process could not use them."""
+        if self._is_strict and (stream := self._pipes.find_read_stream()):
+            raise DivergenceError(
+                f"steps read the pipe {stream!r}, which is open since set-up, and a restore could "
+                "not continue at the same position. Read a file instead, or read and close the "
+                "pipe within one step"
+            )
         inputs = (self._save_input(key, item) for key, item in self._find_inputs().items())
         saved = _SavedInputs(
             list(filter(None, inputs)), self._cleared_names, self._job_id, self._list_setup_paths()

@@ -45,7 +45,7 @@ def find_streams(descriptors: Collection[int]) -> list[tuple[int, Any]]:
     types += (codecs.StreamReader, *_list_types({"pandas.io.parsers.readers": "TextFileReader"}))
     objects = list_live_objects()
     stream_types = {kind for kind in set(map(type, objects)) if issubclass(kind, types)}
-    layers = [_list_layers(item) for item in objects if type(item) in stream_types]
+    layers = [list_layers(item) for item in objects if type(item) in stream_types]
     inner_ids = {id(layer) for items in layers for layer in items[1:]}
     return [
         (items[-1].fileno(), items[0])
@@ -59,7 +59,7 @@ def find_streams(descriptors: Collection[int]) -> list[tuple[int, Any]]:
 
 def is_closed(stream: Any) -> bool:
     """Return whether a result of `find_streams` has been closed, detached or collected."""
-    layers = _list_layers(stream)
+    layers = list_layers(stream)
     return not isinstance(layers[-1], io.FileIO) or any(
         getattr(layer, "closed", False) for layer in layers
     )
@@ -117,7 +117,7 @@ def _list_types(names: dict[str, str]) -> tuple[type, ...]:
     return tuple(getattr(module, name) for module, name in modules if hasattr(module, name))
 
 
-def _list_layers(stream: Any) -> list[Any]:
+def list_layers(stream: Any) -> list[Any]:
     """Return `stream` and the objects through which it reads, of which the last is the file."""
     layers = [stream]
     while not isinstance(layers[-1], io.FileIO):

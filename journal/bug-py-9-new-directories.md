@@ -1,0 +1,8 @@
+# A directory that appeared in set-up's search was not noticed
+
+Found by an independent tester (a language model).
+
+- **Symptom.** A replacement used another list of forcing years.
+- **Cause.** Only files counted, and only by their last name, so `*/wind.npy` missed a new year too. `os.scandir`, `os.walk` and `isdir` were not recorded.
+- **Fix.** Directories count by their birth time, unless the rank created them. A match is identified by its whole variable part.
+- **Test.** `test_directory_may_not_appear_or_vanish`, `test_directory_that_appears_in_setup_glob`.
