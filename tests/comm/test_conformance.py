@@ -262,7 +262,6 @@ def test_unversioned_dlpack_array_is_a_receive_buffer(sandbox):
     sandbox.assert_output(sandbox.start_launcher(), expected)
 
 
-@pytest.mark.xfail(reason="MPI-12: a message left after job.run is no error", strict=True)
 def test_mismatched_collective_after_run_is_an_error(sandbox):
     """Each rank names itself as the root. The code after job.run counts as a step."""
     sandbox.write_program(end='comm.Bcast(state["u"], root=comm.rank)', step_count=2)
@@ -270,6 +269,24 @@ def test_mismatched_collective_after_run_is_an_error(sandbox):
     assert launcher.wait_for_exit() == 1, launcher.describe_result()
     is_named = re.search("Bcast|not received", launcher.stderr_path.read_text())
     assert is_named, launcher.describe_result()
+
+
+@pytest.mark.parametrize(
+    ("call", "expected"),
+    [
+        (
+            "time.sleep(0.5); comm.send(1, 1, tag=7)",
+            "1 message.* not received|without receiving a message",
+        ),
+        ("request = comm.irecv(source=1)", "Recv.* was still posted"),
+    ],
+    ids=["message", "receive"],
+)
+def test_operation_left_after_run_is_an_error(sandbox, call, expected):
+    sandbox.write_program(end=f"if comm.rank == 0: {call}", step_count=2)
+    launcher = sandbox.start_launcher()
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert re.search(expected, launcher.stderr_path.read_text()), launcher.describe_result()
 
 
 def test_waitall_waits_with_over_2_to_the_24_buffered_messages(sandbox):

@@ -108,7 +108,7 @@ def test_value_is_restored_exactly(name):
 
 def create_cycle():
     cycle = []
-    cycle.append(cycle)
+    cycle.append(collections.Counter(parent=cycle))
     return cycle
 
 
@@ -227,6 +227,6 @@ def test_find_difference_names_the_first_differing_entry(change_state, expected_
     assert find_difference(before, after) == find_difference(after, before) == expected_path
 
 
-def test_digest_of_a_cycle_is_refused_with_its_key_path():
-    with pytest.raises(ProgramError, match=r"state\['tree'\].*contains itself"):
-        compute_key_digests({"u": np.zeros(1), "tree": create_cycle()})
+def test_digest_of_a_deep_list_is_refused_with_its_key_path():
+    with pytest.raises(ProgramError, match=r"state\['tree'\].*levels deep"):
+        compute_key_digests({"u": np.zeros(1), "tree": create_deep_list()})

@@ -1,11 +1,14 @@
 """Tells from the source whether a call fills a cache, which a replacement would fill again."""
 
 import ast
+import enum
 import functools
-import gc
 import linecache
+import numbers
 from collections.abc import Iterator, Sequence
 from types import CodeType, FrameType
+
+from tideover.live_objects import list_live_objects
 
 # The code and the current line of each frame, innermost first.
 CallStack = tuple[tuple[CodeType, int], ...]
@@ -26,6 +29,48 @@ def capture_call_stack(frame: FrameType | None) -> CallStack:
     return tuple(entries)
 
 
+def describe_cache_key(frame: FrameType | None) -> str:
+    """Describe the key under which `frame`, or the nearest caller with one, caches its result."""
+    for code, line in capture_call_stack(frame):
+        assert frame is not None
+        if names := _list_key_names(code, line):
+            values = (frame.f_locals.get(name) for name in names)
+            return ascii([value for value in values if _is_plain(value)])
+        frame = frame.f_back
+    return ""
+
+
+def _is_plain(value: object) -> bool:
+    """Return whether the representation of `value` is equal in every process."""
+    if type(value) is tuple:
+        return all(map(_is_plain, value))
+    return isinstance(value, str | numbers.Number | enum.Enum)
+
+
+@functools.cache
+def _list_key_names(code: CodeType, line: int) -> list[str]:
+    """Return a memoised function's parameters, or the subscripts that get the result of `line`."""
+    if code in _find_cached_codes():
+        return list(code.co_varnames[: code.co_argcount + code.co_kwonlyargcount])
+    scope = _parse_function(code)
+    result_names = _find_result_names(scope, line)
+    return [
+        name
+        for node in ast.walk(scope)
+        if isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store)
+        if result_names.issuperset(_iterate_names(node.value))
+        for name in _iterate_names(node.slice)
+    ]
+
+
+def _find_cached_codes() -> set[CodeType | None]:
+    return {
+        getattr(item.__wrapped__, "__code__", None)
+        for item in list_live_objects()
+        if type(item) is _CacheWrapper
+    }
+
+
 @functools.cache
 def is_cache_fill(stack: CallStack) -> bool:
     """Return whether the innermost call is made because its result is missing.
@@ -40,12 +85,7 @@ def is_cache_fill(stack: CallStack) -> bool:
         for node in ast.walk(scope):
             if _is_guard(node, line, result_names):
                 return True
-    cached_codes = {
-        getattr(item.__wrapped__, "__code__", None)
-        for item in gc.get_objects()
-        if type(item) is _CacheWrapper
-    }
-    return any(code in cached_codes for code, _ in stack)
+    return not _find_cached_codes().isdisjoint(code for code, _ in stack)
 
 
 def _parse_function(code: CodeType) -> ast.Module:

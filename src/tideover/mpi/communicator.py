@@ -12,7 +12,7 @@ import numpy as np
 import xxhash
 
 from tideover.errors import ProgramError
-from tideover.mpi.caches import CallStack, capture_call_stack
+from tideover.mpi.caches import CallStack, capture_call_stack, describe_cache_key
 from tideover.mpi.collective_calls import synchronize
 from tideover.mpi.creations import Creation, describe_site, find_calling_frame
 from tideover.mpi.endpoint import MpiEndpoint
@@ -271,7 +271,8 @@ class Comm(NonblockingCalls, Handle):
         step, endpoint = self._endpoint.step, self._owner
         frame = find_calling_frame()
         site, call_digest = describe_site(frame), _compute_context(self._context, call)
-        creation = endpoint.creations.claim(site, call_digest, step)
+        key_digest = _compute_context(0, describe_cache_key(frame)) if step > 0 else 0
+        creation = endpoint.creations.claim(site, call_digest, key_digest, step)
         if creation is None:
             call_id = (collectives or self._collectives).identify_next_call()
             members = agree()
@@ -279,7 +280,9 @@ class Comm(NonblockingCalls, Handle):
             # A replayed or repeated call computes the same context.
             context = _compute_context(call_id, encoded_members)
             parent = self._creation if self._creation and self._creation.step == step > 0 else None
-            creation = Creation(site, call_digest, step, context, encoded_members, parent)
+            creation = Creation(
+                site, call_digest, step, context, encoded_members, parent, key_digest=key_digest
+            )
             endpoint.creations.count_call(site)
         comm = Handle.__new__(kind)
         comm._owner, comm._creation = endpoint, creation

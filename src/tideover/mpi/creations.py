@@ -42,6 +42,7 @@ class Creation(msgspec.Struct):
         parent: The creation of the parent, if the same step made it. A repeated call repeats it.
         is_reused: The communicator, or one derived from it, was used in a later step.
         is_lost: A relaunch has ended every process that had the communicator.
+        key_digest: Covers the key under which the program caches the result, or is 0 if unknown.
     """
 
     site: str
@@ -53,6 +54,7 @@ class Creation(msgspec.Struct):
     is_reused: bool = False
     is_in_state: bool = False
     is_lost: bool = False
+    key_digest: int = 0
 
     def list_lineage(self) -> Iterator["Creation"]:
         creation: Creation | None = self
@@ -129,7 +131,7 @@ class CreationRegistry:
     def count_call(self, site: str) -> None:
         self._site_counts[site] += 1
 
-    def claim(self, site: str, call_digest: int, step: int) -> Creation | None:
+    def claim(self, site: str, call_digest: int, key_digest: int, step: int) -> Creation | None:
         """Return the earlier call that this one repeats, or None if all ranks are making it."""
         key = site, call_digest
         # All ranks make a lost communicator again. Its parent may then have another context.
@@ -145,7 +147,8 @@ class CreationRegistry:
             return None
         if not matches and self._claim_steps.get(key) != step:
             return None
-        if len(matches) != 1 or is_recurring or not matches[0].is_reused:
+        is_certain = len(matches) == 1 and matches[0].key_digest in (0, key_digest)
+        if not is_certain or is_recurring or not matches[0].is_reused:
             raise RelaunchRequiredError(
                 f"the call at {site} may repeat one whose communicator the other ranks keep "
                 f"outside the state. {_ADVICE}, so that the ranks need no relaunch"

@@ -163,6 +163,8 @@ class EndReached(InstanceEvent, frozen=True):
 class InstanceExited(InstanceEvent, frozen=True):
     """Every rank exited with 0 after `job.run` returned."""
 
+    message_balance: int | None = None
+
 
 class InstanceFailed(InstanceEvent, frozen=True):
     failure: Failure

@@ -102,7 +102,7 @@ class InstanceState:
             case events.EndReached() if phase in ("running", "held"):
                 self._update(end_step=event.step)
             case events.InstanceExited() if phase == "finishing":
-                self._update(phase="exited")
+                self._update(phase="exited", exit_balance=event.message_balance)
                 self._record(history.InstanceEnded, reason="exited")
             case events.InstanceFailed() if phase != "failed":
                 self._release_incomplete_bundles()

@@ -243,6 +243,7 @@ class InstanceReport(Value, frozen=True):
         limit: (checkpoint id, step) such that no rank passes the step before the cut is decided.
         end_step: The step at which all of its ranks reached the end of `job.run`.
         is_routed: The node's plan routes the group to it; otherwise it is a standby.
+        exit_balance: The messages that its exited ranks sent, minus those they received, if known.
     """
 
     instance_id: str
@@ -258,6 +259,7 @@ class InstanceReport(Value, frozen=True):
     failure: Failure | None = None
     is_routed: bool = False
     shadow: ShadowReport | None = None
+    exit_balance: int | None = None
 
 
 class Traffic(Value, frozen=True):

@@ -2,7 +2,6 @@
 
 import atexit
 import builtins
-import contextlib
 import ctypes
 import faulthandler
 import os
@@ -28,7 +27,7 @@ from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.messages import RankSpecification
 from tideover.rank.numba_cache import isolate_numba_cache
 from tideover.rank.protected_job import ProtectedJob
-from tideover.rank.shared_words import PROCESS_ID, SharedWords
+from tideover.rank.shared_words import EXIT_BALANCE, HAS_EXIT_BALANCE, PROCESS_ID, SharedWords
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.stepper import Stepper
 from tideover.rank.variables import is_program_module
@@ -65,7 +64,7 @@ def run_rank(
     stepper.group_words = words.ranks
     job = _get_job_class()(link, stepper, words.limit)
     set_current_job(job)
-    atexit.register(_flush_sends, link)
+    atexit.register(_end_last_step, job, link)
     main_module = sys.modules["__main__"] = types.ModuleType("__main__")
     vars(main_module)["__builtins__"] = builtins
     atexit.register(_keep_files, job, files)
@@ -164,7 +163,12 @@ def _keep_files(job: ProtectedJob, files: FileWatch) -> None:
         job.fail(error)
 
 
-def _flush_sends(link: AgentLink) -> None:
-    # As under MPI, a message that is left unreceived after job.run is no error.
-    with contextlib.suppress(ProgramError):
+def _end_last_step(job: ProtectedJob, link: AgentLink) -> None:
+    """Check the code after `job.run`. Only the job's balance shows a message that is in flight."""
+    if os.getpid() != link.words[PROCESS_ID]:
+        return
+    try:
         link.endpoint.end_step()
+    except ProgramError as error:
+        job.fail(error)
+    link.words[EXIT_BALANCE], link.words[HAS_EXIT_BALANCE] = link.endpoint.message_balance, 1

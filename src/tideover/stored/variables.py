@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections import deque
 from collections.abc import Iterator, Mapping
 from decimal import Decimal
 from typing import Any, NamedTuple
@@ -9,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
+from tideover.rank.state.cycles import CycleGuard
 from tideover.rank.state.format import Array, format_path
 from tideover.stored.plain_values import MAX_EXACT_INTEGER, simplify_value
 
@@ -30,7 +32,7 @@ class Variable(NamedTuple):
 def list_variables(state: Any) -> list[tuple[Any, Variable]]:
     """Return the top-level key and the variable of each value in `state`. The names are unique."""
     variables, names = [], set()
-    for path, array in _walk_value(state, []):
+    for path, array in _walk_value(state, [], CycleGuard()):
         name = limit_name(".".join(map(format_key, path)) or "state")
         while name in names:  # Two NaN keys are distinct.
             name = limit_name(f"{name}@")
@@ -71,7 +73,20 @@ def _hash_text(text: str) -> str:
     return xxhash.xxh3_64_hexdigest(text.encode())[:12]
 
 
-def _walk_value(value: Any, path: list[Any]) -> Iterator[tuple[list[Any], Array]]:
+def _walk_value(
+    value: Any, path: list[Any], guard: CycleGuard
+) -> Iterator[tuple[list[Any], Array]]:
+    """A link that closes a reference cycle is omitted."""
+    if not (isinstance(value, dict | list | deque) or hasattr(value, "__dict__")):
+        yield from _walk_items(value, path, guard)
+    elif guard.find_repetition(value) is None:
+        with guard.enter_value(value):
+            yield from _walk_items(value, path, guard)
+
+
+def _walk_items(
+    value: Any, path: list[Any], guard: CycleGuard
+) -> Iterator[tuple[list[Any], Array]]:
     value = simplify_value(value)
     if isinstance(value, np.random.Generator):
         value = value.bit_generator
@@ -81,13 +96,13 @@ def _walk_value(value: Any, path: list[Any]) -> Iterator[tuple[list[Any], Array]
         value = value.state
     if isinstance(value, dict):
         for key, item in value.items():
-            yield from _walk_value(item, [*path, key])
+            yield from _walk_value(item, [*path, key], guard)
     elif isinstance(value, list | tuple):
         if (array := _convert_sequence(value)) is not None:
             yield path, array
         else:
             for index, item in enumerate(value):
-                yield from _walk_value(item, [*path, index])
+                yield from _walk_value(item, [*path, index], guard)
     elif isinstance(value, bytes | bytearray):
         yield path, np.frombuffer(value, np.uint8)
     elif isinstance(value, int) and not -(2**63) <= value < 2**64:

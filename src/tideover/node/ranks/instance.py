@@ -40,6 +40,8 @@ from tideover.rank.failures import describe_exit
 from tideover.rank.output_path import get_directory_name
 from tideover.rank.piece import PieceLabel, PieceWriter
 from tideover.rank.shared_words import (
+    EXIT_BALANCE,
+    HAS_EXIT_BALANCE,
     IN_FLIGHT_BALANCE,
     LOG_BYTES,
     LONGEST_STEP_NANOSECONDS,
@@ -427,9 +429,12 @@ class Instance:
                 self._context.tasks.start(self._report_exit())
 
     async def _report_exit(self) -> None:
+        exit_balance = None
+        if all(rank.words[HAS_EXIT_BALANCE] for rank in self.ranks):
+            exit_balance = sum(rank.words[EXIT_BALANCE] for rank in self.ranks)
         await self._restore_check.finish()
         await self._searches.store_searches()
-        self._submit(events.InstanceExited(self.instance_id))
+        self._submit(events.InstanceExited(self.instance_id, exit_balance))
 
     def _report_partial_line(self, rank: RankProcess) -> None:
         """On standard output, a failed rank's fragment would displace the line of the repeat."""

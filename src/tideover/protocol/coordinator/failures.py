@@ -80,6 +80,7 @@ class Failures:
             self._attempt_count = 0
         self._check_broken_links()
         self._check_failures()
+        self._check_exit_balance()
         if not is_sampling:
             return
         self._check_hangs()
@@ -179,6 +180,18 @@ class Failures:
         elif interruptions:
             reason = next(iter(interruptions.values()))
             self._recovery.restart_instances(reason, tuple(interruptions))
+
+    def _check_exit_balance(self) -> None:
+        """No rank sees a message that arrives after its exit."""
+        if not self._recovery.is_returning or self._termination.outcome is not None:
+            return
+        balances = [item.exit_balance if item else None for item in self._map.list_instances()]
+        if None not in balances and (count := sum(filter(None, balances))):
+            message = (
+                f"{count} message(s) that ranks sent after job.run were not received. Receive "
+                "every message, and make the same collective calls on all ranks"
+            )
+            self._termination.end_job(Outcome("failed", message))
 
     def _check_hangs(self) -> None:
         previous, self._busy_since = self._busy_since, {}

@@ -1,5 +1,7 @@
 """What a restore assigns in place of a value that no checkpoint can hold, and of its cache key."""
 
+import functools
+import inspect
 import sys
 from types import FrameType
 from typing import Any, NoReturn
@@ -86,6 +88,39 @@ class TrueLostValue(LostValue):
 
     def __bool__(self) -> bool:
         return True
+
+
+class LostProperty(LostValue):
+    """The value of a `cached_property`. A read computes it again, and `del` finds it."""
+
+    __slots__ = ()
+
+
+class _RecomputingDescriptor:
+    """Makes a `cached_property` a data descriptor, which is asked before the instance's dict."""
+
+    attrname: str
+
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        if instance is not None and type(vars(instance).get(self.attrname)) is LostProperty:
+            del vars(instance)[self.attrname]
+        return super().__get__(instance, owner)  # type: ignore[misc]
+
+    def __set__(self, instance: object, value: object) -> None:
+        vars(instance)[self.attrname] = value
+
+    def __delete__(self, instance: object) -> None:
+        if self.attrname not in vars(instance):
+            raise AttributeError(self.attrname)
+        del vars(instance)[self.attrname]
+
+
+def enable_recomputation(owner: object, name: str) -> None:
+    """Call when the attribute `name` of `owner` has become a `LostProperty`."""
+    descriptor = inspect.getattr_static(type(owner), name, None)
+    kind = type(descriptor)
+    if issubclass(kind, functools.cached_property) and not issubclass(kind, _RecomputingDescriptor):
+        descriptor.__class__ = type(kind.__name__, (_RecomputingDescriptor, kind), {})
 
 
 def create_lost_value(value: object, message: str) -> LostValue:

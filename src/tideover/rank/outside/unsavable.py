@@ -27,6 +27,7 @@ from tideover.rank.outside.own_instances import (
 from tideover.rank.outside.placeholders import (
     STALE_KEY_TYPES,
     LostKey,
+    LostProperty,
     StaleKey,
     create_lost_value,
 )
@@ -176,7 +177,9 @@ class Substitution:
         ):
             guards = code.list_property_guards(name) or code.list_guards(name)
             is_verifiable = all(self._verify_later(location, name, item, []) for item in guards)
-            return {location: UNBOUND} if is_verifiable or isinstance(obstacle, Comm) else {}
+            message = f"no checkpoint can hold {location}. Read it through its property"
+            value = UNBOUND if location.path else LostProperty(message, [])
+            return {location: value} if is_verifiable or isinstance(obstacle, Comm) else {}
         for guard in () if variable.holder.library_name else code.list_guards(name):
             keys = {
                 key: key_name

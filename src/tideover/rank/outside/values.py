@@ -39,6 +39,7 @@ from tideover.rank.outside.library_values import build_library_value, split_libr
 from tideover.rank.outside.placeholders import (
     STALE_KEY_TYPES,
     LostKey,
+    LostProperty,
     LostValue,
     TrueLostValue,
     create_lost_value,
@@ -68,7 +69,7 @@ _CSV_OPTION_NAMES = (
     "quoting",
 )
 _COLLECTION_TYPES = {kind.__name__: kind for kind in (tuple, list)}
-_LOST_TYPES = {kind.__name__: kind for kind in (LostKey, LostValue, TrueLostValue)}
+_LOST_TYPES = {kind.__name__: kind for kind in (LostKey, LostProperty, LostValue, TrueLostValue)}
 _MAPPING_TYPES = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 
 
@@ -108,6 +109,7 @@ class ValueEncoder:
         self._nodes: dict[int, tuple[Any, Any]] = {}
         self.has_waited = False
         self._pending_ids: set[int] = set()
+        self._cycle_ids: list[int] = []  # Of the values that were reached from their own items.
 
     @functools.cached_property
     def _names(self) -> dict[int, str]:
@@ -131,15 +133,31 @@ class ValueEncoder:
             return ("unbound",)
         if reference := self._find_reference(value):
             return reference
-        if id(value) in self._pending_ids or len(self._pending_ids) > MAX_DEPTH:
+        if len(self._pending_ids) > MAX_DEPTH and id(value) not in self._nodes:
             raise UnsavableError(value)
-        if id(value) not in self._nodes:
-            self._pending_ids.add(id(value))
-            try:  # The codec keeps the identity of a list, and so that of the value.
-                self._nodes[id(value)] = value, list(self._encode_object(value))
-            finally:
-                self._pending_ids.remove(id(value))
+        if id(value) in self._pending_ids:
+            self._cycle_ids.append(id(value))
+        elif id(value) not in self._nodes:
+            self._add_node(value)
         return ("shared", self._nodes[id(value)][1])
+
+    def _add_node(self, value: Any) -> None:
+        """The codec keeps the identity of a list, and so that of the value."""
+        fields: list[Any] = []
+        node_count, cycle_count = len(self._nodes), len(self._cycle_ids)
+        self._nodes[id(value)] = value, fields
+        self._pending_ids.add(id(value))
+        try:
+            fields += self._encode_object(value)
+            cycle_ids = self._pending_ids.intersection(self._cycle_ids[cycle_count:])
+            if cycle_ids and not _may_be_in_cycle(value, fields[0], id(value) in cycle_ids):
+                raise UnsavableError(value)
+        except UnsavableError:
+            while len(self._nodes) > node_count:  # These may refer to `fields`.
+                self._nodes.popitem()
+            raise
+        finally:
+            self._pending_ids.remove(id(value))
 
     def can_encode_copy(self, value: Any) -> bool:
         """Return whether a checkpoint could hold an object like `value` that a step creates."""
@@ -271,6 +289,13 @@ class ValueEncoder:
         return ("leaf", value)
 
 
+def _may_be_in_cycle(value: Any, tag: str, is_first: bool) -> bool:
+    """A restore creates the first value of a cycle before its items, and must not hash it."""
+    kind: Any = type(value)
+    is_filled_later = kind.__hash__ in (None, object.__hash__)
+    return tag in ("collection", "instance", "mapping") and (is_filled_later or not is_first)
+
+
 def is_bound_method(value: Any) -> bool:
     """Return whether `value` is a method of an instance, not a function of a module or a class."""
     if type(value) not in (types.MethodType, types.BuiltinMethodType):
@@ -376,11 +401,17 @@ class ValueDecoder:
             case ["view", reference, template, shape, offset, strides]:
                 memory = self.decode(reference)
                 return np.ndarray(shape, template.dtype, memory, offset, strides)
+            case ["collection", "list", items]:
+                value = self._values[id(fields)] = []
+                value += map(self.decode, items)
+                return value
             case ["collection", name, items]:
                 return _COLLECTION_TYPES[name](map(self.decode, items))
             case ["mapping", name, keys, items]:
-                pairs = zip(map(self.decode, keys), map(self.decode, items), strict=True)
-                return _MAPPING_TYPES[name](dict(pairs))
+                mapping = self._values[id(fields)] = _MAPPING_TYPES[name]()
+                for key, item in zip(map(self.decode, keys), map(self.decode, items), strict=True):
+                    mapping[key] = item
+                return mapping
             case ["method", owner, name]:
                 return getattr(self.decode(owner), name)
             case ["deque", items, max_length]:
@@ -402,6 +433,7 @@ class ValueDecoder:
             case ["instance", class_node, keys, items]:
                 kind = self.decode(class_node)
                 instance = types.SimpleNamespace() if kind is None else object.__new__(kind)
+                self._values[id(fields)] = instance
                 return self._set_attributes(instance, keys, items)
         return fields[1]
 

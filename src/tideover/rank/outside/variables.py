@@ -42,7 +42,12 @@ from tideover.rank.outside.late_imports import IMPORT_OBSERVER
 from tideover.rank.outside.library_contents import find_content_access
 from tideover.rank.outside.own_instances import compute_attribute_digest
 from tideover.rank.outside.package_search import add_package_variables, get_package
-from tideover.rank.outside.placeholders import LostValue, TrueLostValue
+from tideover.rank.outside.placeholders import (
+    LostProperty,
+    LostValue,
+    TrueLostValue,
+    enable_recomputation,
+)
 from tideover.rank.outside.search import (
     LOGGING_NAME,
     SCALAR_TYPES,
@@ -437,6 +442,8 @@ class OutsideVariables:
         self.are_unchanged = False
         for variable, value in self._decode_values(record, is_import=is_import):
             variable.holder.write(variable.key, value)
+            if type(value) is LostProperty:
+                enable_recomputation(variable.holder.owner, variable.key)
         del retained_values
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
 

@@ -57,9 +57,10 @@ class StateDecoder:
             return self._arrays[node.index]
         if isinstance(node, form.Mutable):
             index = len(self._mutables)
-            self._mutables.append(None)
+            existing = self._create_empty(node, self._origins.values.objects.get(node.label))
+            self._mutables.append(existing)
             self._labels.append(node.label)
-            value = self._decode_mutable(node, self._origins.values.objects.get(node.label))
+            value = self._decode_mutable(node, existing)
             self._origins.values.set_label(value, node.label)
             self._mutables[index] = value
             return value
@@ -73,6 +74,24 @@ class StateDecoder:
             return self._decode_composite(node, None)
         return decode_constant(node, self._dtypes)
 
+    def _create_empty(self, node: form.Mutable, existing: Any) -> Any:
+        """Return the object that `node` will fill, since its items may refer to it."""
+        kind: Any = None
+        match node:
+            case form.List():
+                kind = list
+            case form.Dict():
+                kind = OrderedDict if node.is_ordered_dict else dict
+            case form.MutableComposite(content=content):
+                converter = get_converter(content.kind)
+                if converter.find_class and converter.read and not self._loads_objects:
+                    kind = dict
+                elif converter.find_class:
+                    kind = converter.find_class(
+                        dict(zip(content.names, content.values, strict=True))
+                    )
+        return existing if kind in (None, type(existing)) else kind.__new__(kind)
+
     def _decode_composite(self, node: form.Composite, existing: Any) -> Any:
         index = len(self._records)
         if node.kind in RECORD_KINDS:
@@ -80,15 +99,18 @@ class StateDecoder:
         values = self._decode_children(map(form.PartName, node.names), node.values)
         parts, converter = dict(zip(node.names, values, strict=True)), get_converter(node.kind)
         if converter.read and not self._loads_objects:
-            return converter.read(parts)
+            if converter.find_class is None:
+                return converter.read(parts)
+            existing.update(converter.read(parts))
+            return existing
         if node.kind not in RECORD_KINDS:
             return converter.build(parts, existing)
-        if index in self._identities.first_indices:
-            value = self._records[self._identities.first_indices[index]]
-        else:
-            value = converter.build(parts, self._find_constant(index, converter, parts))
-        self._records[index] = value
-        return value
+        # In a reference cycle, a later occurrence is complete before the first.
+        index = self._identities.first_indices.get(index, index)
+        if self._records[index] is None:
+            constant = self._find_constant(index, converter, parts)
+            self._records[index] = converter.build(parts, constant)
+        return self._records[index]
 
     def _find_constant(self, index: int, converter: Converter, parts: Parts) -> Any:
         """The program of `--restart-from` may have other values in it, which must stay."""
@@ -123,13 +145,12 @@ class StateDecoder:
                 value = existing if type(existing) is bytearray else bytearray()
                 value[:] = node.data
             case form.List():
-                value = existing if type(existing) is list else []
+                value = existing
                 value[:] = self._decode_children(range(len(node.items)), node.items)
             case form.Dict():
                 keys = [self.decode_value(key) for key in node.keys]
                 values = self._decode_children(keys, node.values)
-                kind = OrderedDict if node.is_ordered_dict else dict
-                value = existing if type(existing) is kind else kind()
+                value = existing
                 value.clear()
                 value.update(zip(keys, values, strict=True))
                 if len(value) < len(keys):

@@ -33,6 +33,7 @@ from tideover.rank.state.origins import StateOrigins
 _MAXIMUM_DEPTH = 64
 _CONTAINER_TYPES = (list, dict, OrderedDict, bytearray)
 _ROOT_KINDS = ("instance", "types.SimpleNamespace", "argparse.Namespace", "collections.defaultdict")
+_PASSIVE_KINDS = (*RECORD_KINDS, "collections.defaultdict", "collections.deque")
 _BIT_GENERATOR_TYPES = {getattr(np.random, name) for name in form.BIT_GENERATOR_NAMES}
 
 Placements: TypeAlias = dict[tuple[int, int], int]
@@ -88,6 +89,11 @@ def select_converter(value: object) -> Converter | None:
     return converter if converter and not has_state_dict(value) else None
 
 
+def _is_passive(converter: Converter | None) -> bool:
+    """Return whether `converter` builds a value without reading its items."""
+    return converter is not None and converter.name in _PASSIVE_KINDS
+
+
 def _convert_arrays_to_lists(value: Any) -> Any:
     if isinstance(value, dict):
         return {key: _convert_arrays_to_lists(item) for key, item in value.items()}
@@ -114,7 +120,9 @@ class StateEncoder:
         self._assigns_labels = mode is not Mode.LOOK_UP_LABELS
         self._skips_errors = mode is Mode.ASSIGN_LABELS_AND_SKIP_ERRORS
         self._path: list[Any] = []
-        self._ancestor_ids: set[int] = set()
+        # For each ancestor, the count below if a restore creates it before its items, or else -1.
+        self._ancestors: dict[int, int] = {}
+        self._reading_ancestor_count = 0  # Those whose restore reads their items, such as sets.
         self._references: dict[int, Value] = {}
         self._labels_containers = True
         self._dtypes: dict[bytes, tuple[int, form.Dtype]] = {}
@@ -206,19 +214,31 @@ class StateEncoder:
             return self._encode_scalar(value, path_hash)
 
         converter = None if kind in _CONTAINER_TYPES else select_converter(value)
+        count = self._reading_ancestor_count
         if converter and converter.identity is Identity.NONE:
-            return self._encode_composite(value, converter, path_hash)
+            self._reading_ancestor_count += not _is_passive(converter)
+            try:
+                return self._encode_composite(value, converter, path_hash)
+            finally:
+                self._reading_ancestor_count = count
 
-        if id(value) in self._ancestor_ids:
-            self._refuse("it contains itself")
+        if self._ancestors.get(id(value), count) != count:
+            self._refuse(
+                "it contains itself, and the cycle has other values than lists, dicts, tuples and "
+                "plain objects"
+            )
         if id(value) in self._references:
             return self._references[id(value)]
         self._references[id(value)] = form.Reference(len(self.mutables))
         self.mutables.append(value)
-        self._ancestor_ids.add(id(value))
-        node = self._encode_mutable(value, converter, path_hash)
-        self._ancestor_ids.remove(id(value))
-        return node
+        is_created_first = kind in _CONTAINER_TYPES or (converter and converter.find_class)
+        self._ancestors[id(value)] = count if is_created_first else -1
+        self._reading_ancestor_count += not (is_created_first or _is_passive(converter))
+        try:
+            return self._encode_mutable(value, converter, path_hash)
+        finally:
+            self._reading_ancestor_count = count
+            del self._ancestors[id(value)]
 
     def _encode_composite(self, value: Any, converter: Converter, path_hash: int) -> form.Composite:
         if not self._reads_files and converter.is_in_file:

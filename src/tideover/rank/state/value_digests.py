@@ -11,6 +11,7 @@ from tideover.errors import ProgramError
 from tideover.mpi.handles import Handle
 from tideover.rank.state.codec import encode_state
 from tideover.rank.state.converters.base import UnsupportedValueError
+from tideover.rank.state.cycles import CycleGuard
 from tideover.rank.state.encoder import has_state_dict, select_converter
 from tideover.rank.state.format import Array
 from tideover.rank.state.memory import compute_item_spans
@@ -46,7 +47,7 @@ def compute_array_digest(array: Array, stride: int = 1) -> int:
 def compute_value_digest(value: Any, stride: int = 1) -> int:
     """Hash a value of a state."""
     hasher = xxhash.xxh3_64()
-    _update(hasher, value, stride)
+    _update(hasher, value, stride, CycleGuard())
     return hasher.intdigest()
 
 
@@ -63,7 +64,7 @@ def compute_key_digests(state: Any, stride: int = 1) -> dict[str, int]:
     try:
         return {key: compute_value_digest(item, stride) for key, item in values.items()}
     except RecursionError:
-        encode_state(dict(items))  # Names the value that contains itself, or is nested too deeply.
+        encode_state(dict(items))  # Names the value that is nested too deeply.
         raise
 
 
@@ -72,7 +73,7 @@ def find_different_key(first: dict[str, int], second: dict[str, int]) -> str | N
     return next((key for key in first | second if first.get(key) != second.get(key)), None)
 
 
-def _update(hasher: xxhash.xxh3_64, value: Any, stride: int) -> None:
+def _update(hasher: xxhash.xxh3_64, value: Any, stride: int, guard: CycleGuard) -> None:
     kind = type(value)
     if kind is np.ndarray and not value.dtype.hasobject:
         hasher.update(compute_array_digest(value, stride).to_bytes(8))
@@ -83,23 +84,33 @@ def _update(hasher: xxhash.xxh3_64, value: Any, stride: int) -> None:
     elif kind is str:
         hasher.update(value.encode(errors="surrogatepass"))
     elif isinstance(value, np.float64 | np.integer | np.bool_) and kind is not np.timedelta64:
-        _update(hasher, value.item(), 1)  # `load_state_dict` may convert between the two.
+        _update(hasher, value.item(), 1, guard)  # `load_state_dict` may convert between the two.
     elif isinstance(value, np.number):
-        _update(hasher, np.array([value]), 1)
+        _update(hasher, np.array([value]), 1, guard)
     elif kind is list and _PLAIN_TYPES.issuperset(map(type, value)):
         hasher.update(msgspec.msgpack.encode(value))
-    elif isinstance(value, list | tuple | dict):
+    elif isinstance(value, tuple):
+        _update_from_items(hasher, value, stride, guard)
+    elif (index := guard.find_repetition(value)) is not None:
+        hasher.update(b"@%d " % index)
+    else:
+        with guard.enter_value(value):
+            _update_from_items(hasher, value, stride, guard)
+
+
+def _update_from_items(hasher: xxhash.xxh3_64, value: Any, stride: int, guard: CycleGuard) -> None:
+    if isinstance(value, list | tuple | dict):
         hasher.update(b"[%d" % len(value))
         for item in value.items() if isinstance(value, dict) else value:
-            _update(hasher, item, stride)
+            _update(hasher, item, stride, guard)
     elif has_state_dict(value):
         if not isinstance(value, Handle):  # A communicator's record names the launch.
-            _update(hasher, value.state_dict(), stride)
+            _update(hasher, value.state_dict(), stride, guard)
     elif isinstance(value, np.random.Generator):
-        _update(hasher, value.bit_generator.state, stride)
+        _update(hasher, value.bit_generator.state, stride, guard)
     else:  # A checkpoint reports an unsupported value.
         with contextlib.suppress(ProgramError, UnsupportedValueError):
             if converter := select_converter(value):
-                _update(hasher, converter.split(value), stride)
+                _update(hasher, converter.split(value), stride, guard)
             else:
                 hasher.update(encode_state({"value": value}).compute_digest().encode())

@@ -11,6 +11,7 @@ import numpy as np
 from tideover.errors import CorruptDataError
 from tideover.rank.state.converters import (
     containers,
+    images,
     lazy_arrays,
     numpy_types,
     pandas_types,
@@ -19,11 +20,13 @@ from tideover.rank.state.converters import (
 )
 from tideover.rank.state.converters.base import Converter
 
+# For the subclasses that a library has of one of its classes.
+_CONVERTERS_BY_BASE = {**lazy_arrays.CONVERTERS_BY_BASE, "PIL.Image": images.IMAGE}
 _CONVERTERS: dict[str, Converter] = {
     converter.name: converter
-    for module in (containers, lazy_arrays, numpy_types, pandas_types, program_types, scalars)
+    for module in (containers, numpy_types, pandas_types, program_types, scalars)
     for converter in module.CONVERTERS
-}
+} | {converter.name: converter for converter in _CONVERTERS_BY_BASE.values()}
 
 
 @functools.lru_cache(maxsize=1024)
@@ -32,8 +35,9 @@ def find_converter(kind: type) -> Converter | None:
     if issubclass(kind, np.dtype):
         return numpy_types.DTYPE
     package = str(kind.__module__).partition(".")[0]
-    converter = _CONVERTERS.get(f"{package}.{kind.__name__}") or lazy_arrays.find_converter(kind)
-    return converter or program_types.find_converter(kind)
+    names = [f"{package}.{parent.__name__}" for parent in kind.__mro__]
+    converters = (_CONVERTERS.get(names[0]), *map(_CONVERTERS_BY_BASE.get, names))
+    return next(filter(None, converters), None) or program_types.find_converter(kind)
 
 
 def get_converter(name: str) -> Converter:

@@ -28,6 +28,8 @@ class Converter(NamedTuple):
         build: Takes the parts and the recorded object or None. It reuses that object if it can.
         read: Replaces `build` where the program's classes are not available.
         is_in_file: `split` reads the data from a file.
+        find_class: Takes the stored names and nodes of the parts, and returns the class of which
+            `build` fills any instance. Only such a value may be part of a reference cycle.
     """
 
     name: str
@@ -36,6 +38,7 @@ class Converter(NamedTuple):
     identity: Identity = Identity.NONE
     read: Callable[[Parts], Any] | None = None
     is_in_file: bool = False
+    find_class: Callable[[Parts], type] | None = None
 
 
 def get_attributes(value: Any, names: str) -> Parts:

@@ -89,16 +89,8 @@ _NUMCODECS_CODEC = Converter(
     lambda parts, _: importlib.import_module("numcodecs").get_codec(parts["description"]),
     read=lambda parts: parts["description"],
 )
-_CONVERTERS_BY_BASE = {
+CONVERTERS_BY_BASE = {
     "xarray.ExplicitlyIndexed": _LAZY_ARRAY,
     "zarr.BaseCodec": _ZARR_CODEC,
     "numcodecs.Codec": _NUMCODECS_CODEC,
 }
-CONVERTERS = list(_CONVERTERS_BY_BASE.values())
-
-
-def find_converter(kind: type) -> Converter | None:
-    """Return the converter for a library's class that is known by one of its base classes."""
-    package = str(kind.__module__).partition(".")[0]
-    names = (f"{package}.{parent.__name__}" for parent in kind.__mro__)
-    return next(filter(None, map(_CONVERTERS_BY_BASE.get, names)), None)

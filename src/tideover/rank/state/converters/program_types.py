@@ -86,14 +86,18 @@ def _convert_library_class(module_name: str, class_name: str) -> Converter:
             _convert_source(attributes, contract_paths)
         return attributes
 
+    def find_class(_: Parts) -> Any:
+        return getattr(importlib.import_module(module_name), class_name)
+
     def build(parts: Parts, existing: Any) -> Any:
-        kind = getattr(importlib.import_module(module_name), class_name)
+        kind = find_class(parts)
         if package == "xarray":
             _convert_source(parts, expand_paths)
         return _set_attributes(kind, parts, existing)
 
     read = operator.itemgetter("array") if class_name in _WRAPPER_NAMES else None
-    return Converter(f"{package}.{class_name}", split, build, Identity.OBJECT, read)
+    converter = Converter(f"{package}.{class_name}", split, build, Identity.OBJECT, read)
+    return converter._replace(find_class=find_class) if "Namespace" in class_name else converter
 
 
 def _convert_source(attributes: Parts, convert: Callable[[str], str]) -> None:
@@ -211,6 +215,7 @@ _INSTANCE: Converter = Converter(
     lambda parts, existing: _set_attributes(_find_class(parts, _INSTANCE), parts, existing),
     Identity.OBJECT,
     _remove_class,
+    find_class=lambda parts: _find_class(parts, _INSTANCE),
 )
 
 

@@ -1,0 +1,8 @@
+# K31: a communicator cache with a second key deadlocked a replacement
+
+- **Found by.** The project's own records.
+- **Symptom.** The replacement answered `Dup` for a new key with the first key's communicator, while the other ranks waited in that call.
+- **Cause.** A repeated call was recognised only by its line and arguments.
+- **Fix.** A creation also records the cache's key: the arguments of the memoised function, or the subscript that gets the result. Another key relaunches the ranks.
+- **Cost.** One relaunch in that case.
+- **Test.** `test_communicator_cache_gets_second_key_after_takeover`.
