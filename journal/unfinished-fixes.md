@@ -6,4 +6,3 @@ These commits are in the history, but none of their source is in the tree. Their
 |---|---|---|
 | `005e69c` | Boundaries, inputs and the working directory of compiled models | Lacks `RankSpecification.input_names`. |
 | `ebc4a3e`, `a1c7e33`, `6033449` | K14, K32, EXEC-22 | Lacks its changes to `model_runner.py` and `run_directory.py`. |
-| `77fef51` | PUB-10, and the test of K34 | Its tests pass, but it also changes the client. |

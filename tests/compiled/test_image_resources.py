@@ -243,3 +243,19 @@ def test_query_of_a_child_is_seen_without_address_randomisation(sandbox):
     launcher = start_job(sandbox, prefix=("setarch", "-R"))
     assert launcher.wait_for_exit() == 1
     assert "rank 1 uses the file 'weights'" in launcher.stderr_path.read_text()
+
+
+def test_fifo_in_a_scratch_directory_moves_with_the_image(sandbox):
+    setup = """
+        char directory[4096], fifo_path[4200];
+        struct stat status;
+        sprintf(directory, "%s/directoryXXXXXX", getenv("TMPDIR"));
+        sprintf(fifo_path, "%s/fifo", mkdtemp(directory));
+        mkfifo(fifo_path, 0600);
+        """
+    end = "u += !stat(fifo_path, &status) && S_ISFIFO(status.st_mode);"
+    expected = build_gated_model(sandbox, setup=setup, end=end)
+    run_and_stop_job(sandbox)
+    shutil.rmtree(sandbox.root / "tmp")
+    (sandbox.root / "tmp").mkdir()
+    sandbox.assert_output(run_job(sandbox), expected)

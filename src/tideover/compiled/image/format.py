@@ -94,7 +94,7 @@ class DescriptorEntry(msgspec.Struct, frozen=True):
 
 
 class ScratchEntry(msgspec.Struct, frozen=True, array_like=True):
-    """A file, directory or symbolic link. `chunks` has the content, or the link's target."""
+    """A file of any type. `chunks` has the content of a regular one, or a link's target."""
 
     name: bytes
     mode: int

@@ -12,7 +12,6 @@ from functools import partial
 from pathlib import Path
 
 from tideover.compiled.image.format import ScratchEntry, ScratchTree
-from tideover.errors import ProgramError
 from tideover.output.scanner import list_tree
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.watch import FileWatch
@@ -74,12 +73,10 @@ def _read_tree(real_path: bytes) -> ScratchTree:
 
 
 def _read(path: Path, status: os.stat_result) -> tuple[bytes, ...]:
-    if stat.S_ISDIR(status.st_mode):
-        return ()
     if stat.S_ISLNK(status.st_mode):
         return (os.readlink(bytes(path)),)
     if not stat.S_ISREG(status.st_mode):
-        raise ProgramError(f"the model's scratch file {path} is no regular file")
+        return ()
     with path.open("rb") as file:
         return tuple(iter(partial(file.read, min(status.st_size, _CHUNK_BYTES)), b""))
 
@@ -95,6 +92,8 @@ def _replace_tree(tree: ScratchTree) -> None:
             path.mkdir(0o700)
         elif stat.S_ISLNK(entry.mode):
             os.symlink(entry.chunks[0], path)
+        elif not stat.S_ISREG(entry.mode):
+            os.mknod(path, entry.mode)
         else:
             with open(path, "xb", opener=partial(os.open, mode=0o600)) as file:
                 file.writelines(entry.chunks)

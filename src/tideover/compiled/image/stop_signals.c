@@ -1,12 +1,17 @@
 /* Keeps SIGTERM and SIGINT from the model, and gives its child processes the default actions.
  *
- * The model starts with both ignored, which every descendant would inherit. exec resets a handler
- * that does nothing, and the fork hooks reset it in a child that continues without exec.
+ * The model starts with both ignored, which every descendant would inherit. exec resets a handler,
+ * and the fork hooks reset it in a child that continues without exec.
+ *
+ * A signal to all processes of a node also ends the model's children, and their work is then
+ * missing. So a model that may have one does end, and its rank rolls back.
  */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <sched.h>
 #include <signal.h>
 #include <stddef.h>
+#include <sys/wait.h>
 
 #include "control.h"
 
@@ -15,7 +20,16 @@ int __register_atfork(void (*prepare)(void), void (*parent)(void), void (*child)
 static sigset_t forking_mask;
 static char is_forking; /* A lock for forking_mask. */
 
-static void discard_signal(int number __attribute__((unused))) {}
+volatile int tideover_may_have_children;
+
+static void discard_signal(int number) {
+    int error_number = errno;
+    if (tideover_may_have_children || !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT)) {
+        signal(number, SIG_DFL);
+        raise(number);
+    }
+    errno = error_number;
+}
 
 static void replace_handler(int number, sighandler_t expected, sighandler_t handler) {
     struct sigaction action;

@@ -67,6 +67,7 @@ EXPORT char *secure_getenv(const char *name) { return getenv(name); }
     EXPORT long name##_(long a, long b, long c, long d, long e, long f) __asm__(#name);     \
     long name##_(long a, long b, long c, long d, long e, long f) {                          \
         check_all_variables("starts a process that may read");                              \
+        tideover_may_have_children = 1;                                                     \
         return NEXT(name)(a, b, c, d, e, f);                                                \
     }
 
