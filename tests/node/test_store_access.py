@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.sandbox.harness import wait_until
 from tideover.errors import StoreError
 from tideover.node.context import NodeContext
 from tideover.node.store_access import StoreAccess
@@ -26,3 +27,16 @@ def test_failed_append_is_repeated_unless_a_rival_has_its_slot(found, expected_a
 
     assert access.log.append.call_count == expected_append_count
     context.submit.assert_called_once_with(events.SlotFilled(found or record))
+
+
+def test_long_attempt_after_short_failures_does_not_count_as_failing():
+    context, counts = Mock(store_failure_counts={}), []
+    context.settings.parameters.heartbeat_seconds = 0.01
+
+    def transfer():
+        counts.extend(context.store_failure_counts.values())
+        if len(counts) < 4:
+            raise StoreError("connection refused")
+        return wait_until(lambda: not any(context.store_failure_counts.values()), 30)
+
+    assert asyncio.run(NodeContext.call_store(context, transfer))

@@ -138,3 +138,21 @@ def test_notice_to_all_but_a_few_nodes_repeats_no_step_if_one_upload_fits(spare_
         forbidden_counts=("revocation_count", "recomputed_step_count"),
         seed_count=3,
     )
+
+
+@pytest.mark.parametrize(("boot_seconds", "transfer_seconds"), [(14.0, 12.0), (2.0, 5.0)])
+def test_replacements_that_join_during_a_notice_revoke_no_commit(boot_seconds, transfer_seconds):
+    run_seeds(
+        Fault(1, "save_request"),
+        Fault(60, "reclaim", "all", 24),
+        group_count=4,
+        spare_count=0,
+        step_count=250,
+        boot_seconds=boot_seconds,
+        store_bundle_seconds=4.5,
+        transfer_seconds=transfer_seconds,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 20.0, "max_loss_seconds": 600},
+        forbidden_counts=("revocation_count",),
+        seed_count=3,
+    )

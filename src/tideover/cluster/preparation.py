@@ -8,6 +8,7 @@ from tideover.cluster.job_lock import JobLock, JobRunningError, create_running_e
 from tideover.cluster.settings import ClusterSettings
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.node.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
+from tideover.node.admin.operations import ABANDONED_RUN_OUTCOME
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.registration import describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
@@ -20,6 +21,7 @@ from tideover.store.commit_log import CommitLog, JobDeletedError
 from tideover.store.event_log import iterate_events
 from tideover.store.location import open_store
 from tideover.store.output_access import share_output
+from tideover.store.rank_logs import Marker, RankLogWriter
 
 
 def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple[Store, Record]:
@@ -53,8 +55,15 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         raise CorruptDataError("the commit log was deleted while the job was starting")
     if tail.leader and tail.outcome is None:
         # Without an outcome the new agents would wait for the dead ones.
-        stop = tail.with_outcome(Outcome("stopped", "every node of the previous run is gone"))
-        tail = log.append(stop)
+        outcome = ABANDONED_RUN_OUTCOME
+        if tail.failure:
+            outcome, logs = (
+                Outcome("failed", tail.failure.message),
+                RankLogWriter(store, job.job_id),
+            )
+            logs.add(Marker(time.time(), f"the job failed: {outcome.message}"))
+            logs.flush()
+        tail = log.append(tail.with_outcome(outcome))
         if tail.outcome is None:
             raise create_running_error(node.store_location, node.job_name)
     if tail.kind != "finish":

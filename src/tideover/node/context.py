@@ -56,9 +56,15 @@ class NodeContext:
 
     async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call a blocking function until it raises no `StoreError`. Nodes retry at random times."""
-        call_id, failure_count = object(), 0
+        call_id, failure_count, longest_seconds = object(), 0, 0.0
+        mean_seconds = self.settings.parameters.heartbeat_seconds
         while True:
             self.store_failure_counts[call_id] = failure_count
+            start_time = time.monotonic()
+            # An attempt that far outlasts all failed ones has got past their cause.
+            timer = asyncio.get_running_loop().call_later(
+                2 * (longest_seconds + mean_seconds), self.store_failure_counts.update, {call_id: 0}
+            )
             try:
                 return await run_in_thread(function, *arguments)
             except KeyTooLongError as error:
@@ -67,10 +73,12 @@ class NodeContext:
                 raise  # No retry can succeed, so it fails the job.
             except StoreError as error:
                 self.report_store_error(error)
-                mean_seconds = self.settings.parameters.heartbeat_seconds
+                timer.cancel()
+                longest_seconds = max(longest_seconds, time.monotonic() - start_time)
                 await asyncio.sleep(mean_seconds * random.uniform(0.5, 1.5))
                 failure_count += 1
             finally:
+                timer.cancel()
                 del self.store_failure_counts[call_id]
 
     def report_store_error(self, error: StoreError) -> None:

@@ -453,6 +453,17 @@ class FaultCounts(Value, frozen=True):
     store_eviction_count: int = 0
 
 
+class EvacuationOrder(Value, frozen=True):
+    """The only checkpoint that is uploaded during the notices.
+
+    Attributes:
+        is_exclusive: It fits into the notice and copies do not, so none shares an uploader's link.
+    """
+
+    checkpoint_id: str
+    is_exclusive: bool
+
+
 class Delegation(Message, frozen=True):
     """Hands the coordinator role to the receiver.
 
@@ -471,6 +482,7 @@ class Delegation(Message, frozen=True):
     quarantined_ids: tuple[str, ...] = ()
     takeovers: dict[int, TakeoverState] = msgspec.field(default_factory=dict)
     fault_counts: FaultCounts = FaultCounts()
+    evacuation: EvacuationOrder | None = None
 
 
 ControlMessage = (

@@ -8,6 +8,7 @@ from tideover.output.chunks import get_chunk_key, run_in_threads
 from tideover.output.final_listings import get_output_key
 from tideover.output.manifest import ChunkReference, FileEntry, OutputSection, compute_digest
 from tideover.store.base import Store
+from tideover.store.verified_reads import CONFIRMING_READ_COUNT
 from tideover.stored.reader import CheckpointReader
 
 
@@ -26,6 +27,7 @@ def copy_chunks(
         data = source_store.get(get_chunk_key(reference.digest))
         if data is not None and compute_digest(data) == reference.digest:
             batch.put(get_chunk_key(reference.digest), data)
+            missing.pop(reference.digest, None)
         else:
             missing[reference.digest] = reference
 
@@ -55,8 +57,10 @@ def copy_chunks(
             copy_chunk,
             (item for item in references if item.digest not in section.inline_chunks),
         )
-        if missing:
-            run_in_threads(copy_from_published_file, section.manifest.files)
+        for _ in range(CONFIRMING_READ_COUNT):  # One failed read proves nothing.
+            if missing:
+                run_in_threads(copy_from_published_file, section.manifest.files)
+                run_in_threads(copy_chunk, list(missing.values()))
     if reference := next(iter(missing.values()), None):
         raise CorruptDataError(
             f"the job {source.job.name!r} has no valid copy of its output file "

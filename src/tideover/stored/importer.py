@@ -15,9 +15,10 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from tideover.errors import CorruptDataError
 from tideover.output.chunks import THREAD_COUNT
 from tideover.output.manifest import OutputSection
-from tideover.protocol.identifiers import NO_BALLOT, format_epoch
+from tideover.protocol.identifiers import NO_BALLOT, BundleKey, format_epoch
 from tideover.protocol.records import Commit, JobDescription, Record
 from tideover.rank.piece import PieceLabel, encode_trailer
 from tideover.store.base import Store
@@ -131,7 +132,7 @@ class CheckpointImport:
     def _create_commit(self) -> Commit:
         keys = [(self._checkpoint_id, group) for group in range(self._job.group_count)]
         with ThreadPoolExecutor(THREAD_COUNT, "import") as executor:
-            indexes = list(executor.map(self._checkpoints.read_index, keys))
+            indexes = list(executor.map(self._read_index, keys))
         group_bytes = tuple(sum(entry.byte_count for entry in entries) for entries in indexes)
         return Commit(
             checkpoint_id=self._checkpoint_id,
@@ -143,6 +144,15 @@ class CheckpointImport:
             largest_group_bytes=max(group_bytes),
             group_bytes=group_bytes,
         )
+
+    def _read_index(self, key: BundleKey) -> list[PieceEntry]:
+        """No digest covers an index yet, so two reads must agree."""
+
+        def compare_entries(entries: list[PieceEntry]) -> None:
+            if entries != self._checkpoints.read_index(key):
+                raise CorruptDataError("a second read differs")
+
+        return self._checkpoints.read_index(key, compare_entries)
 
     def _check_cancellation(self, byte_count: int = 0) -> None:
         self._check_interruption()

@@ -7,6 +7,7 @@ import pkgutil
 import re
 import shlex
 import sys
+import threading
 from collections.abc import Container, Iterator, Sequence
 from importlib import machinery, metadata
 from itertools import starmap
@@ -40,6 +41,10 @@ class Program(msgspec.Struct, frozen=True):
     is_module: bool
     arguments: tuple[str, ...]
     model: ModelSettings | None = None
+
+
+# Concurrent calls of `ast.parse` can raise SystemError before Python 3.11.8 (CPython gh-106905).
+_parser_lock = threading.Lock()
 
 
 def get_default_job_name(program: Program) -> str:
@@ -274,7 +279,8 @@ class ImportScan:
     def _scan_source(self, path: Path, key: str, package: str) -> None:
         self.source_digests[key] = _hash_file(path, key)
         try:
-            tree = ast.parse(path.read_bytes(), str(path))
+            with _parser_lock:
+                tree = ast.parse(path.read_bytes(), str(path))
         except (SyntaxError, ValueError) as error:
             raise ConfigurationError(f"syntax error in {path}: {error}") from error
         for node in iterate_statements(tree):

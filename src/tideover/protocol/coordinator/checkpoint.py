@@ -106,14 +106,14 @@ class Checkpoints:
         """Return the hold if every rank has reached it."""
         return self.hold if self.hold and self.hold.is_captured else None
 
-    def export_hold(self) -> Hold | None:
-        """Return the hold in the form that a successor adopts."""
+    def export_hold(self, *, is_evacuating: bool) -> Hold | None:
+        """Return the hold, or an attempt that cannot be repeated, for a successor to adopt."""
         hold, attempt = self.hold, self.attempt
         if self._termination.outcome and attempt and not attempt.is_output:
             hold = attempt  # Its ranks have ended, so it cannot be repeated.
         is_released = hold is None
-        if is_released and attempt and attempt.is_hold:
-            hold = attempt  # Likewise, while this coordinator has yet to derive the outcome.
+        if is_released and attempt and attempt.is_captured and (attempt.is_hold or is_evacuating):
+            hold = attempt
         if hold is None:
             return None
         cut = Cut(hold.checkpoint_id, hold.step, is_hold=True)

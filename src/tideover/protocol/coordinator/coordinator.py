@@ -315,6 +315,7 @@ class Coordinator:
         if delegation.hold:
             self._checkpoints.adopt_hold(delegation.hold)
         self._node_faults.adopt_counts(delegation.fault_counts)
+        self._evacuation.adopt_order(delegation.evacuation)
         self._takeovers.adopt_states(delegation.takeovers)
         self._departures.quarantine_nodes(delegation.quarantined_ids)
 
@@ -348,10 +349,11 @@ class Coordinator:
             log.tail,
             log.pending,
             hosts,
-            self._checkpoints.export_hold(),
+            self._checkpoints.export_hold(is_evacuating=self._evacuation.order is not None),
             tuple(sorted(self._departures.quarantined_ids)),
             self._takeovers.export_states(),
             self._node_faults.export_counts(),
+            self._evacuation.order,
         )
         environment.output.append(Send(member.connection_id, delegation))
         return True
@@ -405,7 +407,7 @@ class Coordinator:
         environment, checkpoints = self._environment, self._checkpoints
         self._redundancy.refresh_members()
         self._transfers.start_round()
-        self._transfers.restrict_uploads(self._evacuation.choose_checkpoint())
+        self._transfers.restrict_uploads(self._evacuation.update_order())
         self._replication.order_loads()
         self._replication.order_protection()
         self._replication.order_attempt_copies()

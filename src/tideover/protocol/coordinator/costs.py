@@ -24,6 +24,7 @@ class Costs:
         highest: The highest costs that the members measured.
         first_copy_rounds: How many bundles of departing nodes one node has to receive. Only safe
             nodes that are not slow receive them.
+        copy_seconds: The time until the safe nodes have received those bundles.
         lacks_copy_targets: No node is safe, or too few to receive those bundles within the notice.
     """
 
@@ -32,6 +33,7 @@ class Costs:
     _log: Log
     highest: Measurements = field(default_factory=Measurements)
     first_copy_rounds: int = 1
+    copy_seconds: float = 0.0
     lacks_copy_targets: bool = False
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
@@ -65,6 +67,7 @@ class Costs:
         )
         # The copies of the newest commit precede those of the hold.
         copy_seconds = 2 * self.first_copy_rounds * self._target_transfer_seconds
+        self.copy_seconds = copy_seconds if targets else math.inf
         self.lacks_copy_targets = not targets or (
             self.first_copy_rounds > 1 and copy_seconds > notice_seconds
         )

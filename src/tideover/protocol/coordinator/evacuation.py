@@ -10,6 +10,10 @@ from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.redundancy import MIN_COPY_COUNT
+from tideover.protocol.messages import EvacuationOrder
+
+# An upload yields only to copies that fit this many times, since its last parts still delay them.
+COPY_MARGIN = 2
 
 
 @dataclass(eq=False)
@@ -22,31 +26,42 @@ class Evacuation:
     _inventory: Inventory
     _costs: Costs
     _checkpoints: Checkpoints
-    _chosen_id: str | None = None
+    order: EvacuationOrder | None = None
 
-    def choose_checkpoint(self) -> str | None:
-        """Return the newest that fits into the notice, else the most complete. None allows all."""
+    def adopt_order(self, order: EvacuationOrder | None) -> None:
+        """Continue the evacuation of the coordinator that delegated its role."""
+        self.order = order
+
+    def update_order(self) -> EvacuationOrder | None:
+        """Choose the newest checkpoint that fits into the notice, else the most complete."""
         members = self._members.by_node.values()
-        shares = self._find_unstored_shares() if self._needs_store() else {}
-        seconds = min((member.deadline for member in members), default=0.0) if shares else 0.0
-        seconds -= self._environment.now
-        previous_id = self._chosen_id
-        fallback_id = min(shares, key=shares.__getitem__, default=None)
-        self._chosen_id = next(
-            (
-                checkpoint_id
-                for checkpoint_id, share in shares.items()
-                if checkpoint_id == previous_id or share * self._log.upload_seconds < seconds
-            ),
-            fallback_id,
-        )
-        return self._chosen_id
+        seconds = min((member.deadline for member in members), default=0.0) - self._environment.now
+        shares = self._find_unstored_shares() if self._needs_store(seconds) else {}
+        previous, self.order = self.order, None
+        if not shares:
+            return None
+        upload_seconds, is_exclusive = self._log.upload_seconds, False
+        for checkpoint_id, share in shares.items():
+            if previous and checkpoint_id == previous.checkpoint_id:
+                is_exclusive = previous.is_exclusive
+                break
+            if share * upload_seconds < seconds:
+                is_exclusive = upload_seconds > 0 and self._costs.lacks_copy_targets
+                break
+        else:
+            checkpoint_id = min(shares, key=shares.__getitem__)
+        is_exclusive &= COPY_MARGIN * self._costs.copy_seconds > seconds
+        self.order = EvacuationOrder(checkpoint_id, is_exclusive)
+        return self.order
 
-    def _needs_store(self) -> bool:
+    def _needs_store(self, seconds: float) -> bool:
         members = self._members.by_node.values()
         is_warned = any(member.state.notice_seconds for member in members)
         safe_count = sum(member.is_safe for member in members)
-        return self._costs.lacks_copy_targets or (is_warned and safe_count < MIN_COPY_COUNT)
+        # Copies to replacements that join late start from nothing, so the upload may go on.
+        is_too_late = self.order is not None and COPY_MARGIN * self._costs.copy_seconds > seconds
+        is_required = safe_count < MIN_COPY_COUNT or is_too_late
+        return self._costs.lacks_copy_targets or (is_warned and is_required)
 
     def _find_unstored_shares(self) -> dict[str, float]:
         """Return the share of the bundles that the store lacks, by checkpoint, newest first."""

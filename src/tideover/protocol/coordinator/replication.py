@@ -74,7 +74,8 @@ class Replication:
         if attempt is None:
             return
         is_held = attempt is self._checkpoints.hold and self._termination.outcome is None
-        moving_groups = self._takeovers.list_ready_groups() if is_held else []
+        may_defer = is_held and not self._transfers.is_upload_exclusive
+        moving_groups = self._takeovers.list_ready_groups() if may_defer else []
         for group in attempt.summaries:
             key = (attempt.checkpoint_id, group)
             if moving_groups and self._may_defer(key, is_moving=group in moving_groups):

@@ -13,7 +13,7 @@ from tideover.protocol.coordinator.redundancy import Redundancy
 from tideover.protocol.coordinator.store_workers import StoreWorkers
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.identifiers import BundleKey
-from tideover.protocol.messages import FetchOrder, Source
+from tideover.protocol.messages import EvacuationOrder, FetchOrder, Source
 from tideover.protocol.placement import assign_partners, get_partner_order
 
 # A flush is staggered: only this many bundles are uploaded at a time.
@@ -50,6 +50,7 @@ class Transfers:
     uploads: dict[str, list[BundleKey]] = field(default_factory=lambda: defaultdict(list))
     publications: dict[str, list[BundleKey]] = field(default_factory=lambda: defaultdict(list))
     needed_ids: set[str] = field(default_factory=set)
+    is_upload_exclusive: bool = False
     _placement: tuple[dict[str, str], dict[str, list[str]]] = field(
         default_factory=lambda: ({}, {})
     )
@@ -89,12 +90,13 @@ class Transfers:
             node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
         )
 
-    def restrict_uploads(self, checkpoint_id: str | None) -> None:
-        """Upload no checkpoint but `checkpoint_id`; None lifts that."""
-        self._sole_upload_id = checkpoint_id
+    def restrict_uploads(self, order: EvacuationOrder | None) -> None:
+        """Upload no checkpoint but that of `order`; None lifts that."""
+        self._sole_upload_id = order.checkpoint_id if order else None
+        self.is_upload_exclusive = bool(order and order.is_exclusive)
 
     def finish_round(self) -> None:
-        """Withdraw the copies that would share a link with a first copy."""
+        """Withdraw the copies that would share a link with a first copy or an exclusive upload."""
         target_ids = {
             node_id
             for node_id, orders in self.fetches.items()
@@ -103,6 +105,20 @@ class Transfers:
         for node_id, key in self._deferrable:
             if node_id in target_ids:
                 self.fetches[node_id].pop(key, None)
+        if self.is_upload_exclusive:
+            self._withdraw_copies_from_uploaders()
+
+    def _withdraw_copies_from_uploaders(self) -> None:
+        uploader_ids = {
+            node_id
+            for node_id in self.uploads
+            if not self._members.by_node[node_id].state.is_store_unreachable
+        }
+        for orders in self.fetches.values():
+            for key, order in list(orders.items()):
+                source, is_bootstrap = order.sources[0], key[0] == self._map.header.launch_id
+                if source and source.node_id in uploader_ids and not is_bootstrap:
+                    del orders[key]
 
     def fetch(self, node_id: str, key: BundleKey, digest: str | None) -> None:
         """Have the node obtain the bundle, unless it has it."""
