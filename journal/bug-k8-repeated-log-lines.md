@@ -5,6 +5,7 @@ Found in the project's own records.
 - **Symptom.** 274 lines instead of 200 after a kill, and 201 with no fault. An open log lost its buffer at a takeover.
 - **Cause.** Nothing flushed such a log, and every spare and every repeated step appended to it again.
 - **Fix.** A piece has each log's size after a flush. After a restore the monitor answers opens with a substitute file, and forwards only the lines that are not in the log beyond that size. A repeated set-up's appends are discarded.
+- **Regression.** At first a spare mapped the substitute of a file that it opened with `"a+b"`. A readable open now gets one only if the file is text.
 - **Rejected.** Truncation: ranks capture at different times, and other programs may append too, so it would destroy their lines.
 - **Cost.** Up to three more calls to the monitor per checkpoint for a rank with such a log. Forwarded lines can be one checkpoint late. Still repeated: the cases in [the manual](../docs/files.md#logs).
 - **Test.** `tests/rank/test_outside_logs.py` and `test_outside_logs_equal_those_of_mpiexec`.

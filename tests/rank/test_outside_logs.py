@@ -87,6 +87,25 @@ def test_line_that_differs_in_the_repeated_step_is_appended():
     assert Path("log").read_text() == "10:00\n10:05\n"
 
 
+def test_file_that_is_opened_in_append_mode_for_a_mapping_is_not_substituted():
+    setup = "import mmap; f = open('log', 'a+b'); f.truncate(8); data = mmap.mmap(f.fileno(), 8)"
+    original = RankProcess(setup)
+    replacement = RankProcess(setup, original=original)
+    replacement.restore(original.save())
+    replacement.run_steps("data[:] = b'12345678'")
+    assert Path("log").read_text() == "12345678"
+
+
+def test_truncation_through_the_descriptor_reaches_the_log():
+    process = RankProcess("log = open('log', 'a')", "print('first line', file=log)")
+    piece = process.save()
+    process.run_steps("print('second', file=log)")
+    process.restore(piece)
+    process.run_steps("log.truncate(0); print('new', file=log)")
+    process.save()
+    assert Path("log").read_text() == "new\n"
+
+
 def test_open_compressed_log_is_refused():
     with pytest.raises(ProgramError, match=r"compressed file .*log\.gz"):
         RankProcess("import gzip; log = gzip.open('log.gz', 'at')")

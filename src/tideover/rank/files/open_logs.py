@@ -49,4 +49,4 @@ def reopen_logs(paths: Mapping[int, bytes]) -> None:
             replacement = os.open(path, flags | os.O_CREAT, 0o666, dir_fd=-1)
             os.dup2(replacement, descriptor, os.get_inheritable(descriptor))
             os.close(replacement)
-        os.lseek(descriptor, 0, os.SEEK_END)
+            os.lseek(descriptor, 0, os.SEEK_END)

@@ -6,8 +6,10 @@ code appends to a substitute file, and only the lines that the log lacks are for
 
 import contextlib
 import os
+import re
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import msgspec
 
@@ -16,6 +18,8 @@ from tideover.system_calls import list_descriptor_paths, read_birth_time, read_d
 
 _SUBSTITUTE_DIRECTORY_NAME = b"log-substitutes"
 _BLOCK_BYTES = 1 << 20
+_TEXT_SAMPLE_BYTES = 4096
+_CONTROL_CHARACTER = re.compile(rb"[\x00-\x06]")
 
 
 class LogRecord(msgspec.Struct):
@@ -91,6 +95,11 @@ class _Substitute:
 
     def forward_lines(self, *, is_complete: bool) -> None:
         """Append the new lines to the log. Without `is_complete`, a buffer may split a line."""
+        if not self.is_discarded and (size := os.path.getsize(self.path)) < self._forwarded_offset:
+            # The program has truncated it. What it has not written since is a hole or a copy.
+            data = Path(os.fsdecode(self.path)).read_bytes().lstrip(b"\0")
+            os.truncate(self._log_path, size - len(data))
+            self._tail, self._tail_offset, self._forwarded_offset = b"", 0, size - len(data)
         with open(self.path, "rb") as substitute:
             substitute.seek(self._forwarded_offset)
             data = substitute.read()
@@ -158,6 +167,9 @@ class OutsideLogs:
         if not substitute.is_active:
             return path
         if is_readable:
+            if not _ends_with_line(path):  # "a+b" also serves to create a file for a mapping.
+                substitute.end()
+                return path
             substitute.copy_prefix()
         return substitute.path
 
@@ -233,6 +245,14 @@ class OutsideLogs:
             flags = read_descriptor_flags(pid, descriptor) if path in self.record.sizes else 0
             if flags & os.O_APPEND:
                 yield descriptor, path, flags
+
+
+def _ends_with_line(path: bytes) -> bool:
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        file.seek(max(0, _get_size(path) - _TEXT_SAMPLE_BYTES))
+        sample = file.read()
+        return sample.endswith(b"\n") and _CONTROL_CHARACTER.search(sample) is None
+    return False
 
 
 def _get_size(path: bytes) -> int:
