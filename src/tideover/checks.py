@@ -10,6 +10,8 @@ class Check(enum.StrEnum):
     FILES = "files"
     FINALIZE = "finalize"
     LOST_OUTPUT = "lost-output"
+    MARKERS = "markers"
+    RESTART = "restart"
     SEARCHES = "searches"
     VARIABLES = "variables"
 

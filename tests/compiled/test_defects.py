@@ -96,6 +96,7 @@ def test_merge_in_the_first_step_after_a_restart_is_refused(job):
     job.environment["CONTROL_DIRECTORY"] = str(job.directory)
     launcher = job.start(
         *("--nodes", 1, "--ranks-per-node", 2, "--spares", 0, *FREQUENT_CHECKPOINTS),
+        *("--ignore-check", "restart"),  # The model ends two steps after any restart.
         *("--exec", sys.executable, "-c", LATE_MERGE_MODEL),
     )
     job.wait_for_status(lambda status: status.committed_step > 1)

@@ -4,9 +4,10 @@ import pytest
 
 from tests.sandbox.compiled_models import (
     build_model,
+    get_client_flags,
+    run_job,
     run_job_with_reclaim,
     run_reference,
-    start_job,
 )
 
 MARKER_OPTIONS = (
@@ -31,9 +32,11 @@ if (step % 20 == 0) {
 PRINT_MARKER = 'if (step % 20 == 0) printf("wrote restart %d\\n", step), fflush(stdout);'
 
 
-def build_marker_model(sandbox, setup="", step="", marker=PRINT_MARKER, **keywords):
+def build_marker_model(
+    sandbox, setup="", step="", marker=PRINT_MARKER, step_seconds=0.04, **keywords
+):
     setup, step = READ_RESTART + setup, step + WRITE_RESTART + marker
-    build_model(sandbox, "c", 200, 0.04, setup=setup, step=step, **keywords)
+    build_model(sandbox, "c", 200, step_seconds, setup=setup, step=step, **keywords)
 
 
 def assert_output_or_error_after_reclaim(sandbox, pattern, *options):
@@ -42,13 +45,12 @@ def assert_output_or_error_after_reclaim(sandbox, pattern, *options):
     sandbox.assert_output_or_error(launcher, expected, pattern)
 
 
-@pytest.mark.xfail(reason="K14", strict=False)
 def test_k14_inexact_restart_is_reported(sandbox):
     build_marker_model(sandbox, setup="double sum = 0;", step="sum += u;", end="u = sum / step;")
     assert_output_or_error_after_reclaim(sandbox, "restart")
 
 
-@pytest.mark.xfail(reason="K15", strict=False)
+@pytest.mark.xfail(reason="K15: a file with one record looks like a rewritten one", strict=False)
 def test_k15_overwritten_history_file_with_one_record_is_reported(sandbox):
     build_marker_model(
         sandbox,
@@ -79,19 +81,16 @@ BUFFERED_HISTORY = {
 }
 
 
-@pytest.mark.xfail(reason="K15", strict=False)
 def test_k15_buffered_file_of_a_model_with_libgfortran_is_reported(sandbox):
     build_marker_model(sandbox, **BUFFERED_HISTORY, flags=("-Wl,--no-as-needed", "-lgfortran"))
     assert_output_or_error_after_reclaim(sandbox, "history")
 
 
-@pytest.mark.xfail(reason="K15", strict=False)
 def test_k15_false_flushed_files_declaration_is_reported(sandbox):
     build_marker_model(sandbox, **BUFFERED_HISTORY)
     assert_output_or_error_after_reclaim(sandbox, "history", "--flushed-files", "history.*")
 
 
-@pytest.mark.xfail(reason="K15", strict=False)
 def test_k15_native_writer_thread_is_awaited_or_reported(sandbox):
     build_marker_model(
         sandbox,
@@ -119,16 +118,12 @@ def test_k15_native_writer_thread_is_awaited_or_reported(sandbox):
     assert_output_or_error_after_reclaim(sandbox, "thread")
 
 
-@pytest.mark.xfail(reason="K32", strict=False, run=False)
 def test_k32_marker_of_rank_0_only_is_saved_or_stops_the_job(sandbox):
     build_marker_model(sandbox, marker=f"if (!rank) {PRINT_MARKER}", step="usleep(100000);")
-    launcher = start_job(sandbox, *MARKER_OPTIONS, "--checkpoint-interval", "1s")
-    status = sandbox.wait_for_status(lambda item: item["nodes"] and item["committed_step"], 25)
-    assert status or launcher.has_exited(), launcher.describe_result()
+    assert_error(run_job(sandbox, *MARKER_OPTIONS), "another rank has printed none")
 
 
-@pytest.mark.xfail(reason="K32", strict=False, run=False)
-def test_k32_markers_in_rank_order_do_not_stall_until_the_step_timeout(sandbox):
+def test_k32_markers_in_rank_order_stop_the_job_at_the_first_marker(sandbox):
     marker = f"""
     for (int turn = 0; step % 20 == 0 && turn < 2; turn++) {{
         if (turn == rank) {PRINT_MARKER}
@@ -136,7 +131,92 @@ def test_k32_markers_in_rank_order_do_not_stall_until_the_step_timeout(sandbox):
     }}
     """
     build_marker_model(sandbox, marker=marker)
+    assert_error(run_job(sandbox, *MARKER_OPTIONS), "markers in rank order")
+
+
+def assert_error(launcher, *expected_texts):
+    assert launcher.returncode == 1, launcher.describe_result()
+    for text in expected_texts:
+        assert text in launcher.stderr_path.read_text(), launcher.describe_result()
+
+
+def build_client_model(sandbox, setup="", step="", end=""):
+    setup += """
+    const char *directory = tideover_get_restart_directory();
+    if (directory) {
+        sprintf(path, "%s/state", directory);
+        if (fscanf(file = fopen(path, "r"), "%d %la", &step, &u) != 2 || fclose(file)) return 1;
+    }
+    """
+    step += """
+    if ((directory = tideover_begin_checkpoint(step, step == 300))) {
+        sprintf(path, "%s/state", directory);
+        fprintf(file = fopen(path, "w"), "%d %a", step, u);
+        fclose(file);
+        tideover_end_checkpoint();
+    }
+    """
+    flags = [*get_client_flags(), "-include", "tideover.h"]
+    build_model(sandbox, "c", 300, flags=flags, setup=setup, step=step, end=end)
+
+
+TIME_MEAN = {
+    "setup": "double sum = 0;",
+    "step": """
+    sum += u;
+    if (step % 30 == 0) {
+        sprintf(path, "mean.%d.%d", step, rank);
+        fprintf(file = fopen(path, "w"), "%a", sum / 30);
+        fclose(file);
+        sum = 0;
+    }
+    """,
+}
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
+@pytest.mark.parametrize("uses_client", [False, True], ids=["markers", "client"])
+def test_omitted_time_mean_stops_the_job_without_a_fault(sandbox, uses_client, is_shared):
+    options = ("--shared-directory", sandbox.root / "shared") * is_shared
+    if uses_client:
+        build_client_model(sandbox, **TIME_MEAN)
+    else:
+        build_marker_model(sandbox, **TIME_MEAN, step_seconds=0)
+        options += (*MARKER_OPTIONS, *("--restart-files", "restart.*") * is_shared)
+    assert_error(run_job(sandbox, *options), "restart is not exact", "'mean.30.")
+
+
+@pytest.mark.parametrize("option", [("--ignore-file", "mean.*"), ("--ignore-check", "restart")])
+def test_restart_check_can_be_waived_and_changes_no_result(sandbox, option):
+    build_client_model(sandbox, **TIME_MEAN)
     expected = run_reference(sandbox)
-    launcher = run_job_with_reclaim(sandbox, *MARKER_OPTIONS, "--step-timeout", "8s")
-    sandbox.assert_output(launcher, expected)
-    assert sandbox.read_summary()["rollback_count"] == 0, launcher.describe_result()
+    sandbox.assert_output(run_job(sandbox, *option), expected)
+
+
+def test_restart_check_ignores_timers_and_prints_no_line_twice(sandbox):
+    step = """
+    sprintf(path, "timers.%d", rank);
+    fprintf(file = fopen(path, "a"), "%ld\\n", (long)time(NULL));
+    fclose(file);
+    if (!rank) printf("step %d\\n", step), fflush(stdout);
+    """
+    build_client_model(sandbox, setup="long time(long *);", step="usleep(4000);" + step)
+    launcher = run_job(sandbox)
+    assert launcher.returncode == 0, launcher.describe_result()
+    assert launcher.stdout_path.read_text().split()[1::2] == [str(n) for n in range(1, 301)]
+
+
+def test_trial_restart_repeats_no_write_outside_the_working_directory(sandbox):
+    path = sandbox.current_directory / "record.txt"
+    step = f'if (!rank) fputs("x", file = fopen("{path}", "a")), fclose(file);'
+    build_client_model(sandbox, step=step)
+    launcher = run_job(sandbox)
+    assert launcher.returncode == 0, launcher.describe_result()
+    assert path.read_text() == "x" * 300
+    assert "cannot check that the model's restart is exact" in launcher.stderr_path.read_text()
+
+
+def test_mean_over_the_whole_run_of_a_restarted_client_model_is_reported(sandbox):
+    step = "usleep(30000); sum += u;"
+    build_client_model(sandbox, setup="double sum = 0;", step=step, end="u = sum / step;")
+    assert_error(run_job_with_reclaim(sandbox), "differ at the exit: 'final.")

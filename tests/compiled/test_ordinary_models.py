@@ -558,7 +558,6 @@ def test_absolute_link_to_a_restart_file_survives_resume(sandbox):
     sandbox.assert_output(run_job(sandbox, *options), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-22", strict=False)
 def test_history_record_right_after_the_marker_survives_reclaim(sandbox):
     """The restart is exact: a run to any restart step and its continuation equal one long run."""
     build_model(

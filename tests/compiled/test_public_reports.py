@@ -350,7 +350,6 @@ def test_open_scratch_file_from_mkstemp_is_allowed(sandbox):
     sandbox.assert_output(start_model(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="PUB-13", strict=False)
 def test_history_file_removed_by_restarted_model_is_reported(sandbox):
     """rf-detr 1321: start-up removes the log. The next record follows several checkpoints."""
     include_directory = subprocess.check_output([TIDEOVER, "include-directory"], text=True).strip()

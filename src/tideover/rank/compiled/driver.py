@@ -12,6 +12,7 @@ import time
 from collections.abc import Sequence
 from typing import NoReturn
 
+from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.rank import messages
 from tideover.rank.agent_link import Rollback
@@ -19,6 +20,7 @@ from tideover.rank.compiled.base_driver import BaseDriver
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_process import ModelFailure
 from tideover.rank.compiled.model_runner import ExitFailure, ModelRunner
+from tideover.rank.compiled.restart_check import RestartCheck
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.trial_restarts import TrialRestarts
 from tideover.rank.failures import describe_failure
@@ -45,13 +47,14 @@ class Driver(BaseDriver[DriverLink]):
     ) -> None:
         super().__init__(specification, descriptors, DriverLink)
         self._settings = settings
-        self._trials = TrialRestarts(
-            specification, self._link, has_own_directory=not settings.shared_directory
-        )
+        self._trials = TrialRestarts(specification, settings, self._link)
         watch = FileWatch(file_monitor, specification)
         self._runner = ModelRunner(
             specification, command, settings, self._link, self._marker, watch
         )
+        self._check = RestartCheck(specification, settings, self._link, self._runner)
+        is_ignored = Check.RESTART in specification.ignored_checks
+        self._is_checked = not (is_ignored or self._trials.is_verification)
         self._write_seconds = 0.0
 
     def run(self) -> NoReturn:
@@ -76,11 +79,13 @@ class Driver(BaseDriver[DriverLink]):
                 self._load(*self._link.load_request)
             while not self._runner.is_final:
                 self._serve_boundary()
+                self._check_restart()
                 is_first = self._runner.is_beginning
                 self._runner.advance()
                 self._trials.handle_boundary(self._runner, is_first=is_first)
+            self._check_restart()
             self._serve_boundary()
-            self._runner.finish()
+            self._runner.finish(self._check.handle_exit)
         except ModelFailure as failure:
             self._runner.kill_model()
             if self._runner.describe_refusal():
@@ -90,6 +95,12 @@ class Driver(BaseDriver[DriverLink]):
                 self._link.send(messages.Failed("crash", message))
                 os._exit(1)
             self._report_failure(message)
+
+    def _check_restart(self) -> None:
+        if self._is_checked:
+            if not self._runner.is_final:  # To the agent, the next step has begun.
+                self._link.pass_step(self._runner.step)
+            self._check.handle_boundary()
 
     def _serve_boundary(self) -> None:
         """Serve the agent until the model may go on."""

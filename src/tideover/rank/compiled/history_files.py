@@ -5,6 +5,7 @@ history file grows from one to the next, and keeps the bytes that it had. A mode
 only when it has a record for it, so a restart is judged by its first change to each file.
 """
 
+import contextlib
 import os
 import stat
 from collections.abc import Collection, Iterable
@@ -78,6 +79,7 @@ class HistoryMonitor:
                     f"the restart deleted the output file {path!r} before MPI_Init; the hook and "
                     "a wrapper script must keep earlier output. The checkpoint is intact"
                 )
+        self._check_removals(root)
         self._signatures.clear()
         self._deleted_paths, self._unchanged_paths = [], set(self.tails)
         for path, tail in list(self.tails.items()):
@@ -89,6 +91,28 @@ class HistoryMonitor:
             elif not self._is_shared:
                 self.tails[path] = _read_tail(root, path, size, self._classify(root, tail, size))
         self._unchanged_paths -= {str(path.relative_to(root)) for path in open_paths}
+
+    def _check_removals(self, root: Path) -> None:
+        """A history file may be missing only if the model has renamed or compressed it."""
+        for path, tail in self.tails.items():
+            is_missing = tail.write_pattern == "appended" and not (root / path).exists()
+            if is_missing and not self._has_successor(root, tail):
+                self._report_loss(
+                    f"the restarted model removed {path!r}, which had {tail.size} bytes at the "
+                    "checkpoint; it must append to that file after a restart. The checkpoint is "
+                    "intact"
+                )
+
+    def _has_successor(self, root: Path, tail: FileTail) -> bool:
+        for item in root.rglob("*"):
+            path = str(item.relative_to(root))
+            with contextlib.suppress(FileNotFoundError):  # Removed by another rank.
+                if item.is_file() and (
+                    (path not in self.tails and item.name.startswith(f"{Path(tail.path).name}."))
+                    or _is_intact(root, msgspec.structs.replace(tail, path=path))
+                ):
+                    return True
+        return False
 
     def _classify(self, root: Path, previous: FileTail, size: int) -> WritePattern:
         path, pattern = previous.path, previous.write_pattern

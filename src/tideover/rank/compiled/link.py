@@ -1,7 +1,9 @@
 """The driver's event loop: the agent's requests, fences with other ranks, and the model's files."""
 
+import math
 import selectors
 import socket
+import time
 from collections.abc import Callable
 
 from tideover.output.directory import OutputDirectory
@@ -23,6 +25,7 @@ class DriverLink(AgentLink):
         relaunch_count: How often all ranks have restarted the model within this world.
         passed_step: The last step at which the model was told to go on.
         handle_idle: Called when nothing has happened for `IDLE_SECONDS`.
+        deadline: The monotonic time from which a wait raises `TimeoutError`.
     """
 
     def __init__(
@@ -37,6 +40,7 @@ class DriverLink(AgentLink):
         self.world_id = ""
         self.relaunch_count = 0
         self.passed_step = -1
+        self.deadline = math.inf
         self.handle_idle: Callable[[], None] = lambda: None
         self.selector = selectors.DefaultSelector()
         self.selector.register(connection, selectors.EVENT_READ, self.handle_control)
@@ -48,6 +52,8 @@ class DriverLink(AgentLink):
     def wait_until(self, predicate: Callable[[], bool]) -> None:
         """Serve the agent and the model. Raise `Rollback` if a load is requested."""
         while self.load_request is None and not predicate():
+            if time.monotonic() > self.deadline:
+                raise TimeoutError
             if events := self.selector.select(IDLE_SECONDS):
                 events[0][0].data()  # A handler can unregister the files of the other events.
             else:

@@ -12,6 +12,7 @@ import select
 import selectors
 import signal
 from pathlib import Path
+from types import FrameType
 
 import psutil
 
@@ -25,12 +26,18 @@ from tideover.rank.compiled.model_process import (
     signal_on_activity,
     wait_for_state,
 )
-from tideover.rank.compiled.process_files import list_mappings
+from tideover.rank.compiled.process_files import (
+    ENDED_PROCESS_ERRORS,
+    is_closed_on_exec,
+    iterate_writable_descriptors,
+    list_mappings,
+)
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.stdio_buffers import find_unflushed_file
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 
 _READ_BYTES = 1 << 20
+_STDERR_DESCRIPTOR = 2
 # What the model wrote before a marker must be in its files. With only the first variable, gfortran
 # still buffers unformatted stream files.
 _UNBUFFERED_VARIABLES = {
@@ -55,9 +62,11 @@ class MarkerModel(ModelProcess):
         os.set_blocking(self._pipe, False)
         link.selector.register(self._pipe, selectors.EVENT_READ, self._read_lines)
         self._cleanup.callback(link.selector.unregister, self._pipe)
+        # A trial's process runs while the job's own process waits at a marker.
+        self._cleanup.callback(setattr, link, "handle_idle", link.handle_idle)
         link.handle_idle = self._continue_if_idle
-        self._cleanup.callback(setattr, link, "handle_idle", lambda: None)
-        signal.signal(signal.SIGCONT, self._note_continuation)
+        self._previous_handler = signal.signal(signal.SIGCONT, self._note_continuation)
+        self._cleanup.callback(signal.signal, signal.SIGCONT, self._previous_handler)
         environment = {**_UNBUFFERED_VARIABLES, **launch.environment}
         self._start(["stdbuf", "-oL", *launch.command], environment, stdout=model_end)
 
@@ -65,7 +74,17 @@ class MarkerModel(ModelProcess):
         self.check_still_waiting()
 
     def has_flushed(self, path: Path) -> bool:
-        return self._has_unbuffered_runtime
+        if not self._has_unbuffered_runtime:
+            return False
+        # libgfortran opens each unit with O_CLOEXEC, so any other descriptor is another library's.
+        try:
+            return all(
+                descriptor <= _STDERR_DESCRIPTOR or is_closed_on_exec(self.pid, descriptor)
+                for descriptor, target in iterate_writable_descriptors(self.pid)
+                if target == path.resolve()
+            )
+        except ENDED_PROCESS_ERRORS as error:
+            raise ModelFailure("ended during a checkpoint") from error
 
     def release(self) -> None:
         self.boundary = None
@@ -149,7 +168,8 @@ class MarkerModel(ModelProcess):
             text = os.read(self._pipe, _READ_BYTES)
         except BlockingIOError:
             return b""
-        os.write(STDOUT_DESCRIPTOR, text)
+        if not self._is_trial:
+            os.write(STDOUT_DESCRIPTOR, text)
         return text
 
     def _continue(self) -> None:
@@ -169,9 +189,11 @@ class MarkerModel(ModelProcess):
                 if is_stopped:
                     self._continue()
 
-    def _note_continuation(self, *_: object) -> None:
+    def _note_continuation(self, signal_number: int, frame: FrameType | None) -> None:
         """A scheduler that resumes a suspended job signals the driver along with the model."""
         self._was_continued = True
+        if callable(self._previous_handler):
+            self._previous_handler(signal_number, frame)
 
     def _send_signal(self, signal_number: int) -> None:
         if self.mpi_pid is not None and not self.has_ended:

@@ -16,6 +16,7 @@ from tideover.rank.compiled.model_process import ModelProcess
 from tideover.rank.compiled.open_files import check_open_files
 from tideover.rank.compiled.restart_files import (
     Location,
+    PendingCheck,
     RestartIndex,
     RestartSection,
     describe_files,
@@ -27,6 +28,11 @@ from tideover.rank.compiled.shared_run_directory import SharedRunDirectory
 from tideover.rank.loading import restore_output
 from tideover.rank.messages import RankSpecification
 from tideover.rank.piece import PieceReader
+
+
+def get_trial_directory(specification: RankSpecification) -> Path:
+    """Return the node-local parent of a rank's trial restarts."""
+    return Path(specification.output_directory).with_name(f"trials-{specification.rank}")
 
 
 class ModelFiles:
@@ -45,11 +51,13 @@ class ModelFiles:
         self._settings = settings
         self._link = link
         self._history = self._create_history_monitor(())
+        self.restart_check: PendingCheck = "early"
 
     def list_directories(self) -> list[str]:
         """Return the directories whose files the driver saves."""
         specification = self._specification
         directories = [specification.output_directory, specification.restart_directory]
+        directories.append(str(get_trial_directory(specification)))
         if parent := self._settings.shared_directory:
             directories.append(str(get_shared_job_directory(parent, specification.job_id)))
         return directories
@@ -112,7 +120,9 @@ class ModelFiles:
         files = (*describe_files("restart", root, list_tree(root)), *run_files)
         tails = tuple(self._history.tails.values())
         inputs = self.run_directory.input_states
-        index = RestartIndex(is_beginning, is_final, files, tails, startup_searches, inputs)
+        index = RestartIndex(
+            is_beginning, is_final, files, tails, startup_searches, inputs, self.restart_check
+        )
         return output, RestartSection(index, self._get_roots())
 
     def restore_output(self, piece: PieceReader) -> None:
@@ -127,6 +137,7 @@ class ModelFiles:
         # The job that `--restart-from` extends had other inputs.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.run_directory.input_states = None if is_import else index.inputs
+        self.restart_check = "early" if is_import else index.restart_check
         return index
 
     def finish(self, step: int) -> None:

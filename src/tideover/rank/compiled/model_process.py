@@ -31,7 +31,7 @@ class Boundary(NamedTuple):
 
 
 class Launch(NamedTuple):
-    """What both modes need to start a model's process."""
+    """What both modes need to start a model's process. What a trial prints is discarded."""
 
     specification: RankSpecification
     link: DriverLink
@@ -39,6 +39,7 @@ class Launch(NamedTuple):
     directory: Path
     environment: dict[str, str]
     removal_guard: RemovalGuard
+    is_trial: bool = False
 
 
 class ModelFailure(Exception):
@@ -63,6 +64,7 @@ class ModelProcess(abc.ABC):
         self.has_reached_boundary = False
         self._specification = specification
         self._link = link
+        self._is_trial = launch.is_trial
         self._children = ChildProcesses()
         self._cleanup = contextlib.ExitStack()
         self._pmi = PmiConnection(
@@ -174,12 +176,14 @@ class ModelProcess(abc.ABC):
         stdout: int | None = None,
     ) -> None:
         inherited = [self._pmi.model_end.fileno(), *(pipe[0] for pipe in self._lifelines)]
+        sink = subprocess.DEVNULL if self._is_trial else None
         try:
             self._process = subprocess.Popen(
                 command,
                 cwd=self.directory,
                 env={**environment, **self._pmi.get_environment(), "PWD": str(self.directory)},
-                stdout=stdout,
+                stdout=sink if stdout is None else stdout,
+                stderr=sink,
                 pass_fds=[*inherited, *descriptors],
             )
         except OSError as error:

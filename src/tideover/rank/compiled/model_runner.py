@@ -1,6 +1,10 @@
 """Runs a rank's model from one step boundary to the next, and launches it when necessary."""
 
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
 
 from tideover.checks import Check
 from tideover.errors import ProgramError
@@ -16,6 +20,7 @@ from tideover.rank.compiled.model_searches import ModelSearches
 from tideover.rank.compiled.settings import OUTPUT_DIRECTORY_NOTE, ModelSettings
 from tideover.rank.compiled.start_hints import StartHints
 from tideover.rank.compiled.step_timer import StepTimer
+from tideover.rank.files.record import FileRecord
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import (
@@ -37,6 +42,7 @@ class ModelRunner:
         is_final: No step follows.
         is_cut_short: `tideover verify` ends the model at this boundary.
         is_written: The restart files of `step` exist.
+        is_restarted: The latest launch, at the monotonic `launch_time`, began with restart files.
     """
 
     def __init__(
@@ -50,16 +56,18 @@ class ModelRunner:
     ) -> None:
         self.step = 0
         self.is_beginning, self.is_final, self.is_written = True, False, True
-        self.is_cut_short = False
+        self.is_cut_short = self.is_restarted = False
+        self.launch_time = 0.0
+        self._boundary_count = 0
         self._specification = specification
         self._command = command
         self._settings = settings
         self._link = link
         self._words = link.words
         self._marker = marker
-        self._files = ModelFiles(specification, settings, link)
+        self.files = ModelFiles(specification, settings, link)
         self._hints = StartHints(specification, settings, link)
-        self._environment = create_model_environment(specification.is_loopback)
+        self.environment = create_model_environment(specification.is_loopback)
         self._timer = StepTimer(link, specification.rank, has_markers=bool(settings.restart_marker))
         self._model: ModelProcess | None = None
         # Started first: under the watch, its system calls would fail once the node is killed.
@@ -67,12 +75,12 @@ class ModelRunner:
         self._watch = watch
         has_other_directories = specification.rank_count > 1 and not settings.shared_directory
         self._searches = ModelSearches(
-            link, watch, self._files.run_directory, is_enabled=has_other_directories
+            link, watch, self.files.run_directory, is_enabled=has_other_directories
         )
         watch.start(
             b"",
             may_filter=Check.FILES not in specification.ignored_checks,
-            run_directories=self._files.list_directories(),
+            run_directories=self.files.list_directories(),
             tracks_listings=has_other_directories,
         )
         watch.end_step(0)  # A model has no set-up that a second process repeats beside it.
@@ -83,9 +91,21 @@ class ModelRunner:
         return self._model.mpi_pid if self._model else None
 
     @property
+    def boundary_count(self) -> int:
+        """The boundaries of the latest launch, or 0 if the next step needs another launch."""
+        is_stale = self._model is not None and self._model.world_id != self._link.world_id
+        return 0 if is_stale else self._boundary_count
+
+    @property
+    def has_outside_writes(self) -> bool:
+        """Whether the file monitor knows of a written file outside the driver's directories."""
+        record = msgspec.msgpack.decode(self._watch.save(), type=FileRecord).writes
+        return bool(record.setup_paths or record.step_files)
+
+    @property
     def has_restart_files(self) -> bool:
         """Whether this rank has saved any restart file of `step`."""
-        return self._files.has_restart_files(self.step)
+        return self.files.has_restart_files(self.step)
 
     def advance(self) -> None:
         """Run the model to its next boundary."""
@@ -105,23 +125,24 @@ class ModelRunner:
             else:
                 self._searches.report_pending(step, boundary.step, includes_startup=True)
             self._hints.reach_first_boundary()
-            self._files.check_restart(model)
+            self.files.check_restart(model)
         if self._settings.restart_marker:
-            self._files.check_open_files(model, boundary.step)
+            self.files.check_open_files(model, boundary.step)
         if self.is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
-            self._files.record_history(model, boundary.step)
+            self.files.record_history(model, boundary.step)
         self._marker.end_step(step)
         self._words[STEP] = self.step = boundary.step
         self.is_beginning, self.is_final, self.is_written = False, boundary.is_final, False
+        self._boundary_count += 1
         self._timer.stop(step, self.step, is_launch=is_first, is_final=self.is_final)
 
-    def finish(self) -> None:
-        """Let the model run from its last boundary to its exit."""
+    def finish(self, handle_exit: Callable[[], None]) -> None:
+        """Let the model run from its last boundary to its exit, and then call `handle_exit`."""
         self._watch.finish_steps()
         if self.is_cut_short:
             self.kill_model()
-            self._files.finish(self.step)
+            self.files.finish(self.step)
             return
         model = self._release_or_launch()
         is_launched = not model.has_reached_boundary
@@ -140,13 +161,14 @@ class ModelRunner:
         self.kill_model()
         self._watch.raise_violation()
         if is_launched:
-            self._files.check_restart(None)
+            self.files.check_restart(None)
         self._searches.report_pending(self.step, includes_startup=is_launched)
-        self._files.finish(self.step)
+        handle_exit()
+        self.files.finish(self.step)
 
     def write_restart(self) -> None:
         """Have the model write the restart files of its boundary."""
-        self._files.write_restart(self._model, self.step)
+        self.files.write_restart(self._model, self.step)
         self.is_written = True
 
     def end_launch(self) -> None:
@@ -154,11 +176,12 @@ class ModelRunner:
         self.check_model_waits()
         self.kill_model()
         self._link.relaunch_count += 1
+        self._boundary_count = 0
 
     def create_piece(self, checkpoint_id: str) -> PieceWriter:
         """Describe the files and the unfinished line."""
         specification = self._specification
-        output, state = self._files.create_sections(
+        output, state = self.files.create_sections(
             self.step,
             is_beginning=self.is_beginning,
             is_final=self.is_final,
@@ -177,18 +200,18 @@ class ModelRunner:
 
     def discard(self) -> None:
         """End the model and forget its boundary, before a load."""
-        self.is_final, self.is_written = False, True
+        self.is_final, self.is_written, self._boundary_count = False, True, 0
         self.kill_model()
         self._marker.abort_step(self.step)
-        self._files.clear_restart_directory()
+        self.files.clear_restart_directory()
 
     def restore_output(self, piece: PieceReader) -> None:
         """Raise `CorruptDataError` if output data of `piece` has no valid copy."""
-        self._files.restore_output(piece)
+        self.files.restore_output(piece)
 
     def restore_state(self, piece: PieceReader) -> None:
         """Call after `restore_output`."""
-        index = self._files.restore_restart_files(piece)
+        index = self.files.restore_restart_files(piece)
         # The last step of the job that `--restart-from` extends is not this job's last.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.is_beginning, self.is_final = index.is_beginning, index.is_final and not is_import
@@ -224,6 +247,23 @@ class ModelRunner:
         if self._model is not None:
             self._model.kill()
             self._model = None
+
+    def start_model(
+        self, directory: Path, restart_directory: Path | None, *, is_trial: bool
+    ) -> ModelProcess:
+        """Start a process in `directory`. `restart_directory` is None at the job's beginning."""
+        launch = Launch(
+            self._specification,
+            self._link,
+            self._command,
+            directory,
+            self.environment,
+            self._removal_guard,
+            is_trial,
+        )
+        if self._settings.restart_marker:
+            return MarkerModel(launch, self._settings)
+        return ClientModel(launch, restart_directory, self._searches.add_client_pattern)
 
     def _may_repeat(self) -> bool:
         """A marker of the restored step could also come from a model that started over."""
@@ -281,7 +321,7 @@ class ModelRunner:
         link.pass_step(self.step)
         if model is not None and model.world_id == link.world_id:
             if self.is_written:
-                self._files.run_directory.synchronize(f"captured-{self.step}")
+                self.files.run_directory.synchronize(f"captured-{self.step}")
             model.release()
             return model
         if model is not None:
@@ -292,28 +332,16 @@ class ModelRunner:
         self._check_imported_step()
         step = None if self.is_beginning else self.step
         report_read(self._command[0])
-        directory = self._files.run_directory.prepare_launch(step, self._environment)
+        directory = self.files.run_directory.prepare_launch(step, self.environment)
         self._searches.discard_pending()
         self._watch.begin_launch()
-        launch = Launch(
-            self._specification,
-            link,
-            self._command,
-            directory,
-            self._environment,
-            self._removal_guard,
-        )
+        self.is_restarted, self._boundary_count = step is not None, 0
+        self.launch_time = time.monotonic()
         self._hints.start_launch(
-            lacks_files=not (step is None or self._files.has_restart_files(step))
+            lacks_files=not (step is None or self.files.has_restart_files(step))
         )
-        if self._settings.restart_marker:
-            self._model = MarkerModel(launch, self._settings)
-        else:
-            self._model = ClientModel(
-                launch,
-                None if step is None else self._files.restart_directory,
-                self._searches.add_client_pattern,
-            )
+        restart_directory = None if step is None else self.files.restart_directory
+        self._model = self.start_model(directory, restart_directory, is_trial=False)
         if self._model.wait_for_mpi_init():
-            self._files.record_deletions()
+            self.files.record_deletions()
         return self._model

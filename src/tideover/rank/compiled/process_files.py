@@ -47,3 +47,9 @@ def iterate_writable_descriptors(pid: int) -> Iterator[tuple[int, Path]]:
             # The link's own mode shows how the file was opened.
             if link.lstat().st_mode & stat.S_IWUSR:
                 yield int(link.name), link.readlink()
+
+
+def is_closed_on_exec(pid: int, descriptor: int) -> bool:
+    """Return whether `descriptor` has O_CLOEXEC. Raise one of `ENDED_PROCESS_ERRORS`."""
+    words = Path(f"/proc/{pid}/fdinfo/{descriptor}").read_text().split()
+    return bool(int(words[words.index("flags:") + 1], 8) & os.O_CLOEXEC)

@@ -27,6 +27,8 @@ _SUFFIX = struct.Struct("<8sQ")
 
 Location = Literal["restart", "run"]
 """The client's restart directory, or the run directory."""
+PendingCheck = Literal["early", "last", "none"]
+"""The next interval that `RestartCheck` compares. The job of an earlier release has none."""
 
 
 class RestartFile(msgspec.Struct, frozen=True, array_like=True):
@@ -57,6 +59,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     tails: tuple[FileTail, ...] = ()
     startup_searches: tuple[bytes, ...] = ()
     inputs: dict[str, InputState] | None = None
+    restart_check: PendingCheck = "none"
 
 
 def describe_files(

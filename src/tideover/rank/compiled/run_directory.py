@@ -36,20 +36,29 @@ class RunDirectory:
     """
 
     def __init__(
-        self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
+        self,
+        specification: RankSpecification,
+        settings: ModelSettings,
+        link: DriverLink,
+        path: Path | None = None,
     ) -> None:
         self._rank = specification.rank
         self._settings = settings
-        self._link = link
+        self._link, self._path = link, path
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
         self._linked_inputs: set[Path] = set()
         self._supply = InputSupply(settings.input_files, specification.input_names)
         self._present_names: set[str] = set()
         self.input_states: dict[str, InputState] | None = None
 
+    @property
+    def path(self) -> Path:
+        """The output directory, unless this is a trial's directory."""
+        return self._path or self._link.output.path
+
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         """Add the inputs and run the hook. Return the model's working directory."""
-        root = self._link.output.path
+        root = self.path
         self._record_removed_inputs()
         self._remove_temporary_files()
         saved_paths = list_tree(root).keys()
@@ -67,7 +76,7 @@ class RunDirectory:
 
     def record_present_inputs(self) -> None:
         """Call in `MPI_Init`. An input that the hook or a wrapper removes is in the next launch."""
-        root = self._link.output.path
+        root = self.path
         self._present_names = {
             name for name in self.input_states or () if os.path.lexists(root / name)
         }
@@ -105,17 +114,26 @@ class RunDirectory:
 
     def list_restart_paths(self, step: int) -> set[str]:
         """Return the files that `--restart-files` matches, except temporary ones."""
-        tree = list_tree(self._link.output.path)
+        tree = list_tree(self.path)
         return self._match_restart_paths(tree, step).difference(self._iterate_temporary_paths(tree))
+
+    def list_temporary_paths(self) -> set[str]:
+        """Return the inputs and the hook's files that the model has not changed."""
+        return set(self._iterate_temporary_paths(list_tree(self.path)))
+
+    def list_remaining_inputs(self) -> dict[str, InputState]:
+        """Return the inputs that the next launch would get."""
+        self._record_removed_inputs()
+        return dict(self.input_states or {})
 
     def list_unpublished_paths(self, step: int) -> set[str]:
         """Return the temporary files and the restart files."""
-        tree = list_tree(self._link.output.path)
+        tree = list_tree(self.path)
         return self._match_restart_paths(tree, step).union(self._iterate_temporary_paths(tree))
 
     def finish(self) -> None:
         """Leave only what is to be published, after the model has exited."""
-        root = self._link.output.path
+        root = self.path
         kept_paths = remove_inputs(root, self._iterate_temporary_paths(list_tree(root)))
         kept_paths &= self._present_names
         for path, status in list_tree(root).items():
@@ -123,7 +141,7 @@ class RunDirectory:
                 (root / path).unlink()
 
     def _add_inputs(self, saved_paths: Collection[str], step: int) -> None:
-        root = self._link.output.path
+        root = self.path
         if self.input_states is None:
             self.input_states = self._supply.list_states(root)
         states = self.input_states
@@ -153,7 +171,7 @@ class RunDirectory:
                 yield path
 
     def _remove_temporary_files(self) -> None:
-        root = self._link.output.path
+        root = self.path
         for path in self._iterate_temporary_paths(list_tree(root)):
             (root / path).unlink()
 
@@ -163,7 +181,7 @@ class RunDirectory:
 
         A run without a restart would publish them.
         """
-        root = self._link.output.path
+        root = self.path
         tree = {
             path: status
             for path, status in list_tree(root).items()
@@ -191,7 +209,7 @@ class RunDirectory:
     def _run_hook(self, step: int, environment: dict[str, str]) -> None:
         program, *templates = self._settings.restart_hook
         command = [program, *(fill_placeholders(item, step, self._rank) for item in templates)]
-        root = self._link.output.path
+        root = self.path
         try:
             # Its lines go to standard error, since only the model's lines belong to a step.
             subprocess.run(

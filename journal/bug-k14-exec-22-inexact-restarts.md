@@ -1,0 +1,18 @@
+# K14 and EXEC-22: an inexact restart finished with exit code 0
+
+- **Found by:** K14: the project's own records. EXEC-22: an independent tester (a language model).
+- **Symptom:** With the client or markers, a time mean that the restart files omit, or a record that follows the marker,
+  was wrong or missing after a reclaim. Only the optional `verify` showed it.
+- **Cause:** The job trusted the model's restart.
+- **Fix:** While the job's process waits, a second one restarts from a copy of an earlier boundary, and the files of the
+  two are compared: once early, and from a late boundary to the exit if the job has been restarted. No check can find
+  state that shows in neither interval, or only in files that also hold timers. A job that an earlier release began is
+  not checked, nor is the exit of one that was restarted in its last interval. The final checkpoint precedes the exit,
+  so a resume after a difference there ends with code 0.
+- **Failed attempts:** To continue the job in the restarted process would make hidden state change the result without a
+  fault. A trial from the last boundary would flag values that every step computes again.
+- **Cost:** Each checked interval runs twice, or three times if a file differs, with one launch for each repetition.
+  Meanwhile the job needs twice the model's memory and up to four times its files' disk space, and a notice waits. After
+  a restart, a client job copies its directory at checkpoints in up to 1% of its time. A model whose restart changes a
+  file now stops without a fault.
+- **Tests:** `tests/compiled/test_inexact_restarts.py`, `test_history_record_right_after_the_marker_survives_reclaim`

@@ -1,0 +1,244 @@
+"""Compares steps after a restart with the same steps of the process that ran through them.
+
+The job continues in its own process, so the check changes no result. It covers an early interval
+and, after a real restart, the last interval up to the exit.
+"""
+
+import contextlib
+import os
+import shlex
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+from tideover.checks import Check
+from tideover.console import print_message
+from tideover.errors import ProgramError
+from tideover.memory import read_memory
+from tideover.output.scanner import list_tree
+from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.model_runner import ModelRunner
+from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.compiled.trial_launch import ModelState, SavedBoundary
+from tideover.rank.files.scope import FileScope
+from tideover.rank.messages import RankSpecification
+from tideover.rank.shared_words import IS_WAITING, STEP_STRIDE
+
+# The early interval doubles until it has reached this duration or this number of boundaries.
+INTERVAL_SECONDS = 10.0
+CLIENT_BOUNDARY_COUNT, MARKER_BOUNDARY_COUNT = 256, 8
+# The client's last step is unknown, so its checkpoints are copied, in this share of the time.
+COPY_TIME_SHARE, MAX_LAST_INTERVAL_SECONDS = 0.01, 600.0
+MAX_LISTED_FILE_COUNT = 4
+_TIMEOUT_FACTOR, _MIN_TIMEOUT_SECONDS = 3, 30.0
+# The saved boundary and two trials, with room for what they write.
+_DISK_FACTOR, _MEMORY_FACTOR = 4, 1.5
+# A time in a file must differ between two trials, also if it has whole seconds.
+_TRIAL_DISTANCE_SECONDS = 1.1
+
+
+class RestartCheck:
+    """All ranks take the same decisions. A difference raises `ProgramError`."""
+
+    def __init__(
+        self,
+        specification: RankSpecification,
+        settings: ModelSettings,
+        link: DriverLink,
+        runner: ModelRunner,
+    ) -> None:
+        self._specification, self._settings = specification, settings
+        self._link, self._runner = link, runner
+        self._is_exempt = FileScope([], []).exclude([], [], specification.ignored_files).is_exempt
+        self._early_start: SavedBoundary | None = None
+        self._last_start: SavedBoundary | None = None
+        # The seconds from the launch to its first boundary, and when the saved boundaries ended.
+        self._launch_seconds = self._early_time = self._last_time = 0.0
+        self._copy_seconds, self._fence_count = 0.0, 0
+
+    def handle_boundary(self) -> None:
+        """Call when the agent lets the model go on, or before it is served at the last step."""
+        runner, files = self._runner, self._runner.files
+        if runner.boundary_count <= 1:
+            self.discard()
+            self._fence_count = 0
+            self._launch_seconds = time.monotonic() - runner.launch_time
+        if not (runner.boundary_count and files.restart_check != "none"):
+            return
+        if files.restart_check == "early":
+            if runner.boundary_count == 1 and not runner.is_final:
+                self._early_start, self._early_time = self._save_boundary(), time.monotonic()
+            elif self._early_start and self._has_interval_ended():
+                # Without a restart, the output of a job that ends here is exact anyway.
+                if runner.is_restarted or not runner.is_final:
+                    self._compare_interval(self._early_start, runner.step, self._early_time)
+                self._early_start.delete()
+                self._early_start, files.restart_check = None, "last"
+        if runner.is_restarted and files.restart_check != "none" and self._is_last_start_due():
+            if self._last_start:
+                self._last_start.delete()
+            self._last_start, self._last_time = self._save_boundary(), time.monotonic()
+
+    def handle_exit(self) -> None:
+        """Call after the model's exit. That shows results over the whole run, such as a mean."""
+        if self._last_start and self._runner.boundary_count:
+            is_old = time.monotonic() - self._last_time > MAX_LAST_INTERVAL_SECONDS
+            if self._pass_fence({"old": ""} if is_old else {}):
+                self._report_omission(f"step {self._last_start.step} is too early to repeat from")
+            else:
+                self._compare_interval(self._last_start, None, self._last_time)
+        self.discard()
+
+    def discard(self) -> None:
+        """Forget the boundaries of a process that has ended."""
+        for boundary in filter(None, (self._early_start, self._last_start)):
+            boundary.delete()
+        self._early_start = self._last_start = None
+
+    def _is_last_start_due(self) -> bool:
+        runner = self._runner
+        if runner.is_final:
+            return False
+        if (final_step := self._settings.final_step) is not None:
+            return final_step - runner.step <= self._link.words[STEP_STRIDE]
+        if runner.boundary_count == 1 or not runner.is_written:
+            return runner.boundary_count == 1
+        is_early = self._copy_seconds > COPY_TIME_SHARE * (time.monotonic() - self._last_time)
+        return not self._pass_fence({"early": ""} if is_early else {})
+
+    def _has_interval_ended(self) -> bool:
+        count = self._runner.boundary_count - 1
+        limit = MARKER_BOUNDARY_COUNT if self._settings.restart_marker else CLIENT_BOUNDARY_COUNT
+        if self._runner.is_final or count >= limit:
+            return True
+        is_due = time.monotonic() - self._early_time >= INTERVAL_SECONDS
+        entries = {"due": ""} if is_due else {}
+        return count.bit_count() == 1 and bool(self._pass_fence(entries))
+
+    def _save_boundary(self) -> SavedBoundary | None:
+        if not self._agree_on_trial(is_saved=False):
+            self._runner.files.restart_check = "none"
+            return None
+        self._write_restart()
+        start_time = time.monotonic()
+        with self._pause_step():
+            boundary = SavedBoundary(self._specification, self._settings, self._link, self._runner)
+            self._pass_fence()
+        self._copy_seconds = time.monotonic() - start_time
+        self._runner.check_model_waits()
+        return boundary
+
+    def _compare_interval(
+        self, start: SavedBoundary, end_step: int | None, start_time: float
+    ) -> None:
+        seconds = self._launch_seconds + time.monotonic() - start_time
+        timeout_seconds = _MIN_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * seconds
+        if not self._agree_on_trial(is_saved=True):
+            return
+        if end_step is not None:
+            self._write_restart()
+        with self._pause_step():
+            trial_time = time.monotonic()
+            if not (first := self._run_trial(start, end_step, timeout_seconds)):
+                return
+            paths = start.get_job_state().list_differences(first)
+            paths = {path for path in paths if not self._is_exempt_name(path)}
+            self._runner.check_model_waits()
+            if not self._pass_fence({"differs": ""} if paths else {}):
+                return
+            self._link.wait_until(lambda: time.monotonic() > trial_time + _TRIAL_DISTANCE_SECONDS)
+            if not (second := self._run_trial(start, end_step, timeout_seconds)):
+                return
+            # A file that differs between two restarts, such as a log with timers, shows nothing.
+            if paths := paths - first.list_differences(second):
+                raise _create_error(sorted(paths), start.step, end_step)
+            self._pass_fence()
+
+    def _run_trial(
+        self, start: SavedBoundary, end_step: int | None, timeout_seconds: float
+    ) -> ModelState | None:
+        result = start.run_trial(end_step, timeout_seconds)
+        if isinstance(result, str):
+            self._report_omission(f"in a trial restart at step {start.step}, {result}")
+            return None
+        return result
+
+    def _agree_on_trial(self, *, is_saved: bool) -> bool:
+        """Return whether a second process can run beside the job's own on every rank."""
+        specification, runner = self._specification, self._runner
+        rank_count = (
+            specification.rank_count if specification.is_loopback else specification.group_size
+        )
+        root, memory_bytes = self._link.output.path, 0
+        with contextlib.suppress(psutil.Error):
+            memory_bytes = psutil.Process(runner.mpi_pid).memory_info().rss if runner.mpi_pid else 0
+        file_bytes = _measure_tree(runner.files.restart_directory) + _measure_tree(root)
+        disk_bytes = (
+            _DISK_FACTOR * file_bytes * (1 if self._settings.shared_directory else rank_count)
+        )
+        conditions = {
+            "the model writes files outside its working directory": runner.has_outside_writes,
+            "too little memory is free for a second process": (
+                read_memory().available_bytes < _MEMORY_FACTOR * memory_bytes * rank_count
+            ),
+            "too little disk space is free for copies of its files": (
+                not is_saved and shutil.disk_usage(root).free < disk_bytes
+            ),
+        }
+        entries = {reason: "" for reason, is_met in conditions.items() if is_met}
+        if reasons := self._pass_fence(entries):
+            self._report_omission(min(reasons))
+        return not reasons
+
+    def _pass_fence(self, entries: dict[str, str] | None = None) -> dict[str, str]:
+        self._fence_count += 1
+        return self._link.pass_fence(f"check-{self._fence_count}", entries)
+
+    def _report_omission(self, reason: str) -> None:
+        if not self._specification.rank:
+            print_message(
+                f"warning: the job cannot check that the model's restart is exact: {reason}. Use "
+                "`tideover verify`"
+            )
+
+    def _write_restart(self) -> None:
+        if not self._runner.is_written:
+            self._runner.write_restart()
+
+    def _is_exempt_name(self, name: str) -> bool:
+        return self._is_exempt(os.fsencode(os.path.abspath(name)))
+
+    @contextlib.contextmanager
+    def _pause_step(self) -> Iterator[None]:
+        """The check's time does not count for --step-timeout."""
+        self._link.words[IS_WAITING] = 1
+        try:
+            yield
+        finally:
+            self._link.words[IS_WAITING] = 0
+
+
+def _measure_tree(root: Path) -> int:
+    """Another rank or a child process may still be at work, so a file may vanish."""
+    with contextlib.suppress(FileNotFoundError):
+        return sum(status.st_size for status in list_tree(root).values())
+    return 0
+
+
+def _create_error(paths: list[str], start_step: int, end_step: int | None) -> ProgramError:
+    end = "the exit" if end_step is None else f"step {end_step}"
+    consequence = (
+        "The job has been restarted, so its output may be wrong, also after a resume. "
+        * (end_step is None)
+    )
+    return ProgramError(
+        f"the model's restart is not exact: after a trial restart at step {start_step}, "
+        f"{len(paths)} file(s) differ at {end}: "
+        f"{', '.join(map(repr, paths[:MAX_LISTED_FILE_COUNT]))}. {consequence}The restart files "
+        "must hold the whole state and follow all output of their step, also that of threads and "
+        "buffers, and a restart must keep earlier output. If a file may differ, as a log may, pass "
+        f"--ignore-file {shlex.quote(paths[0])}; {Check.RESTART.option} turns this check off"
+    )
