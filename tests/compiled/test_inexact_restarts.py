@@ -220,3 +220,11 @@ def test_mean_over_the_whole_run_of_a_restarted_client_model_is_reported(sandbox
     step = "usleep(30000); sum += u;"
     build_client_model(sandbox, setup="double sum = 0;", step=step, end="u = sum / step;")
     assert_error(run_job_with_reclaim(sandbox), "differ at the exit: 'final.")
+
+
+@pytest.mark.xfail(reason="K14: a resume from the last step cannot be checked", strict=False)
+def test_k14_resume_after_a_difference_at_the_exit_is_reported(sandbox):
+    build_marker_model(sandbox, setup="double sum = 0;", step="sum += u;", end="u = sum / step;")
+    expected = run_reference(sandbox)
+    run_job_with_reclaim(sandbox, *MARKER_OPTIONS)
+    sandbox.assert_output_or_error(run_job(sandbox, *MARKER_OPTIONS), expected, "restart")

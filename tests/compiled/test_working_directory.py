@@ -145,6 +145,7 @@ def test_real_path_of_the_directory_stays_valid(sandbox, is_shared):
         if (step % 20 == 0 && system(path)) return 1;
         sprintf(path, "%s/series.%d", directory, rank);
         if (!stat(path, &status)) u += status.st_size;
+        u += chmod(path, 0600) + utimensat(AT_FDCWD, path, NULL, 0);
     """
     build_gated_model(sandbox, uses_client=False, setup=setup, step=step)
     expected = run_reference(sandbox)
@@ -224,3 +225,12 @@ def test_input_directory_that_another_rank_removed_is_reported(sandbox):
     (sandbox.current_directory / "lock").mkdir()
     build_model(sandbox, "c", step='if (!rank) rmdir("lock"); else u += access("lock", F_OK);')
     assert_error(run_job(sandbox, "--input", "."), "'lock'")
+
+
+@pytest.mark.xfail(reason="EXEC-4: every Fortran OPEN of an output file tests for it", strict=True)
+def test_missed_file_that_is_tested_for_and_then_created_is_reported(sandbox):
+    (sandbox.current_directory / "counter.txt").write_text("1\n")
+    setup = 'if (!rank) u += access("counter.txt", F_OK), fclose(fopen("counter.txt", "w"));'
+    build_model(sandbox, "c", setup=setup)
+    expected = run_reference(sandbox)
+    sandbox.assert_output_or_error(run_job(sandbox), expected, "counter")

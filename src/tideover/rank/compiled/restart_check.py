@@ -77,7 +77,7 @@ class RestartCheck:
                     self._compare_interval(self._early_start, runner.step, self._early_time)
                 self._early_start.delete()
                 self._early_start, files.restart_check = None, "last"
-        if runner.is_restarted and files.restart_check != "none" and self._is_last_start_due():
+        if self._is_last_start_due():
             if self._last_start:
                 self._last_start.delete()
             self._last_start, self._last_time = self._save_boundary(), time.monotonic()
@@ -100,7 +100,7 @@ class RestartCheck:
 
     def _is_last_start_due(self) -> bool:
         runner = self._runner
-        if runner.is_final:
+        if runner.is_final or not runner.is_restarted or runner.files.restart_check == "none":
             return False
         if (final_step := self._settings.final_step) is not None:
             return final_step - runner.step <= self._link.words[STEP_STRIDE]
