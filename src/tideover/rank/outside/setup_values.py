@@ -1,7 +1,7 @@
 """Finds the numbers that set-up derives from the clock, a process id or a child process.
 
 They differ in each process of a rank, so a checkpoint holds them although no step changes them.
-The analysis ignores scopes and the order of statements, and a false positive only costs bytes.
+The analysis ignores the order of statements, and a false positive only costs bytes.
 """
 
 import ast
@@ -13,61 +13,80 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from tideover.rank.outside.holders import WHOLE, Content, Holder, Namespace, Variable
-from tideover.rank.outside.syntax import get_identifier, list_identifiers
+from tideover.rank.outside.syntax import get_identifier, get_key, list_identifiers
 
 _CLOCK_FUNCTIONS = frozenset(
     "Wtime monotonic monotonic_ns now perf_counter perf_counter_ns process_time strftime time "  # noqa: SIM905
     "time_ns today utcnow".split()
 )
 _PROCESS_FUNCTIONS = frozenset(
-    "check_output getpid getppid token_bytes token_hex uuid1 uuid4".split()  # noqa: SIM905
+    "Pool ProcessPoolExecutor check_output getpid getppid token_bytes token_hex uuid1 uuid4".split()  # noqa: SIM905
 )
-_POOL_CLASSES = frozenset(("Pool", "ProcessPoolExecutor"))
 _SEEDING_FUNCTIONS = frozenset(("Random", "RandomState", "SeedSequence", "default_rng", "seed"))
-_SOURCE_CALLS = frozenset(
-    f"{name}()" for name in _CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS | _POOL_CLASSES
-)
+
+# The function that has each local variable.
+_Scope = dict[str, ast.FunctionDef]
+# An identifier, or `name()` for a function's result, and the function to which it is local.
+_Name = tuple[str, ast.FunctionDef | None]
 
 
 class SetupValues:
-    """The flow of values between the identifiers of `trees`, which are the program's modules."""
+    """The flow of values between the names of `trees`, which are the program's modules."""
 
     def __init__(self, trees: Iterable[ast.Module]) -> None:
-        nodes = [node for tree in trees for node in ast.walk(tree)]
-        self._parameters: defaultdict[str, list[list[str]]] = defaultdict(list)
-        self._targets: defaultdict[str, set[str]] = defaultdict(set)
+        nodes = [item for tree in trees for item in _walk_scopes(tree)]
+        self._functions: defaultdict[str, list[ast.FunctionDef]] = defaultdict(list)
+        self._targets: defaultdict[_Name, set[_Name]] = defaultdict(set)
+        self._members: set[str] = set()  # The attributes and keys that the program assigns.
         self._timestamps: set[str] = set()
         self._start_times: set[str] = set()
         self._operands: set[str] = set()
-        for visit in (self._note_definition, self._note_flow):
-            for node in nodes:
-                visit(node)
-        self._identifiers = set(pending := list(_SOURCE_CALLS))
+        for node, _, _ in nodes:
+            self._note_definition(node)
+        for node, scope, function in nodes:
+            self._note_flow(node, scope, function)
+        sources = _CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS
+        pending: list[_Name] = [(f"{name}()", None) for name in sources]
+        reached = set(pending)
         for name in pending:  # The list grows.
-            pending += self._targets[name] - self._identifiers
-            self._identifiers |= self._targets[name]
-        self._identifiers -= self._start_times
+            pending += self._targets[name] - reached
+            reached |= self._targets[name]
+        self._identifiers = {identifier for identifier, _ in reached} - self._start_times
 
     def list_variables(self, holders: Iterable[Holder]) -> Iterator[Variable]:
         """Yield the affected numbers, and the affected arrays, generators and containers."""
         for holder in holders:
+            if holder.package or (isinstance(holder, Content) and not holder.is_writable):
+                continue
             if isinstance(holder, Namespace):
                 for key, value in holder.list_items():
-                    name = Variable(holder, key).identifier
-                    if name in self._identifiers and self._is_restored(name, value):
+                    if self._is_restored(Variable(holder, key).identifier, value):
                         yield Variable(holder, key)
-            elif holder.identifier in self._identifiers and not (
-                holder.package or (isinstance(holder, Content) and not holder.is_writable)
-            ):
-                yield Variable(holder, WHOLE)
+            elif (variable := Variable(holder, WHOLE)).has_items:
+                if any(map(self._is_restored, *self._list_items(variable)[1:])):
+                    yield variable
+            elif holder.identifier in self._identifiers or _get_key(holder) in self._identifiers:
+                yield variable
 
     def list_local_keys(self, variable: Variable) -> list[Any]:
         """Return the keys of the items of a container that each process keeps."""
-        items = variable.split_items(variable.read()) if variable.has_items else {}
-        return [k for k, item in items.items() if not self._is_restored(variable.identifier, item)]
+        items = zip(*self._list_items(variable), strict=True) if variable.has_items else ()
+        return [key for key, name, value in items if not self._is_restored(name, value)]
+
+    def _list_items(self, variable: Variable) -> tuple[list[Any], list[str], list[Any]]:
+        """Return a container's keys, an identifier for each, and its values."""
+        name, owner = variable.identifier, variable.holder.owner
+        is_reached = name in self._identifiers or (
+            isinstance(owner, dict) and not self._identifiers.isdisjoint(dict.keys(owner))
+        )
+        items = variable.split_items(variable.read()) if is_reached else {}
+        names = [key if key in self._identifiers else name for key in items]
+        return list(items), names, list(items.values())
 
     def _is_restored(self, identifier: str, value: Any) -> bool:
         """Text may name this process's scratch files, and so may its id if it is no operand."""
+        if identifier not in self._identifiers:
+            return False
         if type(value) is tuple:
             return bool(value) and all(self._is_restored(identifier, item) for item in value)
         if type(value) is int and value == os.getpid():
@@ -77,69 +96,78 @@ class SetupValues:
     def _note_definition(self, node: ast.AST) -> None:
         match node:
             case ast.Assign(targets, value) if self._is_time(value):
-                self._timestamps.update(map(get_identifier, targets))
-            case ast.FunctionDef(name, arguments):
-                self._parameters[name].append([i.arg for i in arguments.args if i.arg != "self"])
+                self._timestamps.update(map(get_key, targets))
+            case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
+                self._members.add(get_key(node))
+            case ast.keyword(str(name)):
+                self._members.add(name)
+            case ast.Dict(keys):
+                self._members.update(filter(None, map(_get_text, keys)))
+            case ast.FunctionDef(name):
+                self._functions[name].append(node)
             case ast.ClassDef(name, body=body):
-                for item in body:
-                    if isinstance(item, ast.FunctionDef) and item.name == "__init__":
-                        self._parameters[name].append([i.arg for i in item.args.args[1:]])
+                methods = (item for item in body if isinstance(item, ast.FunctionDef))
+                self._functions[name] += (item for item in methods if item.name == "__init__")
 
-    def _note_flow(self, node: ast.AST) -> None:
+    def _note_flow(self, node: ast.AST, scope: _Scope, function: ast.FunctionDef | None) -> None:
         match node:
             case ast.Assign(targets, value):
-                self._add_flow(value, *(name for i in targets for name in _list_targets(i)))
+                self._add_flow(value, scope, [x for i in targets for x in _list_targets(i, scope)])
             case (
                 ast.AnnAssign(target, value=ast.expr() as value)
                 | ast.NamedExpr(target, value)
                 | ast.For(target, value)
                 | ast.withitem(value, ast.expr() as target)
             ):
-                self._add_flow(value, *_list_targets(target))
+                self._add_flow(value, scope, _list_targets(target, scope))
             case ast.AugAssign(target, _, value):
-                self._add_flow(value, *_list_targets(target))
+                self._add_flow(value, scope, _list_targets(target, scope))
                 self._operands.update(list_identifiers(value))
-            case ast.FunctionDef(name):
-                for item in ast.walk(node):
-                    if isinstance(item, ast.Return) and item.value:
-                        self._add_flow(item.value, f"{name}()")
+            case ast.Return(ast.expr() as value) if function:
+                self._add_flow(value, scope, [(f"{function.name}()", None)])
+            case ast.Dict(keys, values):
+                for name, value in zip(map(_get_text, keys), values, strict=True):
+                    self._add_flow(value, scope, [(name, None)] if name else [])
             case ast.Call():
-                self._note_call(node)
+                self._note_call(node, scope)
             case ast.BinOp(left, ast.Sub(), right) if self._is_time(left):
-                self._start_times.update(list_identifiers(right))
+                self._start_times.add(get_key(right))
             case ast.Compare(ast.Call() as left) if self._is_time(left):
                 self._start_times.update(list_identifiers(node))  # Such as a deadline.
             case ast.BinOp(left, _, right):
-                self._operands.update(map(get_identifier, (left, right)))
+                self._operands.update(map(get_key, (left, right)))
 
-    def _note_call(self, call: ast.Call) -> None:
+    def _note_call(self, call: ast.Call, scope: _Scope) -> None:
         name = get_identifier(call.func)
-        for parameters in self._parameters.get(name, ()):
-            for argument, parameter in zip(call.args, parameters, strict=False):
-                self._add_flow(argument, parameter)
+        for function in self._functions.get(name, ()):
+            parameters = [item.arg for item in function.args.args if item.arg != "self"]
+            for parameter, argument in zip(parameters, call.args, strict=False):
+                self._add_flow(argument, scope, [(parameter, function)])
         for keyword in call.keywords:
-            self._add_flow(keyword.value, keyword.arg or "")
-        for argument in (
-            (*call.args, *(i.value for i in call.keywords)) if name in _SEEDING_FUNCTIONS else ()
-        ):
+            # Another callee may make it an attribute or an item, as a dataclass or `dict` does.
+            functions: list[Any] = self._functions.get(name) or [None]
+            self._add_flow(keyword.value, scope, [(keyword.arg or "", i) for i in functions])
+        arguments = (*call.args, *(keyword.value for keyword in call.keywords))
+        for argument in arguments if name in _SEEDING_FUNCTIONS else ():
             self._operands.update(list_identifiers(argument))
             if name == "seed" and isinstance(call.func, ast.Attribute):
-                self._add_flow(argument, get_identifier(call.func.value))
-        if name in ("append", "extend", "fill", "update") and isinstance(call.func, ast.Attribute):
-            for argument in call.args:
-                self._add_flow(argument, get_identifier(call.func.value))
+                self._add_flow(argument, scope, _list_targets(call.func.value, scope))
 
-    def _add_flow(self, source: ast.AST, *targets: str) -> None:
-        """A duration is left out, since it only feeds a timer."""
-        pending = [source]
+    def _add_flow(self, source: ast.AST, scope: _Scope, targets: list[_Name]) -> None:
+        """A duration only feeds a timer. One member of an object does not affect the others."""
+        pending = [source] if targets else []
         for node in pending:  # The list grows.
             match node:
                 case ast.BinOp(left, ast.Sub()) if self._is_time(left):
                     continue
                 case ast.Call(function):
-                    self._targets[f"{get_identifier(function)}()"].update(filter(None, targets))
-                case ast.Name(name) | ast.Attribute(_, name) | ast.Constant(str(name)):
-                    self._targets[name].update(filter(None, targets))
+                    self._targets[f"{get_identifier(function)}()", None].update(targets)
+                case ast.Name(name):
+                    self._targets[name, scope.get(name)].update(targets)
+                case ast.Attribute(_, name) | ast.Subscript(_, ast.Constant(str(name))):
+                    self._targets[name, None].update(targets)
+                    if name in self._members:
+                        continue
             pending += ast.iter_child_nodes(node)
 
     def _is_time(self, node: ast.AST) -> bool:
@@ -148,7 +176,44 @@ class SetupValues:
         return isinstance(node, ast.Name) and node.id in self._timestamps
 
 
-def _list_targets(target: ast.expr) -> list[str]:
-    if isinstance(target, ast.Tuple | ast.List):
-        return [name for item in target.elts for name in _list_targets(item)]
-    return [get_identifier(target)]
+def _walk_scopes(tree: ast.Module) -> Iterator[tuple[ast.AST, _Scope, ast.FunctionDef | None]]:
+    """Yield each node, the local variables that it sees, and its function."""
+    pending: list[tuple[ast.AST, _Scope, ast.FunctionDef | None]] = [(tree, {}, None)]
+    while pending:
+        yield (entry := pending.pop())
+        node, scope, function = entry
+        if isinstance(node, ast.FunctionDef):
+            scope, function = scope | dict.fromkeys(_list_local_names(node), node), node
+        pending += ((child, scope, function) for child in ast.iter_child_nodes(node))
+
+
+def _list_local_names(function: ast.FunctionDef) -> set[str]:
+    names, shared_names = set(), set()
+    for node in ast.walk(function):
+        match node:
+            case ast.Name(name, ast.Store()) | ast.arg(name):
+                names.add(name)
+            case ast.Global(declared):
+                shared_names.update(declared)
+    return names - shared_names
+
+
+def _list_targets(target: ast.expr, scope: _Scope) -> list[_Name]:
+    match target:
+        case ast.Tuple(items) | ast.List(items):
+            return [name for item in items for name in _list_targets(item, scope)]
+        case ast.Name(name):
+            return [(name, scope.get(name))]
+        case ast.Subscript(owner, index) if not _get_text(index):
+            return _list_targets(owner, scope)
+    return [(get_key(target), None)] if get_key(target) else []
+
+
+def _get_text(node: ast.AST | None) -> str:
+    return node.value if isinstance(node, ast.Constant) and isinstance(node.value, str) else ""
+
+
+def _get_key(holder: Holder) -> str:
+    """Return the string in a name such as `fields['noise']`, or ""."""
+    name = holder.name.rstrip("\0")
+    return name[:-2].rpartition("['")[2] if name.endswith("']") else ""
