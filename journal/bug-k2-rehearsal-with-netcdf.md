@@ -5,7 +5,8 @@
 - **Cause.** The replica's filter ended it at any native open for writing, `clone` or wait on a futex. What it wrote was dropped.
 - **Fix.** Output files are copies in memory, also for native code through a handler of SIGSYS. Threads are allowed, and pools and queue
   workers start again. A restored replica's files are compared with a control's. A second control has distorted clocks, which shows the files
-  that depend on the time. A difference gets three attempts at a confirmation, and only a completed rehearsal verifies a resume from 0.1.0.
+  that depend on the time. The control is forked in advance, since a difference may not recur, and one that it does not
+  explain stops the job. Only a completed rehearsal verifies a resume from 0.1.0.
   Still open: steps that start a process, which the file monitor could not tell from the rank's own.
-- **Cost.** A program that writes output has two more rehearsals, each with three copies of the rank, which waits for their replay.
+- **Cost.** A second copy of the rank in each rehearsal. A program that writes output has two more rehearsals, each with three copies of the rank, which waits for their replay.
 - **Test.** `tests/hidden_state/test_rehearsal.py`.

@@ -234,3 +234,16 @@ def test_rehearsal_respects_memory_limit_of_control_group(sandbox):
     launcher = sandbox.start_launcher("--spares", 0)
     assert launcher.wait_for_exit() == 0, launcher.describe_result()
     assert "too little memory is free" in launcher.stderr_path.read_text()
+
+
+def test_difference_that_does_not_recur_stops_job(sandbox):
+    """Only the first rehearsal has the change between its fork and its piece."""
+    sandbox.write_program(
+        setup=COUNTER_SETUP,
+        step="""
+        if step == 2:
+            count_call()
+        state["u"] += ctypes.c_int.in_dll(libc, "optind").value
+        """,
+    )
+    assert_hidden_state_is_found(sandbox)

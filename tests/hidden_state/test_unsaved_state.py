@@ -1,6 +1,4 @@
-"""Hidden state that is still neither saved nor found."""
-
-import pytest
+"""Hidden state in libraries and in the environment is saved or found, whatever is exempted."""
 
 from tests.sandbox.jobs import run_until_stopped
 
@@ -15,7 +13,6 @@ def test_library_global_that_reaches_only_output(sandbox):
     sandbox.assert_output(sandbox.run_with_reclaim(), expected)
 
 
-@pytest.mark.xfail(reason="K10: a variable named like a credential is not compared", strict=False)
 def test_changed_environment_parameter_with_name_of_credential(sandbox):
     sandbox.write_program(step='state["u"] += float(os.environ["RUN_KEY"]) * step')
     sandbox.environment["RUN_KEY"] = "1"

@@ -25,6 +25,8 @@ _MARKABLE_DTYPES = tuple(map(np.dtype, "fdFD"))
 
 # The addresses of the memory that has got other pages since its last check.
 remapped_addresses: set[int] = set()
+# The ids of the arrays whose contents a restore has left out.
+unrestored_array_ids: set[int] = set()
 
 
 def create_array(shape: Any, dtype: Any) -> Array:
@@ -55,14 +57,15 @@ def check_discardable(array: Array) -> None:
 
 
 class OverwriteCheck:
-    """Marks the items of discarded arrays: all at first and on new pages, otherwise a sample."""
+    """Marks the items of discarded arrays: all where old contents are lost, otherwise a sample."""
 
     def __init__(self) -> None:
         self._marked: list[tuple[Array, Array, range, Any]] = []
 
     def mark(self, array: Array, step: int) -> None:
         """Write markers that `step` must overwrite."""
-        is_full = step < FULLY_CHECKED_STEP_COUNT
+        is_full = step < FULLY_CHECKED_STEP_COUNT or id(array) in unrestored_array_ids
+        unrestored_array_ids.discard(id(array))
         if isinstance(memory := array.base, AlignedMemory) and memory.address in remapped_addresses:
             remapped_addresses.remove(memory.address)
             is_full = True

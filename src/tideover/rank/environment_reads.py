@@ -16,6 +16,8 @@ from typing import Any
 import msgspec
 
 from tideover.rank.failures import EnvironmentChangeError
+from tideover.rank.libraries.loader import LibraryLoader
+from tideover.rank.libraries.shared_objects import SharedObject
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.variables import is_installed, is_program_module
 from tideover.transport.endpoint import Endpoint
@@ -34,9 +36,16 @@ _IGNORED_NAME = re.compile(
     r"|_(HOST|IP|ADDR|ADDRESS|PORT)$"
     # Credentials.
     r"|(^|_)(TOKEN|SECRET|CREDENTIALS?|AUTH|COOKIE|WEBHOOK)(_|$)|PASSW(OR)?D|PASSPHRASE"
-    r"|(_|API)KEY$|_(PASS|PWD)$",
+    r"|(API|ACCESS|PRIVATE|LICEN[CS]E)_?KEY$|_PWD$",
     re.IGNORECASE,
 )
+# A name with one of these endings is a credential's, unless its value matches the pattern.
+_PARAMETER_VALUES = {
+    "_KEY": re.compile(r".{0,15}"),
+    "_PASS": re.compile(r"-?\d{0,3}(\.\d*)?([eE][-+]?\d+)?|true|false|yes|no", re.IGNORECASE),
+}
+_NATIVE_READERS = rb"getenv|_gfortran_get_environment_variable_i[48]|for_get_environment_variable"
+_NATIVE_NAME = re.compile(rb"(?<=[^ -~])[A-Za-z_]\w+(?=[^ -~]|%)")
 _URL_CREDENTIALS = re.compile(r"(?<=://)[^/@]*@")
 _ACCESSOR_MODULES = ("os", "collections.abc", "_collections_abc", "posixpath", __name__)
 _UNSET = b""
@@ -54,6 +63,7 @@ class EnvironmentReads:
         self._node_names: set[str] = set()
         self._assigned_names: set[str] = set()
         self._listed_names: set[str] = set()
+        self._libraries: set[SharedObject] = set()
         self._examined_reads: set[tuple[str, CodeType, bool]] = set()
 
     def start(self) -> None:
@@ -80,7 +90,7 @@ class EnvironmentReads:
 
     def exclude_node_variables(self, endpoint: Endpoint) -> None:
         """Find the variables whose values differ between ranks. All ranks call this in set-up."""
-        names = filter(_is_comparable, self._initial_values)
+        names = filter(self._is_comparable, self._initial_values)
         own = {name: self._compute_digest(name) for name in names}
         merged: Digests = reduce_over_job(endpoint, "job.run", own, _merge_digests)
         self._node_names = {name for name, digest in merged.items() if digest == _UNSET}
@@ -90,6 +100,7 @@ class EnvironmentReads:
 
     def save(self) -> bytes:
         """Return the digests of the variables that the rank has read."""
+        self._record_native_reads()
         names = sorted(self._read_names - self._node_names)
         digests = {name: self._compute_digest(name) for name in names}
         return msgspec.msgpack.encode(digests) if digests else b""
@@ -111,6 +122,30 @@ class EnvironmentReads:
                 "--job with --restart-from"
             )
 
+    def _is_comparable(self, name: str) -> bool:
+        value = self._initial_values.get(name, "")
+        return (
+            name.isprintable()
+            and not _IGNORED_NAME.search(name)
+            and all(
+                pattern.fullmatch(value)
+                for ending, pattern in _PARAMETER_VALUES.items()
+                if name.upper().endswith(ending)
+            )
+        )
+
+    def _record_native_reads(self) -> None:
+        """A library of the program that calls `getenv` may read each name among its constants."""
+        loader = LibraryLoader.current
+        for library in {*loader.libraries, *loader.omitted} - self._libraries if loader else ():
+            self._libraries.add(library)
+            constants = library.read_constants() if library.has_symbol(_NATIVE_READERS) else b""
+            words = set(map(os.fsdecode, _NATIVE_NAME.findall(b"\0" + constants + b"\0")))
+            prefixes = tuple(word for word in words if len(word) > 2 and word[-1] == "_")
+            names = {word for word in words if word.isupper() or word in self._initial_values}
+            names.update(name for name in self._initial_values if name.startswith(prefixes))
+            self._read_names.update(filter(self._is_comparable, names - self._assigned_names))
+
     def _compute_digest(self, name: str) -> bytes:
         if (value := self._initial_values.get(name)) is None:
             return _UNSET
@@ -128,15 +163,11 @@ class EnvironmentReads:
             return
         self._examined_reads.add((name, frame.f_code, is_listed))
         # A copy of the whole environment, or a library's read, counts if the program has the name.
-        is_parameter = _is_comparable(name) and (
+        is_parameter = self._is_comparable(name) and (
             (_is_program_frame(frame) and not is_listed) or _is_named_by_caller(name, frame)
         )
         if is_parameter and name not in self._assigned_names:
             self._read_names.add(name)
-
-
-def _is_comparable(name: str) -> bool:
-    return name.isprintable() and not _IGNORED_NAME.search(name)
 
 
 def _merge_digests(left: Digests, right: Digests) -> Digests:

@@ -322,6 +322,8 @@ class Stepper:
             raise self._divergence
 
     def _wait_for_writers(self) -> None:
+        if self.variables is not None:
+            self.variables.wait_for_threads()
         rank_pids = {words[PROCESS_ID] for words in self.group_words}
         wait_for_background_writers(self.output.path, os.getppid(), rank_pids)
 

@@ -124,6 +124,14 @@ class SharedObject(NamedTuple):
             sum(item.p_memsz for item in segments if item.p_type == "PT_TLS"),
         )
 
+    def read_constants(self) -> bytes:
+        """Return the section `.rodata` of the file."""
+        from elftools.elf.elffile import ELFFile
+
+        with open(self.path, "rb") as stream:
+            file: Any = ELFFile(stream)
+            return section.data() if (section := file.get_section_by_name(".rodata")) else b""
+
     def locate_thread_locals(self) -> int:
         """Return the address of the calling thread's block, or 0 if it has not used that yet."""
         address = ctypes.c_size_t()

@@ -10,8 +10,11 @@ import logging
 import multiprocessing
 import multiprocessing.pool
 import os
+import queue
 import subprocess
+import sys
 import threading
+import traceback
 import weakref
 from typing import Any
 
@@ -35,7 +38,7 @@ def wait_for_task(value: Any) -> bool:
     if issubclass(kind, concurrent.futures.Future):
         wait = value.exception
     elif issubclass(kind, threading.Thread | multiprocessing.process.BaseProcess):
-        wait = None if value.daemon else value.join
+        wait = None if value.daemon or is_waiting_thread(value) else value.join
     elif kind is subprocess.Popen:
         wait = None if _has_open_pipe(value) else value.wait
     else:
@@ -48,6 +51,17 @@ def wait_for_task(value: Any) -> bool:
     return True
 
 
+def is_waiting_thread(value: Any) -> bool:
+    """Return whether `value` is a pending timer, or a thread that waits for a queue's next item."""
+    if not (issubclass(type(value), threading.Thread) and value.is_alive()):
+        return False
+    frame = sys._current_frames().get(value.ident)
+    return isinstance(value, threading.Timer) or any(
+        item.f_code is queue.Queue.get.__code__
+        for item, _ in (traceback.walk_stack(frame) if frame else ())
+    )
+
+
 def split_process_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
     """Return the name of one of `PROCESS_BUILDERS` and its arguments, or None."""
     kind = type(value)
@@ -58,6 +72,12 @@ def split_process_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         return ("async_result", (value.get(),)) if value.successful() else None
     if kind is threading.Thread and value.ident and not value.is_alive():
         return "thread", (value.name,)
+    if issubclass(kind, threading.Thread) and value.ident and not value.is_alive():
+        if kind is threading.Timer:
+            return "finished_timer", (value.name,)
+        own_keys = vars(value).keys() - vars(threading.main_thread()).keys()
+        attributes = {key: vars(value)[key] for key in sorted(own_keys)}
+        return "thread_subclass", (value.name, kind, attributes)
     if kind.__module__ == "multiprocessing.context" and hasattr(kind, "exitcode"):
         with contextlib.suppress(ValueError):  # It is closed.
             return ("thread", (value.name,)) if value.exitcode == 0 else None
@@ -109,6 +129,13 @@ def _build_thread(name: str) -> threading.Thread:
     return thread
 
 
+def _build_thread_subclass(name: str, kind: Any, attributes: dict[str, Any]) -> threading.Thread:
+    thread = _build_thread(name)
+    thread.__class__ = kind
+    vars(thread).update(attributes)
+    return thread
+
+
 def _build_child_process(arguments: Any, exit_code: int) -> Any:
     process = object.__new__(subprocess.Popen)
     vars(process).update(args=arguments, returncode=exit_code, stdin=None, stdout=None, stderr=None)
@@ -142,6 +169,9 @@ PROCESS_BUILDERS: dict[str, Any] = {
     "child_process": _build_child_process,
     "closed_file": _build_closed_file,
     "event": _build_event,
+    "finished_timer": lambda name: _build_thread_subclass(
+        name, threading.Timer, {"finished": _build_event(True)}
+    ),
     "future": _build_future,
     "lock": threading.Lock,
     "logger": logging.getLogger,
@@ -149,5 +179,6 @@ PROCESS_BUILDERS: dict[str, Any] = {
     "mpi_object": _build_mpi_object,
     "predefined_operation": lambda name: _OPERATIONS[name],
     "thread": _build_thread,
+    "thread_subclass": _build_thread_subclass,
     "user_operation": operations.Op.Create,
 }

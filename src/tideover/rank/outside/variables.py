@@ -11,6 +11,7 @@ import importlib
 import inspect
 import itertools
 import logging
+import queue
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -19,6 +20,7 @@ from typing import Any
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank import discards
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader
@@ -48,6 +50,8 @@ from tideover.rank.outside.placeholders import (
     TrueLostValue,
     enable_recomputation,
 )
+from tideover.rank.outside.process_values import is_waiting_thread
+from tideover.rank.outside.queue_threads import QueueThreads
 from tideover.rank.outside.search import (
     LOGGING_NAME,
     SCALAR_TYPES,
@@ -124,6 +128,8 @@ class OutsideVariables:
         self._aliases: list[tuple[Variable, Any]] = []
         self._arrays: dict[int, ArrayContent] = {}
         self._copied_bytes = 0
+        self._queue_threads = QueueThreads()
+        self._undefined_labels: set[str] = set()  # Of the discarded arrays, after a restore.
         self._native_memory: NativeMemory | None = None
         if loader := LibraryLoader.current:
             loader.finish_setup()
@@ -182,6 +188,21 @@ class OutsideVariables:
         if (holder := self._arrays.get(id(array))) and holder.owner is array:
             label = Variable(holder, WHOLE).label
             self._discard_steps[label] = self._discard_steps.get(label, (0, 0))[1], self._step
+            if label in self._undefined_labels:
+                self._undefined_labels.remove(label)
+                discards.unrestored_array_ids.add(id(array))
+
+    def wait_for_threads(self) -> None:
+        """Call before a capture or a restore, since a thread may have taken an item of a queue."""
+        holders = [item for item in self._holders if issubclass(type(item.owner), queue.Queue)]
+        for thread, source in self._queue_threads.wait([holder.owner for holder in holders]):
+            for holder in holders:
+                if holder.owner is source and holder.list_changed_keys():
+                    self._refuse(
+                        f"the thread {thread.name!r} keeps filling {format_name(holder.name)}, "
+                        "and no checkpoint can hold its position. Have each step request the "
+                        "next item, for example from a ThreadPoolExecutor"
+                    )
 
     def end_step(self, step: int) -> None:
         """Call after each step. Raise `UnsavedVariableError` if it has missed an unsaved value."""
@@ -270,12 +291,17 @@ class OutsideVariables:
                 obstacles |= _find_obstacles(variable, encoder) or {Location(variable): error.value}
         if encoder.has_waited:
             return self.save(state_arrays)
+        # Each process keeps its own timers and workers, which it must be able to end.
+        threads = [item for item in obstacles if is_waiting_thread(item.read())]
+        obstacles = {key: item for key, item in obstacles.items() if key not in threads}
         omitted_packages = self._omit_packages(obstacles)
         own_changes = [variable for variable in changed if not variable.holder.package]
         substitution = self._create_substitution(own_changes, encoder, omitted_packages)
         for location, obstacle in obstacles.items():
             substitution.replace_value(location, obstacle)
         omitted = substitution.omitted
+        omitted += (item.variable for item in threads if not item.path)
+        substitution.values |= {item: CurrentItem() for item in threads if item.path}
         omitted += (item for item in changed if item.holder.package in omitted_packages)
         for variable, value in _apply_items(substitution.values).items():
             try:
@@ -445,6 +471,7 @@ class OutsideVariables:
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
         del retained_values
+        self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
 
     def _list_discarded_labels(self) -> set[str]:

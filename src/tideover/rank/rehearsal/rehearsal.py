@@ -2,11 +2,12 @@
 
 The rank forks a replica, goes on for some steps, and then records a piece and a few more steps. The
 replica, whose memory is as stale as a replacement's, loads the piece and replays those steps. If it
-computes another state or writes output, the rehearsal is repeated with a *control* that is forked
-at the piece. That one differs from the first only by the restore, and from the rank only by its
-isolation. A second control with distorted clocks shows which output files are reproducible.
+computes another state, a *control* that is forked at the piece replays them too. That one differs
+from the first only by the restore, and from the rank only by its isolation. If the steps write
+output, a second control with distorted clocks shows which files are reproducible.
 """
 
+import contextlib
 import functools
 import os
 import time
@@ -50,7 +51,6 @@ MAX_CONTROLLED_ATTEMPTS = 3
 # The rest is for what the copies change besides arrays, and for the agent's buffers.
 USABLE_MEMORY_SHARE = 0.75
 _BASE_TIMEOUT_SECONDS = 30.0
-_UNCONFIRMED_DIFFERENCE = "a replayed step differed, but no second rehearsal confirmed that"
 _SLOW_STEPS = f"output was not compared: two steps take over {MAX_OUTPUT_WAIT_SECONDS:g} s"
 
 
@@ -74,9 +74,18 @@ class _Result(NamedTuple):
     controls: list[Report]
     is_final: bool
     seconds: float
+    is_blocking: bool
 
     def has_difference(self) -> bool:
         return _find_difference(self.expected, self.restored) is not None
+
+    def is_due_to_isolation(self) -> bool:
+        """Return whether the control has computed the same as the restored replica."""
+        return bool(self.controls) and self.controls[0].states == self.restored.states
+
+    def is_due_to_restore(self) -> bool:
+        """Return whether the control has computed the same as the rank."""
+        return bool(self.controls) and self.controls[0].states == self.expected.states
 
 
 class ReceiveLog:
@@ -151,7 +160,7 @@ class Rehearsal:
         """Return whether the restored replica has computed the rank's states."""
         step_count = 0
         try:
-            result = yield from self._rehearse(plan, controls=())
+            result = yield from self._rehearse_in_background(plan)
             if result.has_difference():
                 result = yield from self._confirm_difference(plan, result)
             elif compares_output and not result.is_final:
@@ -163,16 +172,24 @@ class Rehearsal:
         self._has_finished_round = True
         return step_count > 0
 
+    def _rehearse_in_background(self, plan: _Round) -> _Steps:
+        """A difference may not recur, so the control is forked in advance if it fits."""
+        controls: list[Role] = []
+        with contextlib.suppress(MemoryError):
+            self._compute_log_limit(replica_count=2)
+            controls = [Role.CONTROL]
+        return (yield from self._rehearse(plan, controls=controls, is_blocking=False))
+
     def _confirm_difference(self, plan: _Round, result: _Result) -> _Steps:
-        """Return a rehearsal that has a control and a difference, or else `result`."""
-        is_final = result.is_final
-        for _ in range(MAX_CONTROLLED_ATTEMPTS):
-            if is_final:
-                break
-            repetition = yield from self._rehearse(plan, controls=[Role.CONTROL])
-            if repetition.has_difference():
-                return repetition
-            is_final = repetition.is_final
+        """Return a rehearsal whose replicas have read the same files and differ, or `result`."""
+        is_done = result.is_final or result.is_due_to_restore() or result.is_due_to_isolation()
+        with contextlib.suppress(MemoryError):
+            for _ in range(0 if is_done else MAX_CONTROLLED_ATTEMPTS):
+                repetition = yield from self._rehearse(plan, controls=[Role.CONTROL])
+                if repetition.has_difference():
+                    return repetition
+                if repetition.is_final:
+                    break
         return result
 
     def _compare_output(self, plan: _Round, result: _Result) -> _Steps:
@@ -187,7 +204,7 @@ class Rehearsal:
         plan = plan._replace(gap_step_count=min(plan.gap_step_count, 10))
         for _ in range(MAX_CONTROLLED_ATTEMPTS):
             try:
-                repetition = yield from self._rehearse(plan, controls=controls, is_blocking=True)
+                repetition = yield from self._rehearse(plan, controls=controls)
             except MemoryError as error:
                 restored.obstacle = restored.obstacle or f"output was not compared: {error}"
                 return result
@@ -198,8 +215,9 @@ class Rehearsal:
         return repetition
 
     def _rehearse(
-        self, plan: _Round, *, controls: Sequence[Role], is_blocking: bool = False
+        self, plan: _Round, *, controls: Sequence[Role], is_blocking: bool = True
     ) -> _Steps:
+        """With `is_blocking` the rank waits, so that all replicas read the same files."""
         stepper, variables = self._stepper, self._variables
         max_log_bytes = self._compute_log_limit(replica_count=1 + len(controls))
         descriptor, replicas = create_memory_file("tideover-rehearsal"), []
@@ -226,18 +244,22 @@ class Rehearsal:
                 plan, descriptor, recording, max_log_bytes
             )
             seconds = time.monotonic() - start_time
-            for replica in replicas:
+            for replica in replicas if is_blocking else ():
                 replica.start_replay(recording)
-            # All replicas must read the same files, so the rank waits if there are several.
-            is_blocking |= bool(controls)
             reports: list[Report] = []
             for replica in replicas:
+                if not is_blocking:
+                    if reports and not _find_difference(expected, reports[0]):
+                        break
+                    replica.start_replay(recording)
                 while not (report := replica.poll_report(is_blocking=is_final or is_blocking)):
                     is_final = yield None
                 reports.append(report)
             if reports[0].divergence:
                 raise UnsavedVariableError(reports[0].divergence)
-            return _Result(first_step, expected, reports[0], reports[1:], is_final, seconds)
+            return _Result(
+                first_step, expected, reports[0], reports[1:], is_final, seconds, is_blocking
+            )
         finally:
             os.close(descriptor)
             for replica in replicas:
@@ -288,17 +310,24 @@ class Rehearsal:
                 f"{name} when another process repeated steps from a checkpoint of step "
                 f"{result.first_step}. {_describe_hidden_state(restored, controls[0])}"
             )
-        elif not controls:
-            return 0, _UNCONFIRMED_DIFFERENCE
-        elif (difference := _find_difference(controls[0], restored)) is None:
+        elif result.is_due_to_isolation() or (
+            # A file may have changed between the replays, and a repetition had no difference.
+            controls and not (result.is_blocking or result.is_due_to_restore())
+        ):
             return 0, "a step depends on files that it has written, or on when it runs"
         else:
-            message = self._describe_divergence(result, controls[0], *difference)
+            message = self._describe_divergence(result)
         if self._stepper.specification.is_divergence_fatal:
             raise StateMismatchError(message)
         return 0, message
 
-    def _describe_divergence(self, result: _Result, control: Report, index: int, key: str) -> str:
+    def _describe_divergence(self, result: _Result) -> str:
+        control = result.controls[0] if result.controls else Report()
+        index, key = (
+            _find_difference(control, result.restored)
+            or _find_difference(result.expected, result.restored)
+            or (0, "state")
+        )
         text = (
             f"rank {self._stepper.specification.rank} computed a different {key} when another "
             f"process repeated step {result.first_step + index} from a checkpoint, with the same "

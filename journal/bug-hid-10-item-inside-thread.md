@@ -1,0 +1,9 @@
+# HID-10: a request inside a prefetching thread was lost
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** After a reclaim, a month got the forcing of month 1.
+- **Cause.** Both queues were saved while the request was in neither. The replacement's thread then delivered the request of its own step 0.
+- **Fix.** A capture and a restore wait until each thread that uses a saved queue waits for its next item. A thread that keeps filling a
+  queue has a position that no checkpoint holds, so it stops the job. Still open: a thread that polls, and a thread's local variables.
+- **Cost.** A checkpoint waits for the request, for up to 30 s.
+- **Test.** `test_request_inside_prefetching_thread_survives_reclaim` and `test_thread_that_keeps_filling_queue_is_refused`.

@@ -1,0 +1,9 @@
+# HID-8: a checkpoint waited for a pending timer or an idle worker
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** A watchdog `threading.Timer` fired at the first checkpoint. A writer thread that waited on a queue stalled the job for 30 s.
+  A finished instance of a `Thread` subclass stopped a restored rank.
+- **Cause.** Every non-daemon thread in a variable was joined, and only the exact class could be saved.
+- **Fix.** Such a thread is not awaited, and each process keeps its own, so that it can still cancel it. A subclass is saved with its attributes.
+- **Cost.** None.
+- **Test.** `test_checkpoint_does_not_wait_for_watchdog_timer` and `test_finished_instance_of_thread_subclass_survives_reclaim`.
