@@ -961,3 +961,13 @@ def test_analysis_of_a_block_follows_a_bounded_number_of_calls():
     lines += (f"def f{i + 1}(model):\n if model.month: f{i}(model)" for i in range(500))
     guards = StepCode({"model.py": ast.parse("\n".join(lines))}, None).list_guards("forcing")
     assert 0 < sum(len(guard.nodes) for guard in guards) < 500
+
+
+def test_analysis_visits_called_function_once_for_all_blocks(monkeypatch):
+    lines = ["def load(model):", *["    model.forcing = 1"] * 100, "def advance(model):"]
+    lines += ["    if model.month: load(model)"] * 100
+    code = StepCode({"model.py": ast.parse("\n".join(lines))}, None)
+    guards, visited_nodes, iterate = code.list_guards("forcing"), [], ast.iter_child_nodes
+    monkeypatch.setattr(ast, "iter_child_nodes", lambda x: visited_nodes.append(x) or iterate(x))
+    assert [guard.assigned for guard in guards] == [{"forcing"}] * 100
+    assert len(visited_nodes) < 5000

@@ -4,6 +4,7 @@ import _ctypes
 import _imp
 import ctypes
 import functools
+import gc
 import mmap
 import os
 import re
@@ -103,6 +104,8 @@ class LibraryLoader:
         """Call after step 0."""
         self._omit_unobserved_objects()
         self._allocations.is_zeroing = False
+        if self.libraries:  # Garbage may own blocks, which each process would free at another time.
+            gc.collect()
         if any(item.has_symbol(rb"libstdc\+\+[-.\w]+") for item in self.libraries):
             # It allocates the characters of a `std::string`.
             _replace_functions(_list_cpp_runtimes(), {"_Znwm": hooks.replace_shared_malloc})

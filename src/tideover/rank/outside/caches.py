@@ -6,7 +6,7 @@ import gc
 import inspect
 import types
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from tideover.rank.outside.lazy_forms import LazyFormRewriter
@@ -25,6 +25,8 @@ _MUTATING_PREFIXES = tuple(
     "tofile update write".split()
 ) + tuple(_DRAWING_METHODS)
 _EQUALITY_OPERATORS = (ast.Eq, ast.NotEq, ast.Is, ast.IsNot)
+
+_Query = Callable[[list[ast.AST]], set[str]]
 
 
 class Guard:
@@ -50,21 +52,16 @@ class Guard:
     @functools.cached_property
     def tested(self) -> set[str]:
         """The names that the condition depends on."""
-        names = set(_list_names(self._condition))
-        for node in self._condition:
-            match node:
-                case ast.Call(ast.Name("hasattr" | "getattr"), [_, ast.Constant(str(name)), *_]):
-                    names.add(name)
-        return names
+        return self._code.collect(_find_tested, self._expressions, max_depth=1)
 
     @functools.cached_property
     def compared(self) -> set[str]:
         """The names that the condition tests for equality with another variable's value."""
-        return {get_key(operand) for operand in self._operands if _is_variable(operand)}
+        return self._code.collect(_find_compared, self._expressions, max_depth=1)
 
     @functools.cached_property
     def assigned(self) -> set[str]:
-        return self._code.find_assigned(self.nodes)
+        return self._code.collect(self._code.find_assigned, self.block)
 
     @functools.cached_property
     def catching_up(self) -> set[str]:
@@ -85,7 +82,7 @@ class Guard:
     @functools.cached_property
     def inputs(self) -> set[str]:
         """The names that the block reads, other than through a value that the condition tests."""
-        keys = set(map(ast.dump, self._operands))
+        keys = set(map(ast.dump, _list_operands(self._condition)))
         nodes = self._code.walk(self.block, max_depth=MAX_CALL_DEPTH, excluded=keys)
         names = list(set(_list_names(list(nodes))))
         for name in names:  # The list grows.
@@ -124,8 +121,8 @@ class Guard:
         body = self.statement.body
         for outcome, branch in ((True, body), (False, self.block[len(body) :])):
             if values := dict(_iterate_triggers(self.statement.test, outcome)):
-                nodes = self._code.walk(branch, max_depth=MAX_CALL_DEPTH)
-                if name in (assigned := self._code.find_assigned(nodes)):
+                assigned = self._code.collect(self._code.find_assigned, branch)
+                if name in assigned:
                     return {key: value for key, value in values.items() if key in assigned}
         return {}
 
@@ -154,19 +151,6 @@ class Guard:
                 visited.add(name)
                 expressions += self._sources.get(name, ())
         return expressions
-
-    @functools.cached_property
-    def _operands(self) -> list[ast.expr]:
-        operands = []
-        for node in self._condition:
-            match node:
-                case ast.Compare(left, [ast.In() | ast.NotIn()]):
-                    operands.append(left)
-                case ast.Compare(left, [operator], [right]) if isinstance(
-                    operator, _EQUALITY_OPERATORS
-                ) and ast.Constant not in (type(left), type(right)):
-                    operands += (x for y in (left, right) for x in getattr(y, "elts", [y]))
-        return operands
 
 
 class StepCode:
@@ -199,6 +183,7 @@ class StepCode:
             if isinstance(node, ast.Global | ast.Nonlocal)
             for name in node.names
         }
+        self._summaries: dict[tuple[_Query, str], set[str]] = {}
         self._guards_by_name: dict[str, list[Guard]] = {}
         self.accumulated = self.find_accumulated(nodes)
         roots = list(_find_step_functions(trees, advance))
@@ -290,6 +275,23 @@ class StepCode:
                 case _ if self._is_lasting(node) and get_key(node) in names:
                     return True
         return False
+
+    def collect(
+        self, query: _Query, roots: Iterable[ast.AST], max_depth: int = MAX_CALL_DEPTH
+    ) -> set[str]:
+        """Return `query(walk(roots, max_depth))`, from a cached result for each called function."""
+        nodes = list(self.walk(roots, max_depth=0))
+        reached = called = _find_called(nodes)
+        for _ in range(max_depth - 1):
+            called = set().union(*(self._summarize(_find_called, i) for i in called)) - reached
+            reached = reached | called
+        return query(nodes).union(*(self._summarize(query, name) for name in reached))
+
+    def _summarize(self, query: _Query, function_name: str) -> set[str]:
+        if (query, function_name) not in self._summaries:
+            nodes = self.walk(self.functions.get(function_name, ()), max_depth=0)
+            self._summaries[query, function_name] = query(list(nodes))
+        return self._summaries[query, function_name]
 
     def walk(
         self,
@@ -417,6 +419,34 @@ def _list_names(nodes: list[ast.AST]) -> Iterator[str]:
     variables = list(filter(_is_variable, nodes))
     owners = {node.value for node in variables if isinstance(node, ast.Subscript)}
     return (get_key(node) for node in variables if node not in owners)
+
+
+def _find_called(nodes: list[ast.AST]) -> set[str]:
+    return {get_identifier(node.func) for node in nodes if isinstance(node, ast.Call)}
+
+
+def _find_tested(nodes: list[ast.AST]) -> set[str]:
+    names = set(_list_names(nodes))
+    for node in nodes:
+        match node:
+            case ast.Call(ast.Name("hasattr" | "getattr"), [_, ast.Constant(str(name)), *_]):
+                names.add(name)
+    return names
+
+
+def _find_compared(nodes: list[ast.AST]) -> set[str]:
+    return {get_key(operand) for operand in _list_operands(nodes) if _is_variable(operand)}
+
+
+def _list_operands(nodes: list[ast.AST]) -> Iterator[ast.expr]:
+    for node in nodes:
+        match node:
+            case ast.Compare(left, [ast.In() | ast.NotIn()]):
+                yield left
+            case ast.Compare(left, [operator], [right]) if isinstance(
+                operator, _EQUALITY_OPERATORS
+            ) and ast.Constant not in (type(left), type(right)):
+                yield from (x for y in (left, right) for x in getattr(y, "elts", [y]))
 
 
 def _list_mutating_calls(nodes: Iterable[ast.AST]) -> Iterator[ast.Call]:

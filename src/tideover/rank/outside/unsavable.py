@@ -181,6 +181,8 @@ class Substitution:
             value = UNBOUND if location.path else LostProperty(message, [])
             return {location: value} if is_verifiable or isinstance(obstacle, Comm) else {}
         for guard in () if variable.holder.library_name else code.list_guards(name):
+            if name not in guard.assigned:
+                continue
             keys = {
                 key: key_name
                 for key_name in sorted(guard.tested - {name})
@@ -203,7 +205,6 @@ class Substitution:
                     values |= {x: x.get_initial() for x in self._find_locations(member, location)}
             if (
                 values
-                and name in guard.assigned
                 and all(_can_assign(*item) for item in values.items())
                 and self._are_repeatable(guard, stale_names)
                 and (isinstance(obstacle, Comm) or self._verify_later(location, name, guard, keys))
