@@ -98,7 +98,7 @@ def _raise_rollback(_: memoryview) -> NoReturn:
 
 
 def _list_open_files() -> dict[tuple[int, int], str]:
-    """Return the paths by descriptor and inode. The runtime's own files have no link."""
+    """Return the paths by descriptor and inode. The runtime's have no link, or are in /proc."""
     files = {}
     with scan_directory("/proc/self/fd") as entries:
         descriptors = [int(entry.name) for entry in entries]
@@ -108,7 +108,7 @@ def _list_open_files() -> dict[tuple[int, int], str]:
             is_file = stat.S_ISREG(status.st_mode) and status.st_nlink
             if is_file or stat.S_ISFIFO(status.st_mode):
                 files[descriptor, status.st_ino] = os.readlink(f"/proc/self/fd/{descriptor}")
-    return files
+    return {key: path for key, path in files.items() if not path.startswith("/proc/")}
 
 
 def _is_own_module(name: str) -> bool:
