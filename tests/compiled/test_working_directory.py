@@ -158,9 +158,10 @@ def test_real_path_of_the_directory_stays_valid(sandbox, is_shared):
     [
         'u += system("cat *.txt 2> /dev/null");',
         'rename("river.txt", "used.dat");',
+        'DIR *directory = opendir("."); while (readdir(directory)) u++; closedir(directory);',
         'u += !fopen("river.txt", "r"); if (!rank) fclose(fopen("river.txt", "w"));',
     ],
-    ids=["wildcard", "rename", "read and rewrite"],
+    ids=["wildcard", "rename", "listing", "read and rewrite"],
 )
 def test_missed_file_of_the_launch_directory_is_reported(sandbox, statement):
     (sandbox.current_directory / "river.txt").write_text("2.5\n")
@@ -171,6 +172,22 @@ def test_missed_file_of_the_launch_directory_is_reported(sandbox, statement):
 def test_output_of_an_earlier_run_is_no_missed_input(sandbox):
     (sandbox.current_directory / "final.0").write_text("earlier\n")
     build_model(sandbox, "f90")
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox), expected)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'u += read(open("history", O_RDWR | O_CREAT | O_TRUNC, 0644), path, 8);',
+        'close(open("history", O_RDWR | O_CLOEXEC)); fclose(fopen("history", "w"));',
+        'u += system("ls > /dev/null");',
+    ],
+    ids=["as NetCDF", "as Fortran's deletion", "listing by a tool"],
+)
+def test_use_of_an_output_name_is_no_missed_input(sandbox, statement):
+    (sandbox.current_directory / "history").write_text("earlier\n")
+    build_model(sandbox, "c", setup=f"if (!rank) {{ {statement} }} MPI_Barrier(MPI_COMM_WORLD);")
     expected = run_reference(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
 

@@ -60,7 +60,7 @@ class ForeignFileCheck:
             path = self._directory.path / name
             if name.partition("/")[0] == "..":
                 continue
-            if use == "listing":
+            if use.endswith("listing"):
                 subdirectories = {item.name for item in path.parent.glob("*/")}
                 self._listings.append((name, step, subdirectories))
             elif path.is_dir() and not path.is_symlink():

@@ -67,7 +67,7 @@ class LaunchInputs:
                     f"the model writes {name!r}, which is outside its working directory and would "
                     "be lost. Give it a path without '..'"
                 )
-        names = {os.fsdecode(name) for name, use in accesses if use != "listing"}
+        names = {os.fsdecode(name) for name, use in accesses if not use.endswith("listing")}
         names |= {str(parent) for name in changed_names for parent in Path(name).parents}
         missed_names = sorted(
             name for name in names - changed_names if not os.path.lexists(directory / name)
@@ -127,7 +127,7 @@ def resolve_links(accesses: Iterable[Access], directory: Path) -> list[Access]:
             resolved.add((name, use))
             continue
         paths = [os.path.join(os.path.realpath(root + parent), base_name)]
-        if use != "listing":
+        if not use.endswith("listing"):
             paths.append(os.path.realpath(paths[0]))
         for path in (path for path in paths if path.startswith(root)):
             resolved.add((path.removeprefix(root), use))

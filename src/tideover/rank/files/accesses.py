@@ -1,18 +1,22 @@
 """Records which paths of its working directory a model or its children use."""
 
+import contextlib
 import os
 import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
+import psutil
+
 from tideover.rank.files.system_call_filter import FileRequest
 
-Use = Literal["lookup", "missed read", "empty read", "listing", "change"]
+Use = Literal["lookup", "missed read", "empty read", "listing", "tool listing", "change"]
 Access = tuple[bytes, Use]
 """A relative path, which may start with "..", and its use.
 
-The last component of a listing is the pattern of the names that matter to its process.
+The last component of a listing is the pattern of the names that matter to its process. A tool
+is a child process whose pattern is unknown, such as an interpreter that looks for its modules.
 """
 
 # file_names.c opens a file with these flags when the model has tried to read it while it was empty.
@@ -34,6 +38,7 @@ class AccessTracker:
         self._prefix = re.compile(b"|".join(patterns))
         self._driver_pid = driver_pid
         self._accesses: set[Access] = set()
+        self._replaced_names: set[bytes] = set()  # Opened for reading too, without their content.
 
     def observe(self, request: FileRequest) -> bool:
         """Observe a waiting call. Return whether `take_paths` has anything."""
@@ -42,16 +47,32 @@ class AccessTracker:
             if match := self._prefix.match(normalised_path) or self._prefix.match(path):
                 name = os.path.normpath(match.string[match.end() :].lstrip(b"/"))
                 if request.action == "list":
-                    patterns = _list_search_patterns(request.thread_id)
-                    self._accesses |= {(os.path.join(name, item), "listing") for item in patterns}
+                    self._observe_listing(name, request.thread_id)
                 elif name != b".":
-                    self._accesses.add((name, _classify_use(request, path)))
+                    self._observe_use(name, _classify_use(request, path), request)
         return bool(self._accesses)
 
     def take_paths(self) -> list[Access]:
         """Return the accesses since the last call."""
         accesses, self._accesses = self._accesses, set()
         return list(accesses)
+
+    def _observe_use(self, name: bytes, use: Use, request: FileRequest) -> None:
+        is_read_write = request.action == "open" and request.flags & os.O_RDWR
+        if is_read_write and request.flags & (os.O_TRUNC | os.O_EXCL):
+            self._replaced_names.add(name)
+        # NetCDF reads the first page of a file that it has just truncated.
+        if use != "empty read" or name not in self._replaced_names:
+            self._accesses.add((name, use))
+
+    def _observe_listing(self, name: bytes, thread_id: int) -> None:
+        patterns, is_tool = _list_search_patterns(thread_id), False
+        with contextlib.suppress(psutil.Error):
+            is_tool = patterns is None and psutil.Process(thread_id).ppid() != self._driver_pid
+        for pattern in [b"*"] if patterns is None else patterns:
+            self._accesses.add(
+                (os.path.join(name, pattern), "tool listing" if is_tool else "listing")
+            )
 
 
 def _classify_use(request: FileRequest, path: bytes) -> Use:
@@ -60,9 +81,8 @@ def _classify_use(request: FileRequest, path: bytes) -> Use:
     if request.action == "open" and flags == _EMPTY_READ_FLAGS:
         return "empty read"
     if request.action in ("open", "stat") and not flags & os.O_CREAT:
-        # libgfortran reads with O_RDWR and O_CLOEXEC. HDF5 tries O_RDWR before it creates a file.
-        is_fortran = flags & os.O_RDWR and flags & os.O_CLOEXEC
-        is_read = is_fortran or not flags & (os.O_ACCMODE | os.O_NONBLOCK | os.O_DIRECTORY)
+        # With O_RDWR, HDF5 and Fortran programs look for an old output file in order to replace it.
+        is_read = not flags & (os.O_ACCMODE | os.O_NONBLOCK | os.O_DIRECTORY)
         expects_content = request.action == "open" and is_read
         use: Use = "lookup"
     else:
@@ -71,14 +91,14 @@ def _classify_use(request: FileRequest, path: bytes) -> Use:
     return "missed read" if expects_content and not os.path.lexists(own_path) else use
 
 
-def _list_search_patterns(thread_id: int) -> set[bytes]:
-    """A shell lists a directory only for the wildcards of its command. Others may use any name."""
+def _list_search_patterns(thread_id: int) -> set[bytes] | None:
+    """A shell lists a directory only for the wildcards of its command. Otherwise return None."""
     try:
         match = _PLAIN_SHELL_COMMAND.fullmatch(Path(f"/proc/{thread_id}/cmdline").read_bytes())
     except OSError:
         match = None
-    words = re.split(rb"[\s<>|&;]", match[1]) if match else [b"*"]
-    if {b".", b"source", b"eval"}.intersection(words):
-        return {b"*"}
+    words = re.split(rb"[\s<>|&;]", match[1]) if match else []
+    if not words or {b".", b"source", b"eval"}.intersection(words):
+        return None
     parts = (re.sub(rb"\[.*\]", b"*", part) for word in words for part in word.split(b"/"))
     return {part for part in parts if re.search(rb"[*?]", part)}
