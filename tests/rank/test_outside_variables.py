@@ -570,6 +570,83 @@ SAVED = {
                 state["profile"] += 1
             state["u"] += profiles[-1]
         """,
+    "members of sets": """
+        class Station:
+            def __init__(self, index):
+                self.creation_time, self.index, self.total = time.monotonic(), index, np.zeros(1)
+        groups = {Station(index) for index in range(9)}, frozenset(map(Station, range(9, 18)))
+        def advance(state, step):
+            for station in itertools.chain(*groups):
+                station.total += station.index * step
+        def summarize():
+            return sorted((item.index, item.total[0]) for item in itertools.chain(*groups))
+        """,
+    "results of cached functions": """
+        def create_cache(unit):
+            @functools.lru_cache(maxsize=3, typed=True)
+            def get_rows(first, second=1, *, third=0):
+                return [unit]
+            return get_rows
+        get_rows = create_cache(1)
+        @functools.cache
+        def get_statistics(name):
+            return types.SimpleNamespace(total=state["u"][0])
+        @functools.cache
+        def get_reader(index):
+            return create_unsavable(index)
+        def advance(state, step):
+            for rows in (get_rows(step // 5 % 4, third=1.0), get_rows(1, 2), get_rows("name")):
+                rows.append(step)
+                state["u"] += len(rows)
+            get_statistics(step // 10).total += step
+            state["u"] += get_statistics(step // 10).total + get_reader(step // 7)()
+        """,
+    "objects behind wrappers": """
+        class Counter:
+            count = 0
+            def __call__(self, value=0, calls=[]):
+                calls.append(value)
+                self.count += 1
+                return self.count + len(calls)
+        proxy, values = types.MappingProxyType({"rows": []}), {"sums": np.zeros(4)}.values()
+        indices, weights = collections.defaultdict(Counter()), {(Counter(), 1): 2}
+        @functools.singledispatch
+        def dispatch(value):
+            pass
+        dispatch.register(int, Counter())
+        def advance(state, step):
+            proxy["rows"].append(indices[step] + dispatch(step) + next(iter(weights))[0]())
+            next(iter(values))[:] += sum(proxy["rows"])
+            state["u"] += next(iter(values))
+        """,
+    "arrays that are read-only between steps": """
+        total, late = np.zeros(4), np.zeros(4)
+        total.flags.writeable = late.flags.writeable = False
+        def advance(state, step):
+            total.flags.writeable = True
+            total[:] += step
+            total.flags.writeable = False
+            if step == 8:
+                late.flags.writeable = True
+            if late.flags.writeable:
+                late[:] += 1
+            state["u"] += total + late
+        """,
+    "pandas objects that share memory with arrays": """
+        import pandas
+        totals = np.zeros((4, 2))
+        series = pandas.Series(state["u"], name="u", copy=False)
+        frame = pandas.DataFrame(totals, columns=["a", "b"], copy=False).set_axis(list("wxyz"))
+        columns = pandas.DataFrame({"u": state["u"], "a": totals[:, 0]}, copy=False)
+        def advance(state, step):
+            totals[:, 0] += state["u"]
+            if step == 8:
+                frame["name"], frame["c"] = "station", frame["a"] * 2
+                columns["a"] = columns["a"] + 1
+            state["u"] += series.sum() % 7 + frame["a"].sum() % 5 + columns.to_numpy().sum() % 3
+        def summarize():
+            return series.to_csv(), frame.to_csv(), columns.to_csv()
+        """,
 }
 REFUSED = {
     "frames": "frames = (index for index in range(100))\nexpression = 'next(frames)'",

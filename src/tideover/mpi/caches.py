@@ -75,9 +75,11 @@ def _find_cached_codes() -> set[CodeType | None]:
 def is_cache_fill(stack: CallStack) -> bool:
     """Return whether the innermost call is made because its result is missing.
 
-    That holds under `functools.cache`, and after a test or a failed lookup of a name that gets
-    the result.
+    That holds in an import, under `functools.cache`, and after a test or a failed lookup of a name
+    that gets the result.
     """
+    if any(code.co_filename.startswith("<frozen importlib") for code, _ in stack):
+        return True
     result_names: set[str] = set()
     for code, line in stack:
         scope = _parse_function(code)

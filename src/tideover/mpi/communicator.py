@@ -278,7 +278,7 @@ class Comm(NonblockingCalls, Handle):
             members = agree()
             encoded_members = encode_members(members if endpoint.rank in members else range(0))
             # A replayed or repeated call computes the same context.
-            context = _compute_context(call_id, encoded_members)
+            context = endpoint.creations.log_context(_compute_context(call_id, encoded_members))
             parent = self._creation if self._creation and self._creation.step == step > 0 else None
             creation = Creation(
                 site, call_digest, step, context, encoded_members, parent, key_digest=key_digest

@@ -110,6 +110,8 @@ class CreationRegistry:
         # Those of later steps whose next use is still of interest.
         self._watched_comms: WeakValueDictionary[int, TrackedComm] = WeakValueDictionary()
         self._has_step_work = False
+        self._logged_contexts: list[int] | None = None
+        self._context_index = 0
         self._site_counts: Counter[str] = Counter()
         self._setup_objects = SetupObjects()
         self._setup_digest = 0
@@ -127,6 +129,22 @@ class CreationRegistry:
         if comm._creation is not None and comm._creation.step > 0:
             self._watched_comms[id(comm)] = comm
             self._has_step_work = True
+
+    def use_context_log(self, contexts: list[int] | None) -> None:
+        """Give the next communicators `contexts`, and append those of further ones to it.
+
+        A context depends on the step's earlier calls, which the replay of an import lacks.
+        """
+        self._logged_contexts, self._context_index = contexts, 0
+
+    def log_context(self, context: int) -> int:
+        """Return the context of a new communicator, for which its call has computed `context`."""
+        if self._logged_contexts is None:
+            return context
+        if self._context_index == len(self._logged_contexts):
+            self._logged_contexts.append(context)
+        self._context_index += 1
+        return self._logged_contexts[self._context_index - 1]
 
     def count_call(self, site: str) -> None:
         self._site_counts[site] += 1

@@ -45,7 +45,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     `environment` the digests of `environment_reads`. `open_inputs` is from `files.offsets`,
     `digest_stride` from `step_digests`, and `barrier_step` from `flow_control`. `process` is from
     `process_attributes`, and `until_result` is the answer of `until` before `step`, if it ran.
-    `identities` is from `state.constants`.
+    `identities` is from `state.constants`, and `imports` from `outside.import_replay`.
     """
 
     label: PieceLabel
@@ -67,6 +67,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     process: bytes = b""
     until_result: bool | None = None
     identities: Identities | None = None
+    imports: bytes = b""
 
 
 class Section(Protocol):
@@ -104,6 +105,7 @@ class PieceWriter:
         process: bytes = b"",
         until_result: bool | None = None,
         identities: Identities | None = None,
+        imports: bytes = b"",
     ) -> None:
         state_bytes = state.byte_count if state else 0
         variable_bytes = variables.byte_count if variables else 0
@@ -127,6 +129,7 @@ class PieceWriter:
             process,
             until_result,
             identities,
+            imports,
         )
         self._trailer = encode_trailer(header)
         self._sections = list(filter(None, (state, output, variables)))

@@ -8,6 +8,7 @@ from typing import Any
 import psutil
 
 from tideover.checks import Check
+from tideover.errors import ProgramError
 from tideover.output.background_writers import wait_for_background_writers
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
@@ -33,6 +34,7 @@ from tideover.rank.job import EndCondition
 from tideover.rank.loading import open_piece, restore_output
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.output_searches import OutputSearches
+from tideover.rank.outside.import_replay import LateImports
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
 from tideover.rank.process_attributes import ProcessAttributes
@@ -44,6 +46,7 @@ from tideover.rank.state.codec import (
     EncodedState,
     StateOrigins,
     encode_state,
+    read_state,
     record_origins,
     restore_state,
 )
@@ -95,6 +98,7 @@ class Stepper:
         self._state: Any = None
         self._origins = StateOrigins()
         self._late_entries: LateEntries | None = None
+        self._late_imports: LateImports | None = None
         self._initial_digest: str | None = None
         self._first_step: FirstStep | None = None
         self._divergence: DivergenceError | None = None
@@ -132,7 +136,7 @@ class Stepper:
     def release_program(self) -> None:
         """Drop the state, whose objects may own files that are flushed when they are collected."""
         self._advance, self._state, self._origins = _do_nothing, None, StateOrigins()
-        self._late_entries = self.variables = None
+        self._late_entries = self._late_imports = self.variables = None
         self._end_condition = EndCondition(None, None)
         self._open_inputs.release_program()
         self._library_writers.release_program()
@@ -164,6 +168,9 @@ class Stepper:
             self.output.path,
             lambda text: self._link.send(messages.VariablesNoticed(text)),
             is_strict=Check.VARIABLES not in self.specification.ignored_checks,
+        )
+        self._late_imports = LateImports(
+            self.variables, self._endpoint, self._process, self.output.path
         )
         return self.variables
 
@@ -262,6 +269,7 @@ class Stepper:
             process,
             self._end_condition.get_result(self.step),
             self._origins.constants.describe_identities(encoded_state.records),
+            self._late_imports.save() if self._late_imports else b"",
         )
 
     def get_label(self, checkpoint_id: str) -> PieceLabel:
@@ -283,12 +291,37 @@ class Stepper:
         self._wait_for_writers()
         self.marker.abort_step(self.step)
         restore_output(self.specification, self._link, OutputSection(piece.output))
+        if self.replay_imports(piece):  # They may have printed, and written files.
+            self.files.restore(piece.header.files, piece.header.step)
+            self._wait_for_writers()
+            self.marker.abort_step(self.step)
+            restore_output(self.specification, self._link, OutputSection(piece.output))
         self.restore_values(piece)
         for pattern in piece.header.searches:
             self._searches.add_pattern(pattern)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
         self._interruptions.note_boundary()
+
+    def replay_imports(self, piece: PieceReader) -> bool:
+        """Import the modules that steps had imported. Return whether this process lacked any."""
+        if self._late_imports is None or not piece.variables:
+            return False
+        if records := self._late_imports.list_missing_imports(piece.header.imports):
+            self._late_imports.replay(
+                records,
+                piece.variables,
+                lambda: self._load_state_before_imports(piece),
+                is_restart=piece.header.step == self.specification.imported_step,
+            )
+        return bool(records)
+
+    def _load_state_before_imports(self, piece: PieceReader) -> None:
+        try:
+            restore_state(self._state, piece.state, self._origins, piece.header.identities)
+        except ProgramError:  # It needs a class that an import defines, or a communicator.
+            if type(self._state) is dict:
+                self._state |= read_state(piece.state) | self._state
 
     def restore_values(self, piece: PieceReader) -> None:
         """Restore what is in this process's memory. This needs no agent and no file monitor."""

@@ -1,5 +1,6 @@
 """One rank's connections to all others: the interpreted side of its engine. Single-threaded."""
 
+import contextlib
 import select
 import socket
 import threading
@@ -17,7 +18,7 @@ from tideover.transport.engine.rings import CELL_COUNT
 from tideover.transport.engine.state import Engine, Link, Operation, Ring, Word
 from tideover.transport.messages import BETWEEN_STEPS, Payload, create_signature, describe_step
 from tideover.transport.pending import Pending, PendingCall, Receive
-from tideover.transport.replay import Recorder, Replayer
+from tideover.transport.replay import ChainedRecorder, Recorder, Replayer
 from tideover.transport.shared_memory import GroupChannels
 
 BLOCKED_REPORT_SECONDS = 1.0
@@ -66,7 +67,7 @@ class Endpoint:
         self.group_size = group_size
         self.step = BETWEEN_STEPS
         self.radix = DEFAULT_RADIX
-        self.log: Recorder | Replayer | None = None
+        self.log: Recorder | Replayer | ChainedRecorder | None = None
         self.is_replaying = False
         self.open_operations: set[Receive | PendingCall] = set()
         self.communicators: WeakValueDictionary[int, Any] = WeakValueDictionary()
@@ -235,6 +236,16 @@ class Endpoint:
     def stop_recording(self) -> None:
         if not self.is_replaying:
             self.log, self.engine.allows_fast_calls = None, True
+
+    @contextlib.contextmanager
+    def record_calls(self, write: Callable[[Payload], None]) -> Iterator[None]:
+        """Pass the log of the block's calls to `write`, also during a recording or a replay."""
+        log, allows_fast_calls = self.log, self.engine.allows_fast_calls
+        self.log, self.engine.allows_fast_calls = ChainedRecorder(log, write), False
+        try:
+            yield
+        finally:
+            self.log, self.engine.allows_fast_calls = log, allows_fast_calls
 
     def start_replay(self, read_into: Callable[[memoryview], None]) -> None:
         """Take the results of all calls from a log, and discard sends."""

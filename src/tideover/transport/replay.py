@@ -80,6 +80,35 @@ class Recorder:
                 self._write(part)
 
 
+class ChainedRecorder:
+    """Records the results that `log`, if any, has recorded or replayed."""
+
+    def __init__(
+        self, log: "Recorder | Replayer | ChainedRecorder | None", write: Callable[[Payload], None]
+    ) -> None:
+        self._logs = [*filter(None, [log]), Recorder(write)]
+
+    def transfer_buffers(
+        self, signature: bytes, context: int, tag: int = -1, outputs: Sequence[memoryview] = ()
+    ) -> None:
+        for log in self._logs:
+            log.transfer_buffers(signature, context, tag, outputs)
+
+    def transfer_object(self, signature: bytes, context: int, result: Any, tag: int = -1) -> Any:
+        for log in self._logs:
+            result = log.transfer_object(signature, context, result, tag)
+        return result
+
+    def transfer_poll(self, signature: bytes, context: int, result: Any, tag: int = -1) -> Any:
+        for log in self._logs:
+            result = log.transfer_poll(signature, context, result, tag)
+        return result
+
+    def transfer_message(self, receive: Receive) -> None:
+        for log in self._logs:
+            log.transfer_message(receive)
+
+
 class Replayer:
     def __init__(self, read_into: Callable[[memoryview], None]) -> None:
         self._read_into = read_into

@@ -16,15 +16,18 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.outside.cached_results import get_cache_entries, put_cache_entries
 from tideover.rank.outside.library_contents import (
     find_content_access,
     get_logging_setup,
     put_logging_setup,
 )
+from tideover.rank.outside.pandas_views import get_blocks, put_blocks
 from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import ITEMS, UnsupportedValueError
 from tideover.rank.state.converters.numpy_types import create_plain_view
 from tideover.rank.state.format import Array
+from tideover.rank.state.memory import is_writeable
 from tideover.rank.state.value_digests import compute_array_digest
 
 # The value of a variable that is not bound.
@@ -88,6 +91,10 @@ class Holder:
 
     def get_initial(self, key: str) -> Any:
         """Return the value after step 0."""
+        raise NotImplementedError
+
+    def record_initial(self, key: str, weaken: Callable[[Any], Any]) -> None:
+        """Count the current value as unchanged. `weaken` is as for `weaken_references`."""
         raise NotImplementedError
 
 
@@ -198,6 +205,9 @@ class Namespace(Holder):
     def get_initial(self, key: str) -> Any:
         return resolve_value(self._initial.get(key, UNBOUND))
 
+    def record_initial(self, key: str, weaken: Callable[[Any], Any]) -> None:
+        self._initial[key] = weaken(self.read(key))
+
     def _read_dictionary(self) -> Any:
         if isinstance(self.owner, type):
             return vars(self.owner)
@@ -256,6 +266,19 @@ class Content(Holder):
         initial = self._initial
         return list(map(resolve_value, initial)) if type(initial) is list else initial
 
+    def record_initial(self, key: str, weaken: Callable[[Any], Any]) -> None:
+        self._initial = self.read(key)
+        self.weaken_references(weaken)
+
+
+class CacheContent(Content):
+    """The entries of a function with `functools.cache` or `lru_cache`."""
+
+    def __init__(self, name: str, identifier: str, owner: Any) -> None:
+        super().__init__(
+            name, identifier, owner, get_cache_entries, put_cache_entries, _are_identical_lists
+        )
+
 
 class ArrayContent(Holder):
     """An array that owns its memory.
@@ -268,6 +291,7 @@ class ArrayContent(Holder):
         super().__init__(name, identifier, owner)
         self.copy: Array | None = None
         self.initial_shape = owner.shape
+        self.was_writeable = is_writeable(owner)
         self.is_recorded = False
         self._digest: int | None = None  # None once the array has changed.
 
@@ -275,10 +299,16 @@ class ArrayContent(Holder):
         """Remember the content. Until then the array counts as changed."""
         self.is_recorded = True
         self.copy = self.read(WHOLE).copy(order="K") if is_copied else None
+        self.was_writeable = is_writeable(self.owner)
+        if self.copy is not None:
+            self.copy.flags.writeable = self.was_writeable
         self._digest = compute_array_digest(self.owner)
 
     def list_changed_keys(self) -> Iterable[str]:
-        if self._digest is not None and self._digest != compute_array_digest(self.owner):
+        if self._digest is not None and (
+            self.was_writeable != is_writeable(self.owner)
+            or self._digest != compute_array_digest(self.owner)
+        ):
             self._digest = None
         return (WHOLE,) if self._digest is None else ()
 
@@ -286,13 +316,20 @@ class ArrayContent(Holder):
         return create_plain_view(self.owner)
 
     def write(self, key: str, value: Any) -> None:
+        if not is_writeable(self.owner):
+            self.owner.flags.writeable = True
         if self.owner.shape != value.shape:
             self.owner.resize(value.shape, refcheck=False)
         np.copyto(self.read(key), value, "no")
+        self.owner.flags.writeable = is_writeable(value)
         self._digest = None
 
     def get_initial(self, key: str) -> Any:
         return UNBOUND if self.copy is None else self.copy
+
+    def record_initial(self, key: str, weaken: Callable[[Any], Any]) -> None:
+        self.initial_shape = self.owner.shape
+        self.record(is_copied=False)
 
 
 def create_content(name: str, identifier: str, value: Any) -> Content | None:
@@ -332,6 +369,17 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
     return access and Content(*arguments, *access)
 
 
+def create_view_content(holder: Holder) -> Content:
+    """Return the holder of a pandas object that shares memory. Every checkpoint holds it."""
+    arguments = holder.name, holder.identifier, holder.owner
+    return Content(*arguments, get_blocks, put_blocks, lambda first, second: False)
+
+
+def create_defaults_content(name: str, identifier: str, function: types.FunctionType) -> Content:
+    """Return the holder of the positional default arguments of `function`."""
+    return Content(name, identifier, function, _get_defaults, _put_defaults, _are_identical_lists)
+
+
 def is_iterator(value: object) -> bool:
     """Return whether `value` is a generator or an iterator of the interpreter."""
     kind = type(value)
@@ -365,6 +413,14 @@ def _put_cell(cell: types.CellType, values: list[Any]) -> None:
     cell.cell_contents = values[0] if values else None
     if not values:
         del cell.cell_contents
+
+
+def _get_defaults(function: types.FunctionType) -> list[Any]:
+    return list(function.__defaults__ or ())
+
+
+def _put_defaults(function: types.FunctionType, values: list[Any]) -> None:
+    function.__defaults__ = tuple(values) or None
 
 
 def _get_items(mapping: dict[Any, Any]) -> list[Any]:

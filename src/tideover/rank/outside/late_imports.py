@@ -1,23 +1,24 @@
-"""Tells when a step has imported a module, whose variables then have their initial values."""
+"""Lets the runtime act before and after the top level of each module that a step imports."""
 
 import contextlib
 import functools
 import sys
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 from typing import Any
 
+_Callback = Callable[[str], contextlib.AbstractContextManager[None]]
+
 
 class ImportObserver:
-    """A finder that calls a method after each outermost import of a source file."""
+    """A finder that runs each source file in the context that a callback returns for its module."""
 
     def __init__(self) -> None:
-        self._get_callback: Callable[[], Callable[[], None] | None] = lambda: None
-        self._depth = 0
+        self._get_callback: Callable[[], _Callback | None] = lambda: None
 
-    def set_callback(self, method: Callable[[], None]) -> None:
+    def set_callback(self, method: _Callback) -> None:
         """Install this finder. It holds only a weak reference to `method`."""
         self._get_callback = weakref.WeakMethod(method)
         if self not in sys.meta_path:
@@ -33,20 +34,10 @@ class ImportObserver:
                 return found
         return None
 
-    @contextlib.contextmanager
-    def combine_imports(self) -> Iterator[None]:
-        """Make one callback for all imports in the block."""
-        self._depth += 1
-        try:
-            yield
-        finally:
-            self._depth -= 1
-        if not self._depth and (callback := self._get_callback()):
-            callback()
-
     def _execute_module(self, loader: SourceFileLoader, module: ModuleType) -> None:
         del vars(loader)["exec_module"]
-        with self.combine_imports():
+        callback = self._get_callback()
+        with callback(loader.name) if callback else contextlib.nullcontext():
             loader.exec_module(module)
 
 

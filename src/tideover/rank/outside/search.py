@@ -2,6 +2,7 @@
 
 import argparse
 import ast
+import copy
 import functools
 import gc
 import logging
@@ -22,10 +23,12 @@ from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.mpi.requests import Status
 from tideover.rank.libraries.packages import is_package_from_source
 from tideover.rank.mappings import AlignedMemory
+from tideover.rank.outside.cached_results import KEYWORD_MARKER, is_cached_function
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.holders import (
     WHOLE,
     ArrayContent,
+    CacheContent,
     Holder,
     Namespace,
     create_content,
@@ -38,6 +41,7 @@ from tideover.rank.outside.library_contents import (
     list_xarray_variables,
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
+from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
 from tideover.rank.state.memory import find_base
@@ -85,12 +89,14 @@ class Search:
     """Breadth-first walks, which visit the same names in every process of a rank.
 
     An object's first name labels it in checkpoints. References that format version 1 did not follow
-    are *postponed* to the end of a walk, so that its labels stay valid.
+    are *postponed* to the end of a walk, so that its labels stay valid. Last come all other
+    references that the garbage collector knows.
 
     Attributes:
         objects: Every visited value but the scalars, by name.
         identifiers: The identifier of each of those, by name.
         opaque_identifiers: The identifier of each object of a library, by name.
+        module_names: The program's modules that `add_new_modules` has returned.
         packages: The top-level packages that are imported, or that the source imports.
     """
 
@@ -102,23 +108,22 @@ class Search:
         self.packages = {name.partition(".")[0] for name in sys.modules}
         self._advance = advance
         self._state_ids: Set[int] = frozenset()
-        self._module_names: set[str] = set()
+        self.module_names: set[str] = set()
         self._trees: dict[str, ast.Module] = {}
         self._postponed: deque[tuple[_Child, str | None]] = deque()
 
-    def add_new_modules(self) -> list[_Child]:
-        """Analyse the program's modules that earlier calls have not returned, and return them."""
+    def add_new_modules(self, names: Iterable[str]) -> list[_Child]:
+        """Analyse and return the program's modules among `names` that no earlier call returned."""
         modules = [
-            (name, "", module)
-            for name, module in sorted(sys.modules.copy().items())
-            if name not in self._module_names
-            and issubclass(type(module), types.ModuleType)
+            (name, "", sys.modules[name])
+            for name in sorted(set(names) - self.module_names)
+            if issubclass(type(module := sys.modules.get(name)), types.ModuleType)
             and vars(module).get("__name__") == name  # Not an alias such as `__mp_main__`.
             and is_own_module(name)
         ]
-        if modules or not self._module_names:
+        if modules or not self.module_names:
             for name, _, module in modules:
-                self._module_names.add(name)
+                self.module_names.add(name)
                 tree = self._trees[vars(module).get("__file__") or name] = _parse_module(module)
                 self.packages.update(_list_imported_packages(tree))
             self.usage, self.code = (
@@ -138,7 +143,13 @@ class Search:
         self._state_ids = state_ids
         pending: deque[tuple[_Child, str | None]] = deque((root, None) for root in roots)
         visited = {id(value): value for value in known}
-        while pending or self._postponed:
+        holding_objects: list[_Child] = []
+        passed_ids: set[int] = set()
+        while pending or self._postponed or holding_objects:
+            if not (pending or self._postponed):
+                self._postpone(self._list_other_references(holding_objects, visited, passed_ids))
+                holding_objects = []
+                continue
             if not pending:
                 pending, self._postponed = self._postponed, pending
             (name, identifier, value), library_name = pending.popleft()
@@ -148,9 +159,12 @@ class Search:
                     name += "'"
                 if id(value) not in state_ids:
                     self.objects[name], self.identifiers[name] = value, identifier
+                kind: Any = type(value)
                 is_entered = id(value) not in state_ids and _may_enter(value, library_name)
                 if is_entered or _has_own_attributes(value):
                     library_name = name if is_entered else None
+                if not (is_entered or library_name) and _has_other_references(kind):
+                    holding_objects.append((name, identifier, value))
                 holder_count = len(self.holders)
                 children = self._visit(name, identifier, value, is_entered=is_entered)
                 if id(value) in state_ids:
@@ -158,6 +172,38 @@ class Search:
                 pending += ((child, library_name) for child in children)
                 for holder in self.holders[holder_count:]:
                     holder.library_name = library_name
+
+    def list_reachable(self, values: Iterable[Any], known: Iterable[Any]) -> list[Any]:
+        """Return the objects that a walk from `values` would visit, without recording them."""
+        search = copy.copy(self)
+        search.holders, search.objects = [], {}
+        search.identifiers, search.opaque_identifiers = {}, {}
+        search.walk([(str(index), "", item) for index, item in enumerate(values)], set(), known)
+        return list(search.objects.values())
+
+    def _list_other_references(
+        self, holding_objects: list[_Child], visited: dict[int, Any], passed_ids: set[int]
+    ) -> Iterator[_Child]:
+        """Yield what `holding_objects` reach through sets, caches and libraries' objects."""
+        names: dict[int, str] = {}
+        for name, identifier, value in holding_objects:
+            if is_cached_function(value) and _has_own_attributes(value.__wrapped__):
+                self.holders.append(cache := CacheContent(name, identifier, value))
+                yield "the keywords of a cache", "", KEYWORD_MARKER
+                entries = enumerate(cache.read(WHOLE))
+                yield from (
+                    (f"{name}(#{i // 2}){chr(0) * (i % 2)}", identifier, x) for i, x in entries
+                )
+            elif issubclass(type(value), type):
+                is_own = _has_own_attributes(value)
+                for key, item in vars(value).items() if is_own else ():
+                    if type(item) is types.FunctionType and _has_own_attributes(item):
+                        yield f"{name}.{key}", key, item
+            elif items := list_referents(value, passed_ids, _has_own_attributes, visited):
+                if len(items) > 1 and not issubclass(type(value), dict):
+                    names = names or {id(item): key for key, item in self.objects.items()}
+                    items = sort_by_content(items, names)
+                yield from ((f"{name}[item #{i}]", identifier, x) for i, x in enumerate(items))
 
     def _postpone(self, children: Iterable[_Child]) -> None:
         self._postponed += ((child, None) for child in children)
@@ -233,8 +279,16 @@ class Search:
             yield from (
                 (f"{name}[{index}]", identifier, item) for index, item in enumerate(value.flat)
             )
-        elif value.flags.writeable and value.size and not is_shared:
+        elif value.size and not is_shared and (value.flags.writeable or value.flags.owndata):
             self.holders.append(ArrayContent(name, identifier, value))
+
+
+@functools.cache
+def _has_other_references(kind: type) -> bool:
+    """Return False if `Search._visit` yields all that an instance of `kind` refers to."""
+    if kind in (list, tuple, types.CellType, *_PLAIN_NAMESPACE_TYPES):
+        return False
+    return not all(is_own_module(parent.__module__) for parent in kind.__mro__[:-1])
 
 
 def _may_enter(value: Any, library_name: str | None) -> bool:

@@ -7,43 +7,48 @@ provided that a cache's key is never restored without its value: see `unsavable`
 
 import contextlib
 import functools
-import importlib
 import inspect
 import itertools
 import logging
 import queue
+import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank import discards
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.libraries.native_memory import NativeMemory
+from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.factorizations import record_factorizations
 from tideover.rank.outside.holders import (
     UNBOUND,
     WHOLE,
     ArrayContent,
+    CacheContent,
     Content,
     Holder,
     Namespace,
     Variable,
     WeakValue,
+    create_view_content,
     format_name,
     format_names,
     resolve_value,
 )
-from tideover.rank.outside.late_imports import IMPORT_OBSERVER
+from tideover.rank.outside.late_variables import LateVariables, encode_context
 from tideover.rank.outside.library_contents import find_content_access
 from tideover.rank.outside.own_instances import compute_attribute_digest
 from tideover.rank.outside.package_search import add_package_variables, get_package
+from tideover.rank.outside.pandas_views import is_view_of
 from tideover.rank.outside.placeholders import (
     LostProperty,
     LostValue,
@@ -124,7 +129,6 @@ class OutsideVariables:
         self.is_unverified = False
         self._errors: list[str] = []  # From the uses of a `LostValue`.
         self._recomputations: list[Recomputation] = []
-        self._late_imports: list[list[str]] = []
         self._aliases: list[tuple[Variable, Any]] = []
         self._arrays: dict[int, ArrayContent] = {}
         self._copied_bytes = 0
@@ -139,21 +143,27 @@ class OutsideVariables:
             )
         self._search = search = Search(advance)
         self._holders, self._objects = search.holders, search.objects
-        roots = [*search.add_new_modules(), ("advance", "", advance), ("state", "", state)]
+        roots = search.add_new_modules(sys.modules.copy())
+        roots += ("advance", "", advance), ("state", "", state)
         roots.append((LOGGING_NAME, "logging", logging.Logger.manager))
         self._packages: set[str] = set()
         self._add_objects(roots, self._walk_state())
         self._setup_values = search.analyze_setup()
         self._setup_variables = list(self._setup_values.list_variables(self._holders))
         record_factorizations()
-        IMPORT_OBSERVER.set_callback(self._add_imported_modules)
+        self.late_variables = LateVariables(search, output_directory)
 
-    def _add_objects(self, roots: list[tuple[str, str, Any]], encoder: StateEncoder) -> None:
-        """Record the present content of what `roots` reach. `encoder` has walked the state."""
+    def _add_objects(
+        self, roots: list[tuple[str, str, Any]], encoder: StateEncoder, known: Iterable[Any] = ()
+    ) -> None:
+        """Record the present content of what `roots` reach, other than through `known`.
+
+        `encoder` has walked the state.
+        """
         search, objects = self._search, self._objects
         holder_count, object_count = len(self._holders), len(objects)
         state_ids = {id(item) for item in encoder.mutables if not has_state_dict(item)}
-        search.walk(roots, state_ids, map(resolve_value, objects.values()))
+        search.walk(roots, state_ids, [*map(resolve_value, objects.values()), *known])
         if not object_count:
             self._packages = add_package_variables(search, state_ids)
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
@@ -161,11 +171,16 @@ class OutsideVariables:
         self.has_native_code = any(map(is_own_native_code, map(resolve_value, objects.values())))
         covered_ids = _find_covered_ids(encoder.arrays)
         arrays = [item for item in holders if isinstance(item, ArrayContent)]
-        for array in sorted(arrays, key=lambda item: item.owner.nbytes):
+        for array in sorted(arrays, key=lambda item: (not item.was_writeable, item.owner.nbytes)):
             self._arrays[id(array.owner)] = array
             if id(array.owner) not in covered_ids:
                 self._copied_bytes += array.owner.nbytes
                 array.record(is_copied=self._copied_bytes <= COPIED_BYTES)
+        base_ids = {*self._arrays, *(id(entry.base) for entry in encoder.arrays)}
+        self._holders[holder_count:] = holders = [
+            create_view_content(item) if is_view_of(item.owner, base_ids) else item
+            for item in holders
+        ]
         weaken = functools.partial(self._weaken, covered_ids, set(map(id, encoder.mutables)))
         for name in names:
             # A tuple or a method of the state's objects is saved by value, as they may leave it.
@@ -176,12 +191,59 @@ class OutsideVariables:
         for holder in holders:
             holder.weaken_references(weaken)
 
-    def _add_imported_modules(self) -> None:
-        record_factorizations()
-        if modules := self._search.add_new_modules():
-            self._late_imports.append([name for name, _, _ in modules])
-            mode = Mode.ASSIGN_LABELS_AND_SKIP_ERRORS  # A step is running.
-            self._add_objects(modules, StateEncoder(self._state, StateOrigins(), mode))
+    def list_step_objects(self) -> list[Any]:
+        """Return the objects that steps have created. A step may be running."""
+        encoder = self._walk_state_in_step()
+        state_objects = _list_objects(encoder)
+        known = [*map(resolve_value, self._objects.values()), *state_objects]
+        values = [item.read() for item in self._list_changed_in_step()]
+        return self._search.list_reachable(values, known) + state_objects
+
+    def add_late_modules(self, names: list[str], step_objects: list[Any]) -> list[str]:
+        """Track the program's modules among `names`, and return their names.
+
+        `step_objects` is the result of `list_step_objects` before their import.
+        """
+        holder_count, object_count = len(self._holders), len(self._objects)
+        if modules := self._search.add_new_modules(names):
+            self._add_objects(modules, self._walk_state_in_step(), step_objects)
+            self.late_variables.add_objects(
+                self._holders[holder_count:],
+                list(self._objects)[object_count:],
+                self._create_encoder(is_in_step=True),
+            )
+        return [name for name, _, _ in modules]
+
+    def save_import_context(self) -> bytes:
+        """Describe the variables that an import in the running step may read."""
+        variables = self._list_changed_in_step() + self.late_variables.list_variables()
+        return encode_context(variables, self._create_encoder(is_in_step=True))
+
+    def restore_import_context(self, context: bytes, data: memoryview) -> None:
+        """Invert `save_import_context`. Values that it omits come from the section `data`."""
+        self.are_unchanged = False
+        fields = read_state(memoryview(context))
+        self._restore_available_values(fields["values"], ())
+        if fields["labels"]:
+            record = read_state(data, has_program=True)
+            nodes = {x: record["values"][x] for x in fields["labels"] if x in record["values"]}
+            self._restore_available_values(nodes, record["resized"])
+
+    def _restore_available_values(self, nodes: dict[str, Any], resized: Container[str]) -> None:
+        """Skip each value that refers to an object of a module that is not imported yet."""
+        decoder, holders = self._create_decoder(), self._index_holders()
+        for label, node in nodes.items():
+            with contextlib.suppress(LookupError, ReferenceError, ImportError, ProgramError):
+                variable = _find_variable(holders, label)
+                _check_layout(variable, node, is_resized=label in resized)
+                value = self._keep_current_items(variable, decoder.decode(node))
+                variable.holder.write(variable.key, value)
+
+    def _list_changed_in_step(self) -> list[Variable]:
+        return self._list_changed_contents(self._walk_state_in_step().arrays)
+
+    def _walk_state_in_step(self) -> StateEncoder:
+        return StateEncoder(self._state, StateOrigins(), Mode.ASSIGN_LABELS_AND_SKIP_ERRORS)
 
     def exclude_array(self, array: Array) -> None:
         """Note that the running step has declared the content of `array` to be undefined."""
@@ -244,8 +306,9 @@ class OutsideVariables:
                 )
 
     def list_arrays(self) -> list[Variable]:
-        """Return the arrays from step 0, whether or not they have changed."""
-        return [Variable(holder, WHOLE) for holder in self._list_holders(ArrayContent)]
+        """Return the writable arrays from step 0, whether or not they have changed."""
+        holders = self._list_holders(ArrayContent)
+        return [Variable(holder, WHOLE) for holder in holders if holder.was_writeable]
 
     def list_state_arrays(self) -> list[Array]:
         """Return the arrays that own the state's memory."""
@@ -260,18 +323,32 @@ class OutsideVariables:
     def list_changed(self, state_arrays: Iterable[ArrayEntry] | None = None) -> list[Variable]:
         """Return the changed variables, without scratch and without the arrays in the state."""
         arrays = self._walk_state().arrays if state_arrays is None else state_arrays
-        covered_ids = _find_covered_ids(arrays)
-        changed = [
-            Variable(holder, key)
-            for holder in self._list_holders(Holder)
-            if id(holder.owner) not in covered_ids
-            for key in holder.list_changed_keys()
-        ]
+        changed = self._list_changed_contents(arrays)
         scratch_labels = self._list_discarded_labels()
         return [
             variable
             for variable in dict.fromkeys(changed + self._list_aliases())
             if variable.label not in scratch_labels
+        ]
+
+    def _list_changed_contents(self, state_arrays: Iterable[ArrayEntry]) -> list[Variable]:
+        covered_ids = _find_covered_ids(state_arrays)
+        return [
+            Variable(holder, key)
+            for holder in self._list_holders(Holder)
+            if id(holder.owner) not in covered_ids
+            for key in holder.list_changed_keys()
+        ]
+
+    def _list_unchanged_late_variables(self, changed: list[Variable]) -> list[Variable]:
+        if not (variables := self.late_variables.list_variables()):
+            return []
+        labels = self._list_discarded_labels().union(item.label for item in changed)
+        covered_ids = _find_covered_ids(self._walk_state().arrays)
+        return [
+            variable
+            for variable in variables
+            if variable.label not in labels and id(variable.holder.owner) not in covered_ids
         ]
 
     def save(self, state_arrays: Iterable[ArrayEntry] | None = None) -> EncodedState:
@@ -284,9 +361,13 @@ class OutsideVariables:
         changed = self.list_changed(state_arrays)
         nodes: dict[Variable, Any] = {}
         obstacles: dict[Location, Any] = {}
-        for variable in changed:
+        imported = dict.fromkeys(self._list_unchanged_late_variables(changed))
+        for variable in (*changed, *imported):
             try:
-                nodes[variable] = _encode_content(variable, variable.read(), encoder)
+                value = variable.read()
+                if isinstance(variable.holder, CacheContent):
+                    value = select_cache_entries(variable, encoder, self._search.code)
+                nodes[variable] = _encode_content(variable, value, encoder)
             except UnsavableError as error:
                 obstacles |= _find_obstacles(variable, encoder) or {Location(variable): error.value}
         if encoder.has_waited:
@@ -317,10 +398,11 @@ class OutsideVariables:
                 item
                 for item in nodes
                 if not _is_small_array(item) and not encoder.is_in_state(item.read())
-                if Location(item) not in obstacles
+                if Location(item) not in obstacles and item not in imported
             ]
             self._report_variables(notable, [x for x in obstacles if x in substitution.values])
         nodes |= self._encode_setup_values(encoder, nodes.keys() | omitted)
+        late_labels = {item.label for item in self.late_variables.list_variables()}
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "omitted": [variable.label for variable in omitted],
@@ -328,12 +410,12 @@ class OutsideVariables:
             "initial": [
                 x.label for x in nodes if x.key and x.holder.get_initial(x.key) is not UNBOUND
             ],
-            "resized": [item.label for item in nodes if _is_resized(item)],
+            "resized": [x.label for x in nodes if _is_resized(x) or x.label in late_labels],
             "recomputations": [
                 _encode_recomputation(item, encoder)
                 for item in self._recomputations + substitution.recomputations
             ],
-            "imports": self._late_imports,
+            "imported": [x.label for x in imported if Location(x) not in obstacles],
             "scratch": sorted(self._list_discarded_labels()),
             "discards": self._discard_steps,
             "step": self._step,
@@ -395,10 +477,11 @@ class OutsideVariables:
         loader, memory = LibraryLoader.current, self._native_memory
         return memory.handles if memory and loader and loader.libraries else None
 
-    def _create_encoder(self) -> ValueEncoder:
+    def _create_encoder(self, *, is_in_step: bool = False) -> ValueEncoder:
+        walk_state = self._walk_state_in_step if is_in_step else self._walk_state
         return ValueEncoder(
             self._objects,
-            self._list_state_objects,
+            lambda: _list_objects(walk_state()),
             self._output_directory,
             self._search.packages,
             self._get_handles(),
@@ -434,14 +517,8 @@ class OutsideVariables:
             return
         record = read_state(data, has_program=True)
         self.is_unverified = record.get("is_unverified", False)
-        for names in record.get("imports", ()):
-            if names not in self._late_imports:
-                errors = [ImportError] if is_import else []
-                with IMPORT_OBSERVER.combine_imports(), contextlib.suppress(*errors):
-                    for name in names:
-                        importlib.import_module(name)
-                self.are_unchanged = False  # An import may change variables, and the state.
-                reload_state()
+        for label in self.late_variables.list_outdated_labels(record.get("imported", [])):
+            record["values"].pop(label, None)
         if self._native_memory:
             section = record.get("native_memory")
             self._native_memory.restore(
@@ -466,8 +543,12 @@ class OutsideVariables:
             # A reset also undoes what `load_state_dict` has assigned, such as a new list.
             reload_state()
         self.are_unchanged = False
+        imported_labels = set(record.get("imported", ()))
+        weaken = functools.partial(self._weaken, set(), set())
         for variable, value in self._decode_values(record, is_import=is_import):
             variable.holder.write(variable.key, value)
+            if variable.label in imported_labels:
+                variable.holder.record_initial(variable.key, weaken)
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
         del retained_values
@@ -508,10 +589,8 @@ class OutsideVariables:
             references += _list_references(self._list_holders(Holder), ids) if ids else []
         return [item for item, _ in references if type(item.holder.owner) is not WeakValue]
 
-    def _decode_values(
-        self, record: dict[str, Any], *, is_import: bool
-    ) -> list[tuple[Variable, Any]]:
-        decoder = ValueDecoder(
+    def _create_decoder(self) -> ValueDecoder:
+        return ValueDecoder(
             self._objects,
             self._list_state_objects,
             self._output_directory,
@@ -519,16 +598,16 @@ class OutsideVariables:
             self._get_handles(),
             self._errors,
         )
-        # An object can be both a container and a namespace.
-        holders = {(item.name, isinstance(item, Namespace)): item for item in self._holders}
 
-        def find_variable(label: str) -> Variable:
-            name, _, key = label.rpartition("\n")
-            if (holder := holders.get((name, key != WHOLE))) is None:
-                raise KeyError(name)
-            if type(holder.owner) is WeakValue:
-                raise ReferenceError(name)
-            return Variable(holder, key)
+    def _index_holders(self) -> dict[tuple[str, bool], Holder]:
+        """An object can be both a container and a namespace."""
+        return {(item.name, isinstance(item, Namespace)): item for item in self._holders}
+
+    def _decode_values(
+        self, record: dict[str, Any], *, is_import: bool
+    ) -> list[tuple[Variable, Any]]:
+        decoder = self._create_decoder()
+        find_variable = functools.partial(_find_variable, self._index_holders())
 
         def decode_digests(items: list[Any]) -> dict[Location, int | None]:
             return {
@@ -540,11 +619,7 @@ class OutsideVariables:
         for label, node in record["values"].items():
             with self._report_missing_objects():
                 holder = (variable := find_variable(label)).holder
-                is_resized = label in record.get("resized", ())
-                if isinstance(holder, ArrayContent) and not (
-                    is_resized or _has_layout(node, holder)
-                ):
-                    raise KeyError(holder.name)
+                _check_layout(variable, node, is_resized=label in record.get("resized", ()))
                 is_missing = bool(variable.key) and holder.get_initial(variable.key) is UNBOUND
                 is_unknown = (
                     not holder.library_name and variable.key not in self._search.code.assigned
@@ -563,6 +638,8 @@ class OutsideVariables:
 
     def _keep_current_items(self, variable: Variable, value: Any) -> Any:
         """Resolve each `CurrentItem`, and each `LostValue` if the user accepts outdated values."""
+        if isinstance(variable.holder, CacheContent):
+            return resolve_cache_entries(variable, value)
         kinds = {CurrentItem} if self._is_strict else {CurrentItem, LostValue, TrueLostValue}
         if type(value) in kinds:
             return variable.read()
@@ -756,8 +833,26 @@ class OutsideVariables:
         return StateEncoder(self._state, self._origins, Mode.LOOK_UP_LABELS)
 
     def _list_state_objects(self) -> list[Any]:
-        encoder = self._walk_state()
-        return [*encoder.mutables, *(entry.array for entry in encoder.arrays), *encoder.records]
+        return _list_objects(self._walk_state())
+
+
+def _list_objects(encoder: StateEncoder) -> list[Any]:
+    return [*encoder.mutables, *(entry.array for entry in encoder.arrays), *encoder.records]
+
+
+def _find_variable(holders: dict[tuple[str, bool], Holder], label: str) -> Variable:
+    name, _, key = label.rpartition("\n")
+    if (holder := holders.get((name, key != WHOLE))) is None:
+        raise KeyError(name)
+    if type(holder.owner) is WeakValue:
+        raise ReferenceError(name)
+    return Variable(holder, key)
+
+
+def _check_layout(variable: Variable, node: Any, *, is_resized: bool) -> None:
+    holder = variable.holder
+    if isinstance(holder, ArrayContent) and not (is_resized or _has_layout(node, holder)):
+        raise KeyError(holder.name)
 
 
 def _encode_content(variable: Variable, value: Any, encoder: ValueEncoder) -> Any:

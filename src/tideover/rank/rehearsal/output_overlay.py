@@ -61,14 +61,7 @@ class OutputOverlay:
 
     def install(self, open_files: list[OpenFile]) -> None:
         """Redirect Python's calls, and the descriptors of the rank's `open_files` at the piece."""
-        _flush_streams()  # What is buffered since the fork goes to /dev/null.
-        self._byte_counts = {file.path: file.byte_count for file in open_files}
-        for file in open_files:
-            if self._inherited_paths.get(file.descriptor) == file.path:
-                descriptor = self.open_for_writing(file.path, file.flags)
-                os.lseek(descriptor, file.offset, os.SEEK_SET)
-                os.dup2(descriptor, file.descriptor, os.get_inheritable(file.descriptor))
-                os.close(descriptor)
+        self.reset_files(open_files)
         original_open = io.open
 
         def open_file(*arguments: Any, **keywords: Any) -> Any:
@@ -80,6 +73,19 @@ class OutputOverlay:
         vars(os).update(open=self._open, link=self._move, rename=self._move, replace=self._move)
         vars(os).update(readlink=self._resolve_link)
         vars(os).update(dict.fromkeys(_IGNORED_FUNCTIONS, lambda *arguments, **keywords: None))
+
+    def reset_files(self, open_files: list[OpenFile]) -> None:
+        """Discard all writes since the fork. `open_files` are as for `install`."""
+        _flush_streams()
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+        self._byte_counts = {file.path: file.byte_count for file in open_files}
+        for file in open_files:
+            if self._inherited_paths.get(file.descriptor) == file.path:
+                descriptor = self.open_for_writing(file.path, file.flags)
+                os.lseek(descriptor, file.offset, os.SEEK_SET)
+                os.dup2(descriptor, file.descriptor, os.get_inheritable(file.descriptor))
+                os.close(descriptor)
 
     def open_for_writing(self, path: bytes, flags: int) -> int:
         """Return a new descriptor. `path` is absolute, and contains no symbolic link."""

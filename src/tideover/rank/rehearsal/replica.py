@@ -193,6 +193,8 @@ def _serve(
             piece.header = msgspec.structs.replace(piece.header, open_inputs=b"")
         threads.restart_workers(queue_workers)
         if role is Role.RESTORED:
+            if stepper.replay_imports(piece):
+                overlay.reset_files(recording.open_files)
             stepper.restore_values(piece)
         else:  # A fork seeds some generators anew.
             restore_global_generators(piece.header.global_generators)
