@@ -191,3 +191,31 @@ def test_standard_output_redirected_to_outside_log_has_each_line_once(sandbox):
     for rank in range(2):
         lines = (sandbox.current_directory / f"{rank}.log").read_text().split()
         assert lines == list(map(str, range(200)))
+
+
+def test_steps_write_netcdf_snapshots_to_a_temporary_directory(sandbox):
+    """In a rehearsal HDF5 reads each file before it creates it, long after the step."""
+    sandbox.write_program(
+        setup="import glob, tempfile, xarray; directory = tempfile.TemporaryDirectory()",
+        step="""
+        if step % 4 == 3:
+            xarray.Dataset({"u": ("x", state["u"])}).to_netcdf(f"{directory.name}/{step:03}.nc")
+        """,
+        end="""
+        paths = sorted(glob.glob(f"{directory.name}/*.nc"))
+        records = [xarray.load_dataset(path).u.values for path in paths]
+        np.save(output_directory / f"history_{comm.rank}.npy", records)
+        """,
+    )
+    assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.parametrize("file", ["tempfile.TemporaryFile()", "tempfile.mkdtemp() + '/history'"])
+@pytest.mark.parametrize("item_count", [200])
+def test_history_in_a_mapped_temporary_file_survives_a_reclaim(sandbox, file, item_count):
+    sandbox.write_program(
+        setup=f"import tempfile; history = np.memmap({file}, 'f8', 'w+', shape={item_count})",
+        step='history[step] = state["u"][0]',
+        end='np.save(output_directory / f"history_{comm.rank}.npy", np.array(history[:200]))',
+    )
+    assert_survives_reclaim(sandbox)

@@ -14,6 +14,7 @@ from tideover.errors import ProgramError
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.kept_files import FileChange, WriteJournal
+from tideover.rank.files.messages import REPLICA_NAME
 from tideover.rank.files.original_inputs import OriginalInputs, read_contents
 from tideover.rank.files.outside_logs import LogRecord, OutsideLogs
 from tideover.rank.files.outside_writes import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
@@ -300,7 +301,7 @@ class FileLedger:
         real_path = resolve_path(path)
         if self._scope.is_excluded(real_path):
             return
-        if _read_command(request.thread_id) in _VERSION_CONTROL_COMMANDS:
+        if _read_command(request.thread_id) in (*_VERSION_CONTROL_COMMANDS, REPLICA_NAME + b"\n"):
             return
         is_hidden = self._scope.is_hidden(path)
         if access_mode == os.O_RDONLY:

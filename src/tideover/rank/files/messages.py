@@ -13,6 +13,8 @@ from tideover.rank.files.system_call_filter import FileRequest
 # an outside log or a temporary file.
 STEP, HAS_PENDING_CHECKS, IS_RECORD_CURRENT, HAS_ACCESSES, HAS_LOGS = range(5)
 SHARED_BYTES = 40
+# The process name of a rehearsal's replica, whose opens belong to earlier steps.
+REPLICA_NAME = b"tideover-copy"
 
 
 class Register(msgspec.Struct, frozen=True):

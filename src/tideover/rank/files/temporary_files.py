@@ -192,7 +192,7 @@ class TemporaryFiles:
             for name, file in current.items():
                 if path + name in open_paths and _has_library_format(path + name):
                     changes[name] = _SavedFile(file.mode, -1, 0)
-                elif not file.matches(root.setup_files.get(name)):
+                elif _has_changed(path + name, file, root.setup_files.get(name), open_paths):
                     changes[name] = file
                     files.append((path + name, file))
             root.saved.files = changes | dict.fromkeys(root.lost_names, _SavedFile(0, -1, 0))
@@ -279,6 +279,14 @@ def _read_contents(files: list[tuple[bytes, _SavedFile]]) -> None:
             with contextlib.suppress(OSError), open(path, "rb") as stream:
                 file.content = stream.read()
                 free_bytes -= len(file.content)
+
+
+def _has_changed(
+    path: bytes, file: _SavedFile, initial: _SavedFile | None, open_paths: set[bytes]
+) -> bool:
+    """A write through a mapping, which keeps a descriptor open, need not change the timestamp."""
+    is_small = initial is not None and initial.content is not None
+    return not file.matches(initial) or (is_small and path in open_paths)
 
 
 def _has_library_format(path: bytes) -> bool:

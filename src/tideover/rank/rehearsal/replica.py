@@ -13,6 +13,7 @@ import threading
 import time
 import types
 import warnings
+from pathlib import Path
 from typing import Any, NoReturn
 
 import msgspec
@@ -20,6 +21,7 @@ import xxhash
 
 from tideover.alignment import round_up
 from tideover.rank.failures import UnsavedVariableError, describe_failure
+from tideover.rank.files.messages import REPLICA_NAME
 from tideover.rank.global_generators import restore_global_generators
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
@@ -174,6 +176,7 @@ def _serve(
             overlay = OutputOverlay(os.path.realpath(stepper.output.path), abort)
             isolation.detach_descriptors([channel, descriptor])
             isolation.prefer_for_oom_kill()
+            Path("/proc/self/comm").write_bytes(REPLICA_NAME)
             arrays = [variable.read() for variable in variables.list_arrays()]
             _unshare_arrays(arrays + variables.list_state_arrays())
         finally:
