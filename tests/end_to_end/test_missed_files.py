@@ -65,6 +65,24 @@ def test_missed_file_stops_the_job(sandbox, name):
     assert message in launcher.stderr_path.read_text()
 
 
+@pytest.mark.xfail(reason="K7: a listing on all ranks is taken to select own files", strict=True)
+def test_merge_of_a_listing_on_all_ranks_stops_the_job(sandbox):
+    step = f"{TILE}comm.Barrier(); names = os.listdir(output_directory); comm.Barrier()\n"
+    step += "state['u'] += sum('tile' in name for name in names)"
+    sandbox.write_program(step=step, step_count=5)
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
+
+
+@pytest.mark.xfail(reason="PY-5: only collective calls order set-up's files", strict=True)
+def test_search_of_setup_after_a_message_stops_the_job(sandbox):
+    setup = f"{TILE}comm.send(0, 0) if comm.rank else comm.recv(source=1)\n"
+    setup += "state['u'] += (output_directory / 'tile_1.npy').exists()"
+    sandbox.write_program(setup=setup, step_count=5)
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
+
+
 def test_setup_may_search_for_earlier_runs_and_for_shared_files(sandbox):
     sandbox.write_program(
         setup=f"""
@@ -80,6 +98,15 @@ def test_setup_may_search_for_earlier_runs_and_for_shared_files(sandbox):
         state["u"] += sum(map(np.load, output_directory.glob(f"tile_{{comm.rank}}.*")))
         if comm.rank == 0:
             print(os.listdir(output_directory))
+        (directory := output_directory / f"rank_{{comm.rank}}").mkdir()
+        (directory / "table").write_text("table")
+        comm.Barrier()
+        tables = [path.read_text() for path in directory.iterdir()]
+        (output_directory / f"log_{{comm.rank}}").touch()
+        comm.Barrier()
+        if comm.rank == 0:
+            print(os.listdir(output_directory))
+        comm.Barrier()
         """
     )
     assert_survives_reclaim(sandbox)

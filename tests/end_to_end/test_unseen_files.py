@@ -168,6 +168,29 @@ def test_k11_daemon_thread_that_was_busy_for_30_seconds(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "failed: .*thread")
 
 
+@pytest.mark.xfail(reason="K11: a daemon that polls with sleep is taken for a timer", strict=False)
+def test_k11_polling_daemon_thread_that_writes_natively(sandbox):
+    sandbox.write_program(
+        setup="""
+        import collections, ctypes, threading
+        libc, pending_steps = ctypes.CDLL(None), collections.deque()
+
+        def poll():
+            while True:
+                steps = [pending_steps.popleft() for _ in range(len(pending_steps))]
+                time.sleep(25 * float(sys.argv[1]))
+                for step in steps:
+                    path = output_directory / f"mark_{step}_{comm.rank}"
+                    libc.close(libc.creat(bytes(path), 0o644))
+
+        threading.Thread(target=poll, daemon=True).start()
+        """,
+        step="pending_steps.append(step)",
+        end="time.sleep(100 * float(sys.argv[1]))",
+    )
+    assert_survives_reclaim(sandbox, error_pattern="thread")
+
+
 def test_k11_link_to_input_file(sandbox):
     (sandbox.current_directory / "grid.txt").write_text("grid")
     sandbox.write_program(

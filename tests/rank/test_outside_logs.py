@@ -60,6 +60,20 @@ def test_log_that_a_lost_step_created_is_continued(is_replaced):
     assert Path("log").read_text() == "data" * 3
 
 
+@pytest.mark.xfail(reason="K8: no piece has this log's earlier size", strict=True)
+def test_older_log_that_a_lost_step_first_appended_to_is_continued():
+    append_text("old")
+    wait_for_clock_tick()
+    original = RankProcess()
+    piece = original.save()
+    original.run_steps("write('log', 'a')")
+    replacement = RankProcess(original=original)
+    replacement.restore(piece)
+    replacement.run_steps("write('log', 'a')")
+    replacement.save()
+    assert Path("log").read_text() == "olddata"
+
+
 def test_lines_of_other_writers_stay_and_a_partial_line_is_completed():
     steps = [f"shell('echo step {step} >> log')" for step in range(4)]
     process = RankProcess("", steps[0])

@@ -100,7 +100,8 @@ class OutputExchange:
         output = self._output
         if not (output.unannounced_directories or self._is_setup):
             return b""
-        files = self._scan_setup() if self._is_setup else {}
+        with self._setup_searches.pause():
+            files = self._scan_setup() if self._is_setup else {}
         paths, output.unannounced_directories = output.unannounced_directories, []
         self._announced_versions.update(dict.fromkeys(paths if self._is_setup else ()))
         directories = {path: _is_directory(output.path / path) for path in paths}
@@ -140,10 +141,11 @@ class OutputExchange:
                 self._announced_versions[path] = None
         for announcement in decoded if self._rank else ():
             for path, file in announcement.files.items():
-                if file is not None:
-                    self._receive_file(path, file[0], file[1][::-1])
-                elif self._is_received(path):
-                    (root / path).unlink()
+                with self._setup_searches.pause():
+                    if file is not None:
+                        self._receive_file(path, file[0], file[1][::-1])
+                    elif self._is_received(path):
+                        (root / path).unlink()
         self._output.unannounced_directories = pending_paths
 
     def _scan_setup(self) -> dict[str, tuple[int, bytes] | None]:

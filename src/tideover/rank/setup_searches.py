@@ -4,10 +4,11 @@ A search counts only if a collective call of all ranks lies between it and the f
 Otherwise it looks for the files of an earlier run.
 """
 
+import contextlib
 import os
 import stat
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ from tideover.output.search_patterns import (
     PathIndex,
     infer_pattern,
     is_listing,
+    match_pattern,
 )
 from tideover.output.sharing.client import OutputClient
 from tideover.rank.output_searches import describe_search, watch_failed_lookups
@@ -27,8 +29,9 @@ from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.transport.endpoint import Endpoint
 from tideover.transport.messages import WORLD_CONTEXT
 
-# By pattern and time: up to two of the searching ranks, and the matches that all of them had.
-_Searches = dict[tuple[str, int], tuple[list[int], set[str]]]
+# By pattern, further pattern of a listing's used files, and time: up to two of the searching
+# ranks, and the matches that all of them had.
+_Searches = dict[tuple[str, str, int], tuple[list[int], set[str]]]
 
 
 class SetupSearches:
@@ -49,6 +52,15 @@ class SetupSearches:
             sys.addaudithook(self._handle_event)
             watch_failed_lookups(self._note_lookup)
 
+    @contextlib.contextmanager
+    def pause(self) -> Iterator[None]:
+        """Ignore the runtime's own use of the directory."""
+        was_active, self._is_active = self._is_active, False
+        try:
+            yield
+        finally:
+            self._is_active = was_active
+
     def enter_barrier(self, own_paths: Iterable[str]) -> None:
         """Note the rank's files, which include those of native code."""
         for path in own_paths:
@@ -62,7 +74,7 @@ class SetupSearches:
         self._is_active, rank = False, self._endpoint.rank
         searches = reduce_over_job(self._endpoint, "job.run", self._list_searches(), _join_searches)
         index = PathIndex(self._creation_times)
-        for (pattern, time), (ranks, found_paths) in sorted(searches.items()):
+        for (pattern, used_pattern, time), (ranks, found_paths) in sorted(searches.items()):
             # Ranks that all list a directory select their own files from it.
             if ranks == [rank] or (len(ranks) > 1 and is_listing(pattern)):
                 continue
@@ -70,7 +82,8 @@ class SetupSearches:
                 is_present = (
                     self._creation_times[path] < time <= self._removal_times.get(path, time)
                 )
-                if is_present and path not in found_paths:
+                is_used = not used_pattern or match_pattern(used_pattern, path)
+                if is_present and is_used and path not in found_paths:
                     return _create_error(min({*ranks} - {rank}), pattern, path, rank)
         return None
 
@@ -79,15 +92,13 @@ class SetupSearches:
         for pattern, time in self._searches:
             if pattern.startswith(LITERAL_PREFIX):
                 if self._creation_times.get(pattern.removeprefix(LITERAL_PREFIX), -1) < time:
-                    searches[pattern, time] = [self._endpoint.rank], set()
+                    searches[pattern, "", time] = [self._endpoint.rank], set()
                 continue
-            index = self._visible_paths[time]
+            paths = set(self._visible_paths[time].iterate_matches(pattern))
             # What a plain listing is for shows only in the files that are read.
-            read_patterns = self._read_patterns.intersection(
-                map(infer_pattern, index.iterate_matches(pattern))
-            )
-            for item in read_patterns if is_listing(pattern) else [pattern]:
-                searches[item, time] = [self._endpoint.rank], set(index.iterate_matches(item))
+            read_patterns = self._read_patterns.intersection(map(infer_pattern, paths))
+            for used_pattern in read_patterns if is_listing(pattern) else [""]:
+                searches[pattern, used_pattern, time] = [self._endpoint.rank], paths
         return searches
 
     def _get_time(self) -> int:
