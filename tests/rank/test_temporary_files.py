@@ -121,6 +121,27 @@ def test_large_scratch_file_may_be_lost(end):
     assert len(piece[0]) < 10_000
 
 
+@pytest.mark.parametrize("name", ["large", "new"])
+def test_lost_cache_may_be_written_again(name):
+    original = RankProcess(DIRECTORY_SETUP)
+    original.run_steps(LARGE_WRITE)
+    piece, replacement = original.save(), create_replacement(DIRECTORY_SETUP, original)
+    replacement.restore(piece)
+    replacement.run_steps(
+        "try: read(path := f'{directory}/large')\n"
+        f"except OSError: write(new := directory + '/{name}'); os.rename(new, path)"
+    )
+    replacement.return_and_run(MERGE)
+
+
+def test_ignored_directory_may_lack_files():
+    original = RankProcess(DIRECTORY_SETUP)
+    original.run_steps(LARGE_WRITE)
+    replacement = RankProcess(DIRECTORY_SETUP, ignored_files=(tempfile.gettempdir(),))
+    replacement.restore(original.save())
+    replacement.return_and_run(MERGE)
+
+
 @pytest.mark.parametrize("is_written_early", [False, True])
 def test_listing_that_lacks_the_file_of_another_rank_is_an_error(is_written_early):
     original = RankProcess(DIRECTORY_SETUP)

@@ -150,8 +150,10 @@ class FileLedger:
             if self._scope.is_hidden(path):
                 self._observe_hidden_write(path, real_path)
                 continue
-            if index:
+            if index and self._is_strict:
                 self._check_move(path, real_path, paths[0])
+            elif self.temporary_files.diagnose_read(real_path) and not os.path.lexists(path):
+                self._diagnoses.pop(path, None)  # The earlier read has failed.
             self.temporary_files.observe_write(real_path, step, is_replaced=True)
             self.journal.replace(real_path)
             self.logs.end_log(real_path)
@@ -286,9 +288,12 @@ class FileLedger:
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
 
     def _observe_directory(self, request: FileRequest, real_path: bytes) -> None:
+        if not self._scope.includes(real_path):
+            return
         if request.flags & os.O_TMPFILE == os.O_TMPFILE:
             self.temporary_files.add_unnamed_file(real_path)
-        elif _read_command(request.thread_id) != b"rm\n":  # `shutil.rmtree` omits O_DIRECTORY.
+        elif self._is_strict and _read_command(request.thread_id) != b"rm\n":
+            # `shutil.rmtree` omits O_DIRECTORY.
             self.temporary_files.check_listing(real_path)
 
     def _observe_open(self, request: FileRequest, path: bytes, proceed: Proceed) -> None:
@@ -323,13 +328,13 @@ class FileLedger:
             self.logs.end_log(real_path)
         if flags & os.O_EXCL and request.mode == PRIVATE_FILE_MODE:
             self._add_unique_path(real_path)
-        if is_readable and (diagnosis := self.temporary_files.diagnose_read(real_path)):
-            self._diagnoses[path] = diagnosis
-            if flags & os.O_TRUNC:  # An earlier read was a library's probe.
-                del self._diagnoses[path]
-        self.temporary_files.observe_write(
-            real_path, self._step, is_replaced=bool(flags & os.O_TRUNC)
-        )
+        is_replaced = bool(flags & os.O_TRUNC) or not (status or is_append)
+        if diagnosis := self.temporary_files.diagnose_read(real_path):
+            if is_replaced and (is_readable or status is None):
+                self._diagnoses.pop(path, None)  # The earlier read was a probe, or has failed.
+            elif is_readable:
+                self._diagnoses[path] = diagnosis
+        self.temporary_files.observe_write(real_path, self._step, is_replaced=is_replaced)
         size = status.st_size if status and not flags & os.O_TRUNC else 0
         if self._has_returned:
             if is_append:
