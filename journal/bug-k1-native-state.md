@@ -4,7 +4,8 @@
 - **Symptom.** A C static, a zarr array and a `MemoryHandler` gave wrong output files.
 - **Cause.** Only the state was compared, and nothing saved these.
 - **Fix.** The program's own native libraries get recording allocators. A piece holds what differs from step 0 in their data and heap, and a
-  restore relocates pointers. gfortran's generator, zarr's arrays and buffered log records are saved too. A package that pip
+  restore relocates pointers. The Python objects that an extension module holds are variables.
+  gfortran's generator, zarr's arrays and buffered log records are saved too. A package that pip
   built from a directory counts as the program's own. Of another one, a piece holds all changed variables or none, since a cache's key must
   not be restored without its value. Still open, and left to the rehearsal: general packages' globals, a wheel's native memory, and
   libraries with threads of their own.

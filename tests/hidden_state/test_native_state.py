@@ -1,5 +1,7 @@
 """What native code keeps between steps is saved, or found."""
 
+import sysconfig
+
 import pytest
 
 from tests.sandbox.fault_runs import assert_survives_reclaim
@@ -12,7 +14,10 @@ COUNTER_SETUP = 'import ctypes\nlibrary = ctypes.CDLL("./counter.so")\n'
 
 def build_counter_library(sandbox, source=COUNTER_SOURCE):
     (sandbox.current_directory / "counter.c").write_text(source)
-    command = sandbox.start_command("gcc", "-shared", "-fPIC", "-o", "counter.so", "counter.c")
+    option = f"-I{sysconfig.get_path('include')}"
+    command = sandbox.start_command(
+        "gcc", "-shared", "-fPIC", option, "-o", "counter.so", "counter.c"
+    )
     require_precondition(command.wait_for_exit() == 0, command.describe_result())
 
 
@@ -49,3 +54,47 @@ def test_k10_changed_environment_variable_that_native_code_reads(sandbox):
     launcher = sandbox.start_launcher()
     assert launcher.wait_for_exit() == 1, launcher.describe_result()
     assert "MODEL_RATE has another value" in launcher.stderr_path.read_text()
+
+
+def test_python_objects_that_extension_module_holds_survive_reclaim(sandbox):
+    """The module keeps two slices as Cython does, and exchanges them at each call."""
+    source = """
+        #include <Python.h>
+        static struct { PyObject *view; double *data; } slices[2], swapped;
+        static PyObject *previous = Py_None;
+        static PyObject *start(PyObject *self, PyObject *arguments) {
+            PyArg_ParseTuple(arguments, "OnOn", &slices[0].view, &slices[0].data,
+                             &slices[1].view, &slices[1].data);
+            Py_INCREF(arguments);
+            Py_INCREF(previous);
+            Py_RETURN_NONE;
+        }
+        static PyObject *exchange(PyObject *self, PyObject *value) {
+            PyObject *result = previous;
+            previous = Py_NewRef(value);
+            swapped = slices[0], slices[0] = slices[1], slices[1] = swapped;
+            swapped.view = NULL, swapped.data = NULL;
+            return Py_BuildValue("Nd", result, *slices[0].data = 2 + *slices[1].data);
+        }
+        static PyMethodDef methods[] = {
+            {"start", start, METH_VARARGS}, {"exchange", exchange, METH_O}, {NULL}};
+        static PyModuleDef module = {PyModuleDef_HEAD_INIT, "counter", NULL, -1, methods};
+        PyMODINIT_FUNC PyInit_counter(void) { return PyModule_Create(&module); }
+        """
+    build_counter_library(sandbox, source)
+    sandbox.write_program(
+        setup="""
+        import counter
+
+        def create_slice():
+            view = type("memoryview", (), {"__module__": "numpy"})()
+            view.base = np.zeros(1)
+            return view, view.base.ctypes.data
+
+        counter.start(*create_slice(), *create_slice())
+        results = []
+        """,
+        step="results.append(counter.exchange([step]))",
+        end='(output_directory / f"results_{comm.rank}.txt").write_text(repr(results))',
+    )
+    assert_survives_reclaim(sandbox)

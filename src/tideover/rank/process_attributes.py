@@ -20,6 +20,7 @@ import numpy as np
 from tideover.errors import ProgramError
 from tideover.output_paths import contract_paths, expand_paths
 from tideover.rank.redirections import Redirections, UnsavableValue
+from tideover.rank.shown_warnings import assign_shown_warnings, read_shown_warnings
 from tideover.rank.variables import is_installed
 
 _DECIMAL_FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
@@ -62,6 +63,7 @@ class ProcessAttributes:
             "decimal": _Table(_read_decimal_context, _assign_decimal_field),
             "log_levels": _Table(_read_log_levels, _assign_log_level),
             "log_threshold": _create_table(lambda: logging.root.manager.disable, logging.disable),
+            "warnings": _Table(read_shown_warnings, assign_shown_warnings),
             "descriptors": _Table(redirections.read_descriptors, redirections.assign_descriptor),
             "streams": _Table(redirections.read_streams, redirections.assign_stream),
         }

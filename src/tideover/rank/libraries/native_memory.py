@@ -60,6 +60,7 @@ class NativeMemory:
 
     Attributes:
         handles: A piece has the blocks behind those that its variables have.
+        references: Those to the interpreter's objects, which the caller must save.
     """
 
     def __init__(
@@ -82,6 +83,7 @@ class NativeMemory:
         self._save_count = 0
         self._reported_names: set[str] = set()
         self._roots = roots = regions.find_roots(loader.libraries, variables)
+        self.references = roots.references
         packages, self._package_names = find_model_packages()
         self._wheel_names = [i.name for i in loader.installed if find_package(i.path) in packages]
         self._blocks, heap = regions.group_blocks(loader.list_blocks(), "initial")
@@ -104,7 +106,8 @@ class NativeMemory:
         space = PointerTargets(self._targets + heap, np.append(is_live, new_blocks[:, 0] > 0))
         ranges = [(item.ctypes.data, item.nbytes) for item in state_arrays if item.flags.forc]
         logs, state_keys, changed = OpenLogs(self._output_directory), [], []
-        encoder = PartEncoder(space, len(is_live), self._foreign_keys, logs)
+        references = [item.address for item in self.references]
+        encoder = PartEncoder(space, len(is_live), self._foreign_keys, logs, references)
         for key, content in self._contents.items():
             part = content.part
             if part.items is not None:

@@ -156,6 +156,7 @@ class PartEncoder:
     Args:
         initial_count: The number of targets that exist since step 0.
         foreign_keys: A key for the value of each of the initial parts' foreign pointers.
+        references: The addresses of the pointers that are saved as variables.
 
     Attributes:
         foreign_values: The values of the used keys. They follow the targets of `space`.
@@ -168,12 +169,13 @@ class PartEncoder:
         initial_count: int,
         foreign_keys: Mapping[int, str],
         logs: OpenLogs,
+        references: list[int],
     ) -> None:
         self.parts: dict[str, tuple[Any, ...]] = {}
         self.foreign_values: dict[str, int] = {}
         self.lost_names: list[str] = []
         self._space, self._initial_count, self._foreign_keys = space, initial_count, foreign_keys
-        self._logs = logs
+        self._logs, self._references = logs, references
 
     def add_part(self, part: Part, initial: InitialContent | None) -> None:
         data, initial_content = part.read(), b""
@@ -210,7 +212,9 @@ class PartEncoder:
         is_plausible = (values >= MIN_ADDRESS) & (had_pointer | is_small)
         is_plausible |= had_pointer & holds_objects
         is_lost = (targets == NO_TARGET) & is_plausible & (values % 4 == 0)
-        if initial is not None and is_lost.any():  # A new block has old bytes where it is unused.
+        lost_addresses = part.addresses[0] + offsets[is_lost]
+        # A new block has old bytes where it is unused.
+        if initial is not None and not np.isin(lost_addresses, self._references).all():
             self.lost_names.append(part.region.name)
         table: Words = np.stack([offsets, targets, displacements], 1)
         return bytes(table[is_lost | (targets != NO_TARGET)].data)

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tideover.rank.libraries.loader import is_extension, is_f2py_module
+from tideover.rank.libraries.references import ObjectReader, Reference
 from tideover.rank.libraries.shared_objects import (
     ObjectLayout,
     SharedObject,
@@ -27,6 +28,8 @@ _BINDING_SYMBOLS = re.compile(
 _RUNTIME_NAMES = re.compile(r"lib(c|m|stdc\+\+)\.so")
 _CTYPES_DATA = ctypes.Structure.__mro__[1]
 _MAX_HANDLE_BYTES = 64
+# A larger variable is an array of numbers.
+_MAX_REFERRING_BYTES = 16 << 10
 HEAP_NAME = "memory that native code has allocated"
 
 
@@ -54,6 +57,7 @@ class Roots(NamedTuple):
         objects: The thread-local data, and the memory of `owners`.
         handles: The words in the program's variables that may point to a block.
         stripped_names: The libraries whose variables are unknown.
+        references: Those to the interpreter's objects, in `statics` and `objects`.
     """
 
     images: list[MemoryRegion]
@@ -62,11 +66,12 @@ class Roots(NamedTuple):
     owners: list[object]
     handles: bytearray
     stripped_names: list[str]
+    references: list[Reference]
 
 
 def find_roots(libraries: list[SharedObject], variables: Iterable[tuple[str, object]]) -> Roots:
     """`variables` are the program's, each with its name."""
-    roots = Roots([], [], [], [], bytearray(), [])
+    roots = Roots([], [], [], [], bytearray(), [], [])
     for library in libraries:
         layout = library.read_layout()
         roots.images.append(_create_region(library.name, library.base, layout.image_bytes))
@@ -79,11 +84,22 @@ def find_roots(libraries: list[SharedObject], variables: Iterable[tuple[str, obj
             image_bytes = library.read_layout().image_bytes
             roots.images.append(_create_region(library.name, library.base, image_bytes))
     paths, owner_ids = {library.path for library in libraries}, set()
-    for name, value in variables:
+    reader, pending = ObjectReader(), list(variables)
+
+    def add_references(region: MemoryRegion) -> None:
+        if region.holds_objects and region.byte_count <= _MAX_REFERRING_BYTES:
+            name, address = region.name.replace("`", ""), int(region.addresses[0])
+            roots.references.extend(new := reader.list_references(name, address, region.byte_count))
+            pending.extend((item.name, item.value) for item in new)
+
+    for static in roots.statics:
+        add_references(static)
+    for name, value in pending:  # The list grows.
         if id(value) not in owner_ids and (region := _find_object_region(name, value, paths)):
             roots.objects.append(region)
             roots.owners.append(value)
             owner_ids.add(id(value))
+            add_references(region)
         elif libraries:
             handles = read_handles(value)
             roots.handles.extend(handles + bytes(-len(handles) % 8))
@@ -164,6 +180,8 @@ def _find_object_region(name: str, value: Any, paths: set[str]) -> MemoryRegion 
     for parent in kind.__mro__ if paths else ():
         if _find_module_path(parent) in paths and not issubclass(kind, type | types.ModuleType):
             if callable(value) and parent.__name__.endswith(("fortran", "function_or_method")):
+                return None
+            if parent.__name__ in ("memoryview", "_memoryviewslice"):  # Cython's own.
                 return None
             byte_count = parent.__basicsize__ - object.__basicsize__
             return _create_region(label, id(value) + object.__basicsize__, byte_count, True)

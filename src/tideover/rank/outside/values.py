@@ -319,7 +319,9 @@ def _is_own_function(function: types.FunctionType) -> bool:
 
 
 def _is_plain_class(kind: type) -> bool:
-    return all(
+    """A class of an extension module has its own `__new__`, and fields that are no attributes."""
+    constructors = (vars(parent).get("__new__") for parent in kind.__mro__[:-1])
+    return types.BuiltinFunctionType not in map(type, constructors) and all(
         is_own_module(parent.__module__) or parent.__module__ in ("abc", "typing")
         for parent in kind.__mro__[:-1]
     )

@@ -46,6 +46,7 @@ from tideover.rank.outside.holders import (
 )
 from tideover.rank.outside.late_variables import LateVariables, encode_context
 from tideover.rank.outside.library_contents import find_content_access
+from tideover.rank.outside.native_references import create_reference_holders, list_targets
 from tideover.rank.outside.own_instances import compute_attribute_digest
 from tideover.rank.outside.package_search import add_package_variables, get_package
 from tideover.rank.outside.pandas_views import is_view_of
@@ -165,6 +166,9 @@ class OutsideVariables:
         state_ids = {id(item) for item in encoder.mutables if not has_state_dict(item)}
         search.walk(roots, state_ids, [*map(resolve_value, objects.values()), *known])
         if not object_count:
+            references = self._native_memory.references if self._native_memory else []
+            self._holders += create_reference_holders(references)
+            search.walk(list_targets(references), state_ids, list(objects.values()))
             self._packages = add_package_variables(search, state_ids)
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})

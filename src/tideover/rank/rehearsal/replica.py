@@ -27,6 +27,7 @@ from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.rank.rehearsal import isolation, threads
 from tideover.rank.rehearsal.output_overlay import OpenFile, OutputOverlay
+from tideover.rank.shown_warnings import ignore_warnings
 from tideover.rank.state.format import Array
 from tideover.rank.state.memory import get_address_range
 from tideover.rank.stepper import Stepper
@@ -94,12 +95,15 @@ class Replica:
         self._wait_state: list[str] | None = None
         self._wait_state_time = 0.0
         workers = threads.list_queue_workers()
-        with connection, warnings.catch_warnings():
-            warnings.simplefilter("ignore")  # About threads, which the copy does not have.
+        with (
+            connection,
+            ignore_warnings() as filters,
+        ):  # About threads, which the copy does not have.
             # The intermediate process keeps the copy out of the program's calls of `wait`.
             if not (pid := os.fork()):
                 try:
                     if not os.fork():
+                        warnings.filters = filters
                         _serve(endpoint, stepper, variables, connection, descriptor, role, workers)
                 finally:
                     os._exit(0)

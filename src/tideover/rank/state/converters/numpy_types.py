@@ -64,17 +64,21 @@ def _build_masked_array(parts: Parts, existing: Any) -> Any:
 
 def _split_objects(value: Array) -> Parts:
     order: Any = "F" if value.flags.f_contiguous and not value.flags.c_contiguous else "C"
-    return {ITEMS: tuple(value.ravel(order)), "shape": value.shape, "order": order}
+    parts = {ITEMS: tuple(value.ravel(order)), "shape": value.shape, "order": order}
+    return parts if value.flags.writeable else parts | {"is_writeable": False}
 
 
 def _build_objects(parts: Parts, existing: Any) -> Array:
     items = np.fromiter(parts[ITEMS], object, len(parts[ITEMS]))
     value = items.reshape(parts["shape"], order=parts["order"])
     is_reusable = type(existing) is np.ndarray and existing.dtype == object
-    if not (is_reusable and existing.shape == value.shape and existing.flags.writeable):
-        return value
-    existing[...] = value
-    return existing  # type: ignore[no-any-return]
+    is_reusable = is_reusable and (existing.flags.writeable or existing.flags.owndata)
+    if is_reusable and existing.shape == value.shape:
+        existing.flags.writeable = True
+        existing[...] = value
+        value = existing
+    value.flags.writeable = parts.get("is_writeable", True)
+    return value
 
 
 def _split_dtype(dtype: np.dtype[Any]) -> Parts:
