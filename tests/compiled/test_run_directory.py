@@ -87,7 +87,13 @@ def launch_with_large_input(directory, restart_patterns=()):
         input_files=(str(directory / "state.3"),), restart_patterns=restart_patterns
     )
     link = SimpleNamespace(output=OutputDirectory(directory / "run"))
-    run_directory = RunDirectory(SimpleNamespace(rank=3, input_names=()), settings, link)
+    run_directory = RunDirectory(
+        SimpleNamespace(
+            rank=3, input_names=(), unchecked_input_names=(), output_directory=directory / "run"
+        ),
+        settings,
+        link,
+    )
     return run_directory, run_directory.prepare_launch(None, {}) / "state.3"
 
 

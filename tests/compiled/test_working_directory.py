@@ -179,6 +179,7 @@ def test_output_of_an_earlier_run_is_no_missed_input(sandbox):
 @pytest.mark.parametrize(
     "statement",
     [
+        'close(open("history", O_RDONLY));'
         'u += read(open("history", O_RDWR | O_CREAT | O_TRUNC, 0644), path, 8);',
         'close(open("history", O_RDWR | O_CLOEXEC)); fclose(fopen("history", "w"));',
         'u += system("ls > /dev/null");',
@@ -251,3 +252,53 @@ def test_missed_file_that_is_tested_for_and_then_created_is_reported(sandbox):
     build_model(sandbox, "c", setup=setup)
     expected = run_reference(sandbox)
     sandbox.assert_output_or_error(run_job(sandbox), expected, "counter")
+
+
+@with_modes
+def test_input_that_is_not_compared_may_change_or_vanish(sandbox, uses_client):
+    for name in ("run.log", ".data.swp"):
+        (sandbox.current_directory / name).write_text("earlier\n")
+    build_gated_model(sandbox, uses_client)
+    expected = run_reference(sandbox)
+    launcher = run_with_resume(
+        sandbox,
+        *("--input", ".", "--ignore-file", "*.swp"),
+        prefixes=((), ("sh", "-c", 'exec "$@" > run.log 2>&1', "sh")),
+        before_resume=(sandbox.current_directory / ".data.swp").unlink,
+    )
+    sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.parametrize(("text", "exit_code"), [("", 0), ("parameters\n", 1)])
+def test_numbered_log_of_another_agent_may_grow(sandbox, text, exit_code):
+    (path := sandbox.current_directory / "agent.2").write_text(text)
+    build_gated_model(sandbox, uses_client=False)
+    launcher = run_with_resume(
+        sandbox,
+        *("--input", "."),
+        prefixes=[("sh", "-c", 'exec "$@" > agent.1', "sh")] * 2,
+        before_resume=lambda: path.write_text("step 1\n"),
+    )
+    assert launcher.returncode == exit_code, launcher.describe_result()
+
+
+def test_hard_links_in_a_scratch_directory_survive_a_resume(sandbox):
+    setup = f"""
+        char directory[] = "{sandbox.root}/scratchXXXXXX", first[4096], second[4096];
+        sprintf(first, "%s/first", mkdtemp(directory));
+        sprintf(second, "%s/second", directory);
+        if (fclose(fopen(first, "w")) || link(first, second)) return 1;
+    """
+    step = """
+        struct stat status;
+        fputs("x", file = fopen(first, "a")), fclose(file), stat(second, &status);
+        u += status.st_size;
+    """
+    build_gated_model(sandbox, uses_client=False, setup=setup, step=step)
+    expected = run_reference(sandbox)
+    sandbox.environment["TMPDIR"] = str(sandbox.root)
+    launcher = run_with_resume(
+        sandbox,
+        before_resume=lambda: [path.unlink() for path in sandbox.root.glob("scratch*/second")],
+    )
+    sandbox.assert_output(launcher, expected)

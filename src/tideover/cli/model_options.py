@@ -1,5 +1,6 @@
 """Turns `--exec` and its options into a program."""
 
+import contextlib
 import os
 import re
 import shlex
@@ -74,10 +75,17 @@ def create_model_program(options: JobOptions, shared_directory: str | None) -> P
         restart_marker=options.restart_marker,
         final_step=options.final_step,
         restart_hook=_parse_hook(options.restart_hook),
+        is_script=_is_script(target),
         may_mount=options.restart_directory is None and options.restart_marker is None,
         shared_directory=shared_directory,
     )
     return Program(target, False, tuple(arguments), settings)
+
+
+def _is_script(path: str) -> bool:
+    with contextlib.suppress(OSError), open(path, "rb") as file:  # The identity reports an error.
+        return file.read(2) == b"#!"
+    return False
 
 
 def _check_marker_options(options: JobOptions) -> None:

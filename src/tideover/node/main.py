@@ -26,6 +26,7 @@ from tideover.node.notifications import Notifier
 from tideover.node.provisioning.provisioner import Provisioner
 from tideover.node.ranks.fork_server import start_fork_server
 from tideover.node.settings import NodeSettings
+from tideover.node.startup.input_comparison import list_unchecked_names
 from tideover.node.startup.job_options import check_job_options
 from tideover.node.startup.program import (
     RUNTIME_PACKAGE,
@@ -236,7 +237,8 @@ def _join_job(
             )
             names = list_input_names(job.identity) if settings.program.model else ()
             settings = replace(settings, seed=job.seed, imported_step=step, input_names=names)
-            outcome = None
+            unchecked_names = tuple(list_unchecked_names(job, names, settings))
+            settings, outcome = replace(settings, unchecked_input_names=unchecked_names), None
             if is_supervised:
                 return store, job, settings, outcome
             tail = CommitLog(store).read_tail()

@@ -41,6 +41,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         input_files: Files that are part of the program's identity.
         log_paths: The real paths that the command writes: its logs, its summary and its store.
         input_names: The `--input` files of a compiled model's job. Set like `seed`.
+        unchecked_input_names: Those of them that may change or vanish. Set like `seed`.
         cpu_level: `native`, or the x86-64 level to which the ranks' libraries are pinned.
         cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
@@ -70,6 +71,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     input_files: tuple[str, ...] = ()
     log_paths: tuple[str, ...] = ()
     input_names: tuple[str, ...] = ()
+    unchecked_input_names: tuple[str, ...] = ()
     cpu_level: str = NATIVE_LEVEL
     cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
     parameters: Parameters

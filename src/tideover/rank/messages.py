@@ -20,6 +20,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
         image_key: Encrypts the environment in a process image.
         is_setup_repeated: Another process of the rank has run set-up and step 0.
         input_names: The `--input` files that a compiled model gets.
+        unchecked_input_names: Those of them that may change or vanish, such as logs.
         log_paths: Those of `NodeSettings`.
     """
 
@@ -43,6 +44,7 @@ class RankSpecification(msgspec.Struct, frozen=True, kw_only=True):
     image_key: bytes = b""
     is_setup_repeated: bool = False
     input_names: tuple[str, ...] = ()
+    unchecked_input_names: tuple[str, ...] = ()
     log_paths: tuple[str, ...] = ()
 
 

@@ -94,12 +94,16 @@ class DescriptorEntry(msgspec.Struct, frozen=True):
 
 
 class ScratchEntry(msgspec.Struct, frozen=True, array_like=True):
-    """A file of any type. `chunks` has the content of a regular one, or a link's target."""
+    """A file of any type. `chunks` has the content of a regular one, or a link's target.
+
+    A further hard link has the name of the first one as its `original` instead.
+    """
 
     name: bytes
     mode: int
     modified_ns: int
     chunks: tuple[bytes, ...]
+    original: bytes | None = None
 
 
 class ScratchTree(msgspec.Struct, frozen=True, array_like=True):

@@ -25,7 +25,7 @@ class LaunchInputs:
         is_exempt: Callable[[bytes], bool],
     ) -> None:
         self._directory = Path(settings.launch_directory)
-        supply = InputSupply(settings.input_files, specification.input_names)
+        supply = InputSupply(settings.input_files, specification)
         self._input_names = supply.list_states(Path(specification.output_directory)).keys()
         self._input_directories = list(filter(os.path.isdir, settings.input_files))
         self._is_input = self._directory.resolve() in map(

@@ -51,6 +51,8 @@ class OutsideFiles:
 
     def restore_scratch_files(self, trees: Sequence[ScratchTree]) -> None:
         """A tree that differs gets new inodes, which the rank's previous process cannot reach."""
+        later_paths = set(self._watch.get_scratch_paths()) - {tree.path for tree in trees}
+        trees = [*(ScratchTree(path, ()) for path in later_paths), *trees]
         self._watch.set_scratch_paths([tree.path for tree in trees])
         for tree in trees:
             if _read_tree(tree.path) != tree:
@@ -65,10 +67,14 @@ def _read_tree(real_path: bytes) -> ScratchTree:
         return ScratchTree(real_path, ())
     if stat.S_ISDIR(statuses["."].st_mode):
         statuses |= sorted(list_tree(root).items())
-    entries = (
-        ScratchEntry(os.fsencode(name), item.st_mode, item.st_mtime_ns, _read(root / name, item))
-        for name, item in statuses.items()
-    )
+    entries, first_names = [], dict[int, str]()  # By inode.
+    for name, item in statuses.items():
+        is_first = first_names.setdefault(item.st_ino, name) == name
+        chunks = _read(root / name, item) if is_first else ()
+        original = None if is_first else os.fsencode(first_names[item.st_ino])
+        entries.append(
+            ScratchEntry(os.fsencode(name), item.st_mode, item.st_mtime_ns, chunks, original)
+        )
     return ScratchTree(real_path, tuple(entries))
 
 
@@ -88,7 +94,9 @@ def _replace_tree(tree: ScratchTree) -> None:
         shutil.rmtree(root) if stat.S_ISDIR(root.lstat().st_mode) else root.unlink()
     paths = [root / os.fsdecode(entry.name) for entry in tree.entries]
     for path, entry in zip(paths, tree.entries, strict=True):
-        if stat.S_ISDIR(entry.mode):
+        if entry.original is not None:
+            os.link(root / os.fsdecode(entry.original), path, follow_symlinks=False)
+        elif stat.S_ISDIR(entry.mode):
             path.mkdir(0o700)
         elif stat.S_ISLNK(entry.mode):
             os.symlink(entry.chunks[0], path)

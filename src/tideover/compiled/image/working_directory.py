@@ -30,7 +30,7 @@ class WorkingDirectory:
     ) -> None:
         self._specification = specification
         self._link = link
-        self._supply = InputSupply(settings.input_files, specification.input_names)
+        self._supply = InputSupply(settings.input_files, specification)
         self._inputs = self._supply.list_states(self.path)
         self._states: dict[str, InputState] = {}
         self._signatures: dict[str, tuple[int, ...]] = {}
@@ -116,7 +116,8 @@ class WorkingDirectory:
         self._signatures = {
             name: get_signature(status)
             for name in states
-            if not stat.S_ISDIR((status := (self.path / name).lstat()).st_mode)
+            if os.path.lexists(self.path / name)
+            and not stat.S_ISDIR((status := (self.path / name).lstat()).st_mode)
         }
 
     def _list_unchanged_inputs(self) -> tuple[str, ...]:

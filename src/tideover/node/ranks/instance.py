@@ -284,6 +284,7 @@ class Instance:
                 is_loopback=context.settings.is_loopback,
                 is_setup_repeated=self._is_setup_repeated,
                 input_names=context.settings.input_names,
+                unchecked_input_names=context.settings.unchecked_input_names,
                 log_paths=context.settings.log_paths,
             )
             self.ranks.append(

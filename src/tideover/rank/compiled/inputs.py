@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.rank.messages import RankSpecification
 
 STORE_NAME = "tideover-store"
 # Even a read-only input is copied up to this size, since hooks edit files such as namelists.
@@ -52,10 +53,11 @@ def iterate_inputs(paths: Iterable[str | Path]) -> Iterator[tuple[str, Path]]:
 
 
 class InputSupply:
-    """Creates the inputs of `paths`. `file_names` are those of the job's first start."""
+    """Creates the inputs of `paths`. The files are those of the job's first start."""
 
-    def __init__(self, paths: Sequence[str], file_names: Iterable[str]) -> None:
-        self._file_names = list(file_names)
+    def __init__(self, paths: Sequence[str], specification: RankSpecification) -> None:
+        self._file_names = specification.input_names
+        self._unchecked_names = set(specification.unchecked_input_names)
         self._directories = [path for path in map(Path, paths) if path.is_dir()]
         self._files = {path.name: path for path in map(Path, paths) if not path.is_dir()}
 
@@ -92,6 +94,9 @@ class InputSupply:
     ) -> InputState:
         """Create `root / name`, and return the state that creates it again with the same time."""
         path, target = self.locate(name), root / name
+        is_checked = name not in self._unchecked_names
+        if not (path or is_checked):
+            return state
         try:
             target.parent.mkdir(parents=True, exist_ok=True)
             parent_status = target.parent.stat()
@@ -99,8 +104,10 @@ class InputSupply:
                 target.symlink_to(state.link_target)
             elif path is None:
                 raise ProgramError(f"{name!r} has been removed from its --input directory")
-            else:
+            elif is_checked or not os.access(path, os.W_OK):  # Then it is no log.
                 _copy_input(path, target, may_link=may_link)
+            else:
+                _copy_unchecked_input(path, target)
             if (modified_ns := state.modified_ns) is None:
                 status = os.stat(path or target, follow_symlinks=not state.link_target)
                 modified_ns = status.st_mtime_ns
@@ -156,6 +163,13 @@ def _read_inner_link(directory: Path, name: str) -> str | None:
     target_name = os.path.normpath(os.path.join(parent, target))
     is_same = os.path.realpath(directory / target_name) == os.path.realpath(path)
     return target if is_same and target_name.partition("/")[0] != ".." else None
+
+
+def _copy_unchecked_input(path: Path, target: Path) -> None:
+    """The file monitor does not observe an open with the directory descriptor -1."""
+    with open(os.open(path, os.O_RDONLY, dir_fd=-1), "rb") as source, target.open("wb") as copy:
+        shutil.copyfileobj(source, copy)
+    shutil.copymode(path, target)
 
 
 def _copy_input(path: Path, target: Path, *, may_link: bool) -> None:

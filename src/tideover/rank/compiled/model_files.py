@@ -22,17 +22,12 @@ from tideover.rank.compiled.restart_files import (
     describe_files,
     extract_files,
 )
-from tideover.rank.compiled.run_directory import RunDirectory
+from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directory
 from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.compiled.shared_run_directory import SharedRunDirectory
 from tideover.rank.loading import restore_output
 from tideover.rank.messages import RankSpecification
 from tideover.rank.piece import PieceReader
-
-
-def get_trial_directory(specification: RankSpecification) -> Path:
-    """Return the node-local parent of a rank's trial restarts."""
-    return Path(specification.output_directory).with_name(f"trials-{specification.rank}")
 
 
 class ModelFiles:
@@ -73,7 +68,6 @@ class ModelFiles:
     def record_deletions(self) -> None:
         """Call when a model waits in `MPI_Init`."""
         self._history.record_deletions(self._link.output.path)
-        self.run_directory.record_present_inputs()
 
     def check_restart(self, model: ModelProcess | None) -> None:
         """Call at a launch's first boundary, or at its exit if there was none."""
@@ -121,7 +115,14 @@ class ModelFiles:
         tails = tuple(self._history.tails.values())
         inputs = self.run_directory.input_states
         index = RestartIndex(
-            is_beginning, is_final, files, tails, startup_searches, inputs, self.restart_check
+            is_beginning,
+            is_final,
+            files,
+            tails,
+            startup_searches,
+            inputs,
+            self.restart_check,
+            self.run_directory.copies.record,
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -137,6 +138,7 @@ class ModelFiles:
         # The job that `--restart-from` extends had other inputs.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.run_directory.input_states = None if is_import else index.inputs
+        self.run_directory.copies.record = index.copies
         self.restart_check = "early" if is_import else index.restart_check
         return index
 
@@ -144,7 +146,7 @@ class ModelFiles:
         """Leave only what is to be published, after the model has exited."""
         self.run_directory.synchronize("exit")
         self.record_history(None, step)
-        self.run_directory.finish()
+        self.run_directory.finish(step)
 
     def clear_restart_directory(self) -> None:
         """Delete the client's files."""

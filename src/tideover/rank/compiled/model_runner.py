@@ -128,6 +128,7 @@ class ModelRunner:
             self.files.check_restart(model)
         if self._settings.restart_marker:
             self.files.check_open_files(model, boundary.step)
+            self.files.run_directory.observe_marker(boundary.step)
         if self.is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
             self.files.record_history(model, boundary.step)
@@ -344,4 +345,5 @@ class ModelRunner:
         self._model = self.start_model(directory, restart_directory, is_trial=False)
         if self._model.wait_for_mpi_init():
             self.files.record_deletions()
+        self.files.run_directory.finish_launch()
         return self._model

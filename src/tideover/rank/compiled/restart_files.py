@@ -20,6 +20,7 @@ from tideover.output.manifest import is_valid_path
 from tideover.output.scanner import read_symbolic_link
 from tideover.rank.compiled.history_files import FileTail
 from tideover.rank.compiled.inputs import InputState
+from tideover.rank.compiled.restart_copies import CopyRecord
 from tideover.store.digests import PartDigests, fill_and_hash
 
 _MAGIC = b"TDFILES\x01"  # The last byte is the format version.
@@ -60,6 +61,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     startup_searches: tuple[bytes, ...] = ()
     inputs: dict[str, InputState] | None = None
     restart_check: PendingCheck = "none"
+    copies: CopyRecord = msgspec.field(default_factory=CopyRecord)
 
 
 def describe_files(

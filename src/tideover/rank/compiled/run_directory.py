@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import stat
 import subprocess
 from collections.abc import Collection, Iterator
@@ -20,9 +19,15 @@ from tideover.rank.compiled.inputs import (
 )
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.patterns import fill_placeholders, match_paths
+from tideover.rank.compiled.restart_copies import RestartCopies
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.messages import RankSpecification
+
+
+def get_trial_directory(specification: RankSpecification) -> Path:
+    """Return the node-local parent of a rank's trial restarts and other copies."""
+    return Path(specification.output_directory).with_name(f"trials-{specification.rank}")
 
 
 class RunDirectory:
@@ -47,7 +52,9 @@ class RunDirectory:
         self._link, self._path = link, path
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
         self._linked_inputs: set[Path] = set()
-        self._supply = InputSupply(settings.input_files, specification.input_names)
+        self._supply = InputSupply(settings.input_files, specification)
+        parent = get_trial_directory(specification)
+        self.copies = RestartCopies(parent / (f"{path.name}-copies" if path else "copies"))
         self._present_names: set[str] = set()
         self.input_states: dict[str, InputState] | None = None
 
@@ -61,25 +68,31 @@ class RunDirectory:
         root = self.path
         self._record_removed_inputs()
         self._remove_temporary_files()
-        saved_paths = list_tree(root).keys()
-        self._add_inputs(saved_paths, restart_step or 0)
+        saved_tree = list_tree(root)
+        if restart_step is not None and (self._settings.restart_hook or self._settings.is_script):
+            self._copy_restart_files(restart_step)
+        self._add_inputs(saved_tree.keys(), restart_step or 0)
         if restart_step is not None and self._settings.restart_hook:
-            with self._keep_restart_files(saved_paths, restart_step):
-                self._run_hook(restart_step, environment)
-        self.record_present_inputs()
+            self._run_hook(restart_step, environment)
+        self._record_present_inputs()
         self._temporary_signatures = {
             path: get_signature(status)
             for path, status in list_tree(root).items()
-            if path not in saved_paths and not stat.S_ISDIR(status.st_mode)
+            if (path not in saved_tree or stat.S_ISDIR(saved_tree[path].st_mode))
+            and not stat.S_ISDIR(status.st_mode)
         }
         return root
 
-    def record_present_inputs(self) -> None:
+    def finish_launch(self) -> None:
         """Call in `MPI_Init`. An input that the hook or a wrapper removes is in the next launch."""
-        root = self.path
-        self._present_names = {
-            name for name in self.input_states or () if os.path.lexists(root / name)
-        }
+        self._record_present_inputs()
+        self.copies.put_back_files(self.path)
+
+    def observe_marker(self, step: int) -> None:
+        """Call at each marker."""
+        if self._settings.restart_hook or self._settings.is_script:
+            with contextlib.suppress(FileNotFoundError):  # Another process has removed a file.
+                self.copies.observe_marker(self.path, self.list_restart_paths(step))
 
     def prepare_restore(self) -> None:
         """Call after the model's process has ended, and before the files are restored."""
@@ -131,9 +144,10 @@ class RunDirectory:
         tree = list_tree(self.path)
         return self._match_restart_paths(tree, step).union(self._iterate_temporary_paths(tree))
 
-    def finish(self) -> None:
+    def finish(self, step: int) -> None:
         """Leave only what is to be published, after the model has exited."""
         root = self.path
+        self.copies.remove_outdated_files(root, self.list_restart_paths(step))
         kept_paths = remove_inputs(root, self._iterate_temporary_paths(list_tree(root)))
         kept_paths &= self._present_names
         for path, status in list_tree(root).items():
@@ -147,14 +161,26 @@ class RunDirectory:
         states = self.input_states
         restart_names = match_paths(states, self._settings.restart_patterns, step, self._rank)
         for name in (name for name in states if name not in saved_paths):
+            if self._is_below_link(name):
+                continue
             may_link = name not in restart_names
             states[name] = self._supply.add_input(root, name, states[name], may_link=may_link)
             if (root / name).is_symlink() and not states[name].link_target:
                 self._linked_inputs.add((root / name).readlink())
 
+    def _record_present_inputs(self) -> None:
+        self._present_names = {
+            name
+            for name in self.input_states or ()
+            if os.path.lexists(self.path / name) and not self._is_below_link(name)
+        }
+
+    def _is_below_link(self, name: str) -> bool:
+        return any((self.path / parent).is_symlink() for parent in Path(name).parents[:-1])
+
     def _record_removed_inputs(self) -> None:
         previous_names = self._present_names
-        self.record_present_inputs()
+        self._record_present_inputs()
         self._present_names &= previous_names
         if self.input_states and (removed_names := previous_names - self._present_names):
             self.input_states = {
@@ -175,36 +201,13 @@ class RunDirectory:
         for path in self._iterate_temporary_paths(list_tree(root)):
             (root / path).unlink()
 
-    @contextlib.contextmanager
-    def _keep_restart_files(self, saved_paths: Collection[str], step: int) -> Iterator[None]:
-        """Put back those that the block renames, and the removed ones whose name has the step.
-
-        A run without a restart would publish them.
-        """
-        root = self.path
+    def _copy_restart_files(self, step: int) -> None:
         tree = {
-            path: status
-            for path, status in list_tree(root).items()
-            if path in saved_paths and stat.S_ISREG(status.st_mode)
+            path: item for path, item in list_tree(self.path).items() if stat.S_ISREG(item.st_mode)
         }
-        reused_paths = self._match_restart_paths(tree, step + 1)
-        with contextlib.ExitStack() as stack:
-            descriptors = {}
-            for path in self._match_restart_paths(tree, step):
-                descriptors[path] = os.open(root / path, os.O_PATH)
-                stack.callback(os.close, descriptors[path])
-            yield
-            for path, descriptor in descriptors.items():
-                status = os.fstat(descriptor)
-                if os.path.lexists(root / path) or (path in reused_paths and not status.st_nlink):
-                    continue
-                if get_signature(status) != get_signature(tree[path]):
-                    raise ProgramError(
-                        f"--restart-hook renamed and changed the restart file {path!r}, which is "
-                        "also an output file; let it change a copy. The checkpoint is intact"
-                    )
-                (root / path).parent.mkdir(parents=True, exist_ok=True)
-                shutil.copy2(f"/proc/self/fd/{descriptor}", root / path)
+        next_paths = self._match_restart_paths(tree, step + 1)
+        reused_paths = () if step == self._settings.final_step else next_paths
+        self.copies.copy_files(self.path, self._match_restart_paths(tree, step), reused_paths)
 
     def _run_hook(self, step: int, environment: dict[str, str]) -> None:
         program, *templates = self._settings.restart_hook

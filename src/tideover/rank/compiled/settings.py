@@ -23,6 +23,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
         restart_marker: A regular expression whose first group is the step.
         final_step: The step of the last marker.
         restart_hook: A command, with `{step}` and `{rank}`, that precedes each restart.
+        is_script: The executable is a script, which runs before each `MPI_Init`.
         may_mount: The client's files may go to a private tmpfs.
         shared_directory: Holds one run directory for all ranks, in place of one for each.
         boundary_timeout_seconds: With images, the longest time without a step boundary.
@@ -36,6 +37,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     restart_marker: str | None = None
     final_step: int | None = None
     restart_hook: tuple[str, ...] = ()
+    is_script: bool = False
     may_mount: bool = True
     shared_directory: str | None = None
     uses_images: bool = False

@@ -39,7 +39,7 @@ class SharedRunDirectory(RunDirectory):
     def synchronize(self, key: str) -> None:
         self._link.pass_fence(key)
 
-    def finish(self) -> None:
+    def finish(self, step: int) -> None:
         if not self._rank:
-            super().finish()
+            super().finish(step)
             self._shared.finish()

@@ -15,10 +15,9 @@ from tideover.errors import ProgramError
 from tideover.output.scanner import create_symbolic_link, list_tree, read_symbolic_link
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.link import DriverLink
-from tideover.rank.compiled.model_files import get_trial_directory
 from tideover.rank.compiled.model_process import ModelFailure, ModelProcess
 from tideover.rank.compiled.model_runner import ModelRunner
-from tideover.rank.compiled.run_directory import RunDirectory
+from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directory
 from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.messages import RankSpecification
 
@@ -36,6 +35,7 @@ class ModelState(NamedTuple):
         if (own := self.run_directory) and (others := other.run_directory):
             temporary_paths = (own.list_temporary_paths(), others.list_temporary_paths())
             paths |= _compare_trees((own.path, others.path), temporary_paths)
+            paths -= others.copies.record.paths  # See `remove_outdated_files`.
         return paths
 
 
@@ -96,6 +96,9 @@ class SavedBoundary:
             link.deadline = time.monotonic() + timeout_seconds
             failures = {}
             try:
+                model.wait_for_mpi_init()
+                if state.run_directory:
+                    state.run_directory.finish_launch()
                 self._run_model(model, end_step, state.restart_directory)
             except ModelFailure as failure:
                 failures["failure"] = f"rank {self._specification.rank} {failure}"

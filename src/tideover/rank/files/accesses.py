@@ -61,6 +61,9 @@ class AccessTracker:
         is_read_write = request.action == "open" and request.flags & os.O_RDWR
         if is_read_write and request.flags & (os.O_TRUNC | os.O_EXCL):
             self._replaced_names.add(name)
+            # nc_create tries to read the file first. Unlike libgfortran, it omits O_CLOEXEC.
+            if not request.flags & os.O_CLOEXEC:
+                self._accesses.discard((name, "missed read"))
         # NetCDF reads the first page of a file that it has just truncated.
         if use != "empty read" or name not in self._replaced_names:
             self._accesses.add((name, use))
