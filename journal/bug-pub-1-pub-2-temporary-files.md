@@ -8,4 +8,4 @@ Found by an independent tester (a language model).
 - **Rejected.** An error alone: it would come after the last step, and a listing for a merge looks like one for a clean-up.
 - **Cost.** Each checkpoint reads and holds those bytes, scratch included. A lost larger file is still reported only at its use.
 - **Test.** `tests/rank/test_temporary_files.py`, and two tests in `tests/compiled/test_public_reports.py`.
-- **Found later, with new programs.** A write through a mapping left the timestamp alone, so an open file is now always saved. A rehearsal's opens counted as the running step's, which stopped programs that write NetCDF files to a temporary directory; the monitor now skips them.
+- **Found later, with new programs.** A write through a mapping left the timestamp alone, so an open file is now always saved, and a `numpy.memmap` of any size is saved as a variable, which needs memory for it. A rehearsal's opens counted as the running step's, which stopped programs that write NetCDF files to a temporary directory; the monitor now skips them.

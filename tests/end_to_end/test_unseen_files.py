@@ -234,7 +234,7 @@ def test_steps_write_netcdf_snapshots_to_a_temporary_directory(sandbox):
 
 
 @pytest.mark.parametrize("file", ["tempfile.TemporaryFile()", "tempfile.mkdtemp() + '/history'"])
-@pytest.mark.parametrize("item_count", [200])
+@pytest.mark.parametrize("item_count", [200, 3_000_000])
 def test_history_in_a_mapped_temporary_file_survives_a_reclaim(sandbox, file, item_count):
     sandbox.write_program(
         setup=f"import tempfile; history = np.memmap({file}, 'f8', 'w+', shape={item_count})",

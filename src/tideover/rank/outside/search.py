@@ -10,6 +10,7 @@ import logging.handlers
 import mmap
 import queue
 import sys
+import tempfile
 import threading
 import types
 from collections import deque
@@ -264,6 +265,7 @@ class Search:
         """Add the holders of an array, and yield what it refers to."""
         base, owner = find_base(value)
         is_shared = isinstance(owner, mmap.mmap) and not isinstance(owner, AlignedMemory)
+        is_shared &= not _maps_temporary_file(base)
         if isinstance(value, np.ma.MaskedArray):
             yield f"{name}.mask", identifier, vars(value).get("_mask")
         if id(value) not in self._state_ids and (
@@ -303,6 +305,21 @@ def _may_enter(value: Any, library_name: str | None) -> bool:
 
 def is_attribute(key: object) -> bool:
     return _is_tracked(None, key)
+
+
+def _maps_temporary_file(array: Any) -> bool:
+    """Each process has its own such file, so the mapping is like any other memory."""
+    if not isinstance(array, np.memmap):
+        return False
+    if array.filename is None:
+        return True
+    path, directory = Path(array.filename), Path(tempfile.gettempdir())
+    if not path.is_relative_to(directory):
+        return False
+    # `tempfile` gives no permissions to others. The project itself may be in such a directory.
+    root = directory / path.relative_to(directory).parts[0]
+    is_private = not root.exists() or not root.stat().st_mode & 0o077
+    return is_private and not Path.cwd().is_relative_to(root)
 
 
 def _is_tracked(usage: Usage | None, key: object) -> bool:
