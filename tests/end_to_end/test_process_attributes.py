@@ -167,3 +167,54 @@ def test_standard_output_that_cannot_be_saved_is_reported(sandbox):
     launcher = sandbox.start_launcher()
     assert launcher.wait_for_exit() == 1
     assert "a step has changed sys.stdout to a StringIO" in launcher.stderr_path.read_text()
+
+
+def test_options_of_libraries_changed_by_step(sandbox):
+    """Only the step imports matplotlib."""
+    sandbox.write_program(
+        setup="import warnings, pandas, xarray",
+        step="""
+        if step == 10:
+            import matplotlib.style
+            matplotlib.style.use("ggplot")
+            np.set_printoptions(formatter={"float": lambda x: f"{x:.2f}", "int": "{:04d}".format})
+            pandas.set_option("display.precision", 2)
+            xarray.set_options(arithmetic_join="outer")
+            warnings.simplefilter("error", RuntimeWarning)
+        """,
+        end="""
+        from matplotlib.figure import Figure
+        figure = Figure()
+        figure.add_subplot().plot(state["u"])
+        figure.savefig(output_directory / f"section_{comm.rank}.png")
+        values = [state["u"], np.arange(3), pandas.Series([np.pi]), xarray.get_options()]
+        try:
+            np.log(np.zeros(1))
+        except RuntimeWarning as warning:
+            values.append(warning)
+        for index, value in enumerate(values):
+            (output_directory / f"value_{index}_{comm.rank}.txt").write_text(str(value))
+        """,
+    )
+    assert_survives_reclaim(sandbox, step=20)
+
+
+def test_exit_handlers_registered_by_step(sandbox):
+    sandbox.write_program(
+        setup="""
+        import atexit, sqlite3
+
+        def append_line(text):
+            with open(output_directory / f"exit_{comm.rank}.txt", "a") as file:
+                print(text, file=file)
+
+        atexit.register(append_line, "set-up")
+        """,
+        step="""
+        if step in (5, 10):
+            atexit.register(append_line, step)
+            atexit.register(sqlite3.connect(":memory:").close)
+        """,
+        end='atexit.register(append_line, "end")',
+    )
+    assert_survives_reclaim(sandbox, step=20)

@@ -19,7 +19,8 @@ import numpy as np
 
 from tideover.errors import ProgramError
 from tideover.output_paths import contract_paths, expand_paths
-from tideover.rank.redirections import Redirections, UnsavableValue
+from tideover.rank.library_settings import create_library_options
+from tideover.rank.redirections import Redirections
 from tideover.rank.shown_warnings import assign_shown_warnings, read_shown_warnings
 from tideover.rank.variables import is_installed
 
@@ -47,6 +48,7 @@ class ProcessAttributes:
         self._start_directory = os.getcwd()
         self._redirections = redirections = Redirections(output_directory)
         self._initial: dict[str, dict[Any, Any]] = {}
+        self._options = create_library_options()
         # In the order of a restore. The names are stored.
         self._tables = {
             "directory": _create_table(self._read_directory, self._change_directory),
@@ -59,7 +61,7 @@ class ProcessAttributes:
             "rounding": _create_table(_libm.fegetround, _libm.fesetround),
             "numpy_errors": _create_table(np.geterr, lambda value: np.seterr(**value)),
             "numpy_buffer": _create_table(np.getbufsize, np.setbufsize),
-            "numpy_printing": _Table(self._read_print_options, self._assign_print_option),
+            **{item.name: _Table(item.read, item.assign) for item in self._options},
             "decimal": _Table(_read_decimal_context, _assign_decimal_field),
             "log_levels": _Table(_read_log_levels, _assign_log_level),
             "log_threshold": _create_table(lambda: logging.root.manager.disable, logging.disable),
@@ -67,13 +69,13 @@ class ProcessAttributes:
             "descriptors": _Table(redirections.read_descriptors, redirections.assign_descriptor),
             "streams": _Table(redirections.read_streams, redirections.assign_stream),
         }
-        self._initial_print_options: dict[str, Any] = {}
         self._initial_module_path: list[str] = []
 
     def finish_setup(self) -> None:
         """Call after step 0."""
         self._redirections.finish_setup()
-        self._initial_print_options = dict(np.get_printoptions())
+        for options in self._options:
+            options.finish_setup()
         self._initial_module_path = sys.path.copy()
         self._initial = {name: table.read() for name, table in self._tables.items()}
 
@@ -135,23 +137,6 @@ class ProcessAttributes:
             for entry in entries
             if not isinstance(entry, int) or entry < len(initial)
         ]
-
-    def _read_print_options(self) -> dict[str, Any]:
-        options: dict[str, Any] = dict(np.get_printoptions())
-        for name in options.keys() & {"formatter", "override_repr"}:  # These hold functions.
-            value = options.pop(name)
-            if value != self._initial_print_options[name]:
-                options[name] = False if value is None else UnsavableValue(f"NumPy's {name} option")
-        return {
-            name: value.item() if isinstance(value, np.generic) else value
-            for name, value in options.items()
-        }
-
-    def _assign_print_option(self, name: str, value: Any) -> None:
-        if name in ("formatter", "override_repr"):
-            value = self._initial_print_options[name] if value is None else None
-        options: dict[str, Any] = {**np.get_printoptions(), name: value}
-        np.set_printoptions(**options)
 
 
 def _refuse_value(value: object) -> None:

@@ -17,6 +17,7 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.environment_reads import EnvironmentReads
+from tideover.rank.exit_handlers import ExitHandlers
 from tideover.rank.failures import DivergenceError, StateMismatchError, UnsavedVariableError
 from tideover.rank.files.kept_files import find_local_prefix
 from tideover.rank.files.library_writers import LibraryWriters
@@ -91,6 +92,7 @@ class Stepper:
         self._endpoint = link.endpoint
         self._words = link.words
         self._flow_control = FlowControl(link.endpoint)
+        self._exit_handlers = ExitHandlers()
         self._interruptions = Interruptions(link, marker)
         self._process = ProcessAttributes(str(output.path))
         self._end_condition = EndCondition(None, None)
@@ -139,6 +141,7 @@ class Stepper:
         self._late_entries = self._late_imports = self.variables = None
         self._end_condition = EndCondition(None, None)
         self._open_inputs.release_program()
+        self._exit_handlers.finish_steps()
         self._library_writers.release_program()
 
     def run_first_step(self) -> None:
@@ -157,6 +160,7 @@ class Stepper:
             self._first_step = FirstStep(self._initial_digest, self.compute_digest())
         self._end_condition.is_ended(self.step)
         self._process.finish_setup()
+        self._exit_handlers.start_steps()
         self._interruptions.note_boundary()
 
     def track_variables(self) -> OutsideVariables:

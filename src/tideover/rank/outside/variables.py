@@ -22,6 +22,7 @@ import numpy as np
 from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank import discards
+from tideover.rank.exit_handlers import STEP_HANDLERS
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader
@@ -147,6 +148,7 @@ class OutsideVariables:
         roots = search.add_new_modules(sys.modules.copy())
         roots += ("advance", "", advance), ("state", "", state)
         roots.append((LOGGING_NAME, "logging", logging.Logger.manager))
+        roots.append(("atexit handlers", "atexit", STEP_HANDLERS))
         self._packages: set[str] = set()
         self._add_objects(roots, self._walk_state())
         self._setup_values = search.analyze_setup()
