@@ -6,7 +6,6 @@ import ctypes
 import faulthandler
 import os
 import runpy
-import signal
 import socket
 import sys
 import types
@@ -28,13 +27,11 @@ from tideover.rank.messages import RankSpecification
 from tideover.rank.numba_cache import isolate_numba_cache
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import EXIT_BALANCE, HAS_EXIT_BALANCE, PROCESS_ID, SharedWords
+from tideover.rank.stack_dumps import install_stack_dumps
 from tideover.rank.standard_output import StepMarker
 from tideover.rank.stepper import Stepper
 from tideover.rank.variables import is_program_module
 from tideover.rank.verification import DIRECTORY_VARIABLE
-
-# The agent sends this to a rank that makes no progress, which then prints its stack.
-STACK_DUMP_SIGNAL = signal.SIGUSR2
 
 
 def run_rank(
@@ -48,13 +45,13 @@ def run_rank(
     """Run the script or module `target` in a process that was just forked."""
     channel, words_descriptor, stdout_descriptor, log_descriptor = descriptors
     faulthandler.enable()
-    faulthandler.register(STACK_DUMP_SIGNAL)
     seed_default_generators(specification.seed, specification.rank)
     words = SharedWords(words_descriptor, specification.group_size)
     os.close(words_descriptor)
     output = OutputDirectory(Path(specification.output_directory))
     rank_words = words.ranks[specification.rank % specification.group_size]
     rank_words[PROCESS_ID] = os.getpid()
+    install_stack_dumps(rank_words)
     marker = StepMarker(stdout_descriptor)
     link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output, marker)
     files = FileWatch(file_monitor, specification)

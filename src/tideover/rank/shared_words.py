@@ -29,6 +29,7 @@ LONGEST_STEP_NANOSECONDS = 11
 LONG_STEP_END_NANOSECONDS = 12  # When the last step of at least half that duration ended.
 EXIT_BALANCE = 13  # The messages that the rank has sent, minus those that it has received.
 HAS_EXIT_BALANCE = 14  # Stays 0 if the rank ends with `os._exit`.
+STACK_DUMP_COUNT = 15  # One more than the dumps by `stack_dumps`, or 0 for a compiled model.
 
 # The longest step is forgotten if no similar one has followed for this long.
 LONG_STEP_MEMORY_NANOSECONDS = 6 * 3600 * 10**9

@@ -25,8 +25,13 @@ from tideover.output.chunks import read_local_chunk
 from tideover.output.manifest import Manifest
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
-from tideover.rank.main import STACK_DUMP_SIGNAL
-from tideover.rank.shared_words import PROCESS_ID, STEP_END_NANOSECONDS, TIMED_STEP
+from tideover.rank import stack_dumps
+from tideover.rank.shared_words import (
+    PROCESS_ID,
+    STACK_DUMP_COUNT,
+    STEP_END_NANOSECONDS,
+    TIMED_STEP,
+)
 
 # A peer's connection waits this many failure timeouts for this node to learn the same plan.
 PLAN_TIMEOUTS = 4
@@ -227,9 +232,17 @@ class RankSupervisor:
             f"rank {rank} has been in step {progress.step} for {delay:.0f} s; its stack follows"
         )
         self._context.record(history.Problem(message=message))
-        instance.ranks[rank % len(instance.ranks)].send_signal(STACK_DUMP_SIGNAL)
+        self._context.tasks.start(_request_stack(instance.ranks[rank % len(instance.ranks)]))
         return None
 
     def _announce_change(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
+
+
+async def _request_stack(rank: RankProcess) -> None:
+    count = rank.words[STACK_DUMP_COUNT]
+    rank.send_signal(stack_dumps.STACK_DUMP_SIGNAL)
+    await asyncio.sleep(stack_dumps.ANSWER_TIMEOUT_SECONDS)
+    if count and rank.words[STACK_DUMP_COUNT] == count:
+        rank.send_signal(stack_dumps.NATIVE_STACK_DUMP_SIGNAL)

@@ -13,9 +13,9 @@ from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.loading import open_piece
-from tideover.rank.main import STACK_DUMP_SIGNAL
 from tideover.rank.piece import PieceReader
 from tideover.rank.shared_words import IS_WAITING, STEP, SharedWords
+from tideover.rank.stack_dumps import STACK_DUMP_SIGNAL
 from tideover.rank.standard_output import StepMarker
 
 Link = TypeVar("Link", bound=AgentLink)

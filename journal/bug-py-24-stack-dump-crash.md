@@ -1,0 +1,8 @@
+# PY-24: the stack dump of a slow step could crash the rank
+
+- **Found by.** A developer, in a run with a long step.
+- **Symptom.** A rank that had been in one step for 120 s was killed by SIGSEGV, in 1 of 9 dumps.
+- **Cause.** `faulthandler.register` walks the frames inside a native signal handler, which can interrupt the interpreter while it builds one.
+- **Fix.** A Python handler prints the stacks. Only if that has not run after 3 s, so that the rank is in native code, does a second signal use the native handler, for one thread.
+- **Cost.** The stack of a rank in native code comes 3 s later, and lacks the other threads. A rank that leaves native code at that moment can still crash, which causes a rollback.
+- **Test.** `tests/end_to_end/test_stack_dumps.py`.

@@ -1,0 +1,44 @@
+"""The stack of a stalled rank is printed, and that never crashes the rank."""
+
+from tests.sandbox.harness import wait_until
+
+
+def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox):
+    """The child sends the agent's signal 1,000 times, while the rank pushes and pops frames."""
+    sandbox.write_program(
+        setup="""
+        import subprocess
+
+        def add_one(value):
+            return value + 1
+
+        def count_calls(count):
+            return sum(map(add_one, range(count)))
+        """,
+        end="""
+        command = f"for i in $(seq 1000); do kill -USR2 {os.getpid()}; sleep 0.001; done"
+        with subprocess.Popen(["sh", "-c", command]) as child:
+            while child.poll() is None:
+                count_calls(10_000)
+        """,
+        step_count=2,
+    )
+    launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0)
+    assert launcher.wait_for_exit() == 0
+    text = launcher.stderr_path.read_text()
+    assert "in count_calls" in text
+    assert "Segmentation fault" not in text
+
+
+def test_stack_of_rank_that_stalls_in_native_code_is_printed(sandbox):
+    sandbox.write_program(
+        setup="""
+        import ctypes
+
+        def wait_for_data():
+            ctypes.PyDLL(None).read(os.pipe()[0], ctypes.create_string_buffer(1), 1)
+        """,
+        step="if step == 2: wait_for_data()",
+    )
+    launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
+    assert wait_until(lambda: "in wait_for_data" in launcher.stderr_path.read_text())
