@@ -5,6 +5,8 @@ from textwrap import dedent
 import pytest
 
 from tests.sandbox.fault_runs import assert_finishes_without_faults
+from tideover.rank.rehearsal.rehearsal import _Result
+from tideover.rank.rehearsal.replica import Report
 
 COUNTER_SETUP = """
 import ctypes
@@ -247,3 +249,20 @@ def test_difference_that_does_not_recur_stops_job(sandbox):
         """,
     )
     assert_hidden_state_is_found(sandbox)
+
+
+def test_control_that_equals_rank_by_chance_proves_nothing():
+    """The rank ran on between the two replays, and changed the output file that they read."""
+    expected, control = Report(states=[{"u": 1}]), Report(states=[{"u": 1}])
+    restored = Report(states=[{"u": 2}], has_read_output=True)
+    result = _Result(4, expected, restored, [control], False, 0.0, is_blocking=False)
+    assert not result.is_due_to_restore()
+    assert result._replace(is_blocking=True).is_due_to_restore()
+
+
+def test_step_that_reads_back_its_output_is_not_refused(sandbox):
+    sandbox.write_program(
+        setup='path = output_directory / f"sum_{comm.rank}.npy"\nnp.save(path, 0)',
+        step='np.save(path, np.load(path) + 1)\nstate["u"] += np.load(path) % 2',
+    )
+    assert_finishes_without_faults(sandbox)

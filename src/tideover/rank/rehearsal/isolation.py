@@ -46,7 +46,7 @@ _ALLOWED_CALLS = {
     "epoll_ctl": (233, 21), "getgid": (104, 176), "getegid": (108, 177), "statfs": (137, 43),
     "fstatfs": (138, 44), "umask": (95, 166), "getxattr": (191, 8), "lgetxattr": (192, 9),
     "fgetxattr": (193, 10), "listxattr": (194, 11), "llistxattr": (195, 12),
-    "flistxattr": (196, 13), "chdir": (80, 49), "fchdir": (81, 50),
+    "flistxattr": (196, 13), "chdir": (80, 49), "fchdir": (81, 50), "msync": (26, 227),
 }  # fmt: skip
 # Threads and event loops need these. No socket leads out of the process.
 _THREAD_CALLS = {

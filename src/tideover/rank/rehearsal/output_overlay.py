@@ -49,7 +49,11 @@ def list_open_files(output_directory: str) -> list[OpenFile]:
 
 
 class OutputOverlay:
-    """Create this before the descriptors are detached. `abort` ends the replica with a reason."""
+    """Create this before the descriptors are detached. `abort` ends the replica with a reason.
+
+    Attributes:
+        has_read_output: A step has read a file that the rank may have changed since the piece.
+    """
 
     def __init__(self, output_directory: str, abort: Callable[[str], None]) -> None:
         self._prefix, self._abort = os.fsencode(f"{output_directory}/"), abort
@@ -57,6 +61,7 @@ class OutputOverlay:
         self._descriptors: dict[bytes, int] = {}
         self._byte_counts: dict[bytes, int] = {}
         self._copied_bytes = 0
+        self.has_read_output = False
         self._open_descriptor, self._read_link = os.open, os.readlink
 
     def install(self, open_files: list[OpenFile]) -> None:
@@ -122,6 +127,7 @@ class OutputOverlay:
         byte_count = self._byte_counts.get(path, 0 if is_new else os.path.getsize(path))
         descriptor = create_memory_file(_MEMORY_FILE_NAME)
         if byte_count and flags & os.O_RDWR:
+            self.has_read_output = True
             self._copied_bytes += byte_count
             if self._copied_bytes > MAX_COPIED_BYTES:
                 self._abort(f"steps update over {MAX_COPIED_BYTES >> 20} MiB of output files")
@@ -142,6 +148,8 @@ class OutputOverlay:
             return self.open_for_writing(real_path, flags)
         if real_path in self._descriptors:
             path = f"/proc/self/fd/{self._descriptors[real_path]}"
+        elif real_path.startswith(self._prefix):
+            self.has_read_output = True
         return self._open_descriptor(path, flags, mode, dir_fd=dir_fd)
 
     def _resolve_link(self, path: Any, **keywords: Any) -> Any:

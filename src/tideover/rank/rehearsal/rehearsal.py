@@ -84,8 +84,10 @@ class _Result(NamedTuple):
         return bool(self.controls) and self.controls[0].states == self.restored.states
 
     def is_due_to_restore(self) -> bool:
-        """Return whether the control has computed the same as the rank."""
-        return bool(self.controls) and self.controls[0].states == self.expected.states
+        """Return whether the control has computed the same as the rank, and not by chance."""
+        has_same_files = self.is_blocking or not self.restored.has_read_output
+        is_equal = bool(self.controls) and self.controls[0].states == self.expected.states
+        return has_same_files and is_equal
 
 
 class ReceiveLog:
@@ -312,7 +314,8 @@ class Rehearsal:
             )
         elif result.is_due_to_isolation() or (
             # A file may have changed between the replays, and a repetition had no difference.
-            controls and not (result.is_blocking or result.is_due_to_restore())
+            (controls or restored.has_read_output)
+            and not (result.is_blocking or result.is_due_to_restore())
         ):
             return 0, "a step depends on files that it has written, or on when it runs"
         else:

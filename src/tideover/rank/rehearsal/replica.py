@@ -68,6 +68,7 @@ class Report(msgspec.Struct):
         states: The digests of the state's keys after each replayed step.
         opaque_objects: The digests of the libraries' objects after the last step, by name.
         files: The digests of the written output files, once all steps and threads have ended.
+        has_read_output: See `OutputOverlay`.
         divergence: The message of a `UnsavedVariableError` that a replayed step has raised.
         obstacle: Why not all steps were replayed.
     """
@@ -75,6 +76,7 @@ class Report(msgspec.Struct):
     states: list[dict[str, int]] = []
     opaque_objects: dict[str, int] = {}
     files: dict[str, int] | None = None
+    has_read_output: bool = False
     divergence: str = ""
     obstacle: str = "a step started a process, or crashed or timed out in the rank's copy"
 
@@ -219,6 +221,7 @@ def _serve(
             offset += size
         else:
             send_update(files=overlay.compute_digests() if threads.join_threads() else None)
+        send_update(has_read_output=overlay.has_read_output)
         send_update(obstacle="", opaque_objects=_compute_opaque_digests(variables))
     except BaseException as error:
         send_update(obstacle=describe_failure(error).strip().splitlines()[-1])
