@@ -118,19 +118,23 @@ def workers(monkeypatch):
 
 
 @pytest.mark.parametrize("is_process", [False, True])
-@pytest.mark.parametrize("kind", ["timer", "writer", "started by a step"])
+@pytest.mark.parametrize("kind", ["timer", "writer", "started by a step", "heartbeat"])
 def test_endless_daemon_is_an_error_unless_it_is_a_timer(
     tmp_path, monkeypatch, workers, is_process, kind
 ):
-    monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", 60 if kind == "timer" else 0.1)
+    is_timer = kind == "timer" or (kind != "writer" and not is_process)
+    timeout_seconds = 4 if kind == "heartbeat" else 60
+    monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", timeout_seconds if is_timer else 0.1)
     has_started, is_stopped = multiprocessing.RawValue("b"), multiprocessing.RawValue("b")
 
     def poll():
-        if kind == "writer":
+        if kind in ("writer", "heartbeat"):
             workers.note_write()
         has_started.value = True
         while not is_stopped.value:
             time.sleep(0.1)
+            if kind == "heartbeat":
+                workers.note_write()
 
     worker = (multiprocessing.Process if is_process else threading.Thread)(target=poll, daemon=True)
     worker.start()
@@ -140,7 +144,7 @@ def test_endless_daemon_is_an_error_unless_it_is_a_timer(
     error = pytest.raises(ProgramError, match=re.escape(f"{worker.name!r} is still at work"))
     try:
         for _ in range(2):
-            with nullcontext() if kind == "timer" else error:
+            with nullcontext() if is_timer else error:
                 wait_for_background_writers(tmp_path)
     finally:
         is_stopped.value = True

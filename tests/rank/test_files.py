@@ -160,7 +160,6 @@ def test_optional_input_may_not_appear_or_vanish(setup):
         "glob.glob('forcing/*/wind')",
         "list(os.scandir('forcing'))",
         "list(os.walk('forcing'))",
-        "os.path.isdir('forcing/2')",
     ],
 )
 def test_directory_may_not_appear_or_vanish(setup):
@@ -176,6 +175,18 @@ def test_directory_may_not_appear_or_vanish(setup):
     shutil.rmtree("forcing/2")
     with pytest.raises(DivergenceError, match=r"has (been removed|lost a match)"):
         RankProcess(setup).restore(piece_with)
+
+
+@pytest.mark.parametrize(
+    "setup", ["os.path.exists('figures')", "glob.glob('*')", "glob.glob('*/')"]
+)
+def test_directory_of_another_rank_may_appear(setup):
+    write_file("data/grid")
+    piece = RankProcess(f"read('data/grid'); {setup}").save()
+    wait_for_clock_tick()
+    os.mkdir("figures")
+    wait_for_clock_tick()
+    RankProcess(f"read('data/grid'); {setup}").restore(piece)
 
 
 def test_directories_that_the_program_creates_may_appear():

@@ -25,6 +25,7 @@ from tideover.output.worker_activity import (
     get_activity,
     get_process_activity,
     has_writing_code,
+    is_in_timer_loop,
     runs_own_code,
 )
 from tideover.system_calls import create_memory_file, list_child_pids
@@ -39,14 +40,16 @@ MIN_CPU_SECONDS = 0.3
 class DaemonWorkers:
     """The daemon threads and the processes of `multiprocessing`, some of which never end.
 
-    Such a *timer* is not awaited while it sleeps. It was started in set-up or by a library, and has
-    never been seen to wait for an item or to open an output file.
+    Such a *timer* is not awaited while it sleeps. It is a library's, is from set-up or sleeps in a
+    loop, and has never been seen to wait for an item. It opens no output file, or goes on writing
+    while the steps are paused.
     """
 
     def __init__(self) -> None:
-        self._timers: weakref.WeakSet[Any] = weakref.WeakSet()
-        self._setup_threads: weakref.WeakSet[Any] = weakref.WeakSet()
-        self._writing_threads: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._setup_workers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._queue_workers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._periodic_writers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._write_times: weakref.WeakKeyDictionary[Any, float] = weakref.WeakKeyDictionary()
         self._pid = os.getpid()
         self._has_child_written: mmap.mmap | bytearray = bytearray(1)
 
@@ -59,15 +62,27 @@ class DaemonWorkers:
 
     def finish_setup(self) -> None:
         """Note the workers that exist."""
-        self._setup_threads.update(threading.enumerate())
-        self._timers.update([*self._setup_threads, *_list_children()])
+        self._setup_workers.update([*threading.enumerate(), *_list_children()])
         self.describe_worker()
 
     def note_write(self) -> None:
         """Call in the thread or forked process that opens an output file for writing."""
-        self._writing_threads.add(threading.current_thread())
+        self._write_times[threading.current_thread()] = time.monotonic()
         if os.getpid() != self._pid:
             self._has_child_written[0] = True
+
+    def exempt_periodic_writers(self, start_time: float) -> bool:
+        """Note the timers that have written since `start_time`, long after the last step."""
+        threads = [
+            thread
+            for thread in threading.enumerate()
+            if thread.daemon
+            and self._write_times.get(thread, 0) > start_time
+            and thread not in self._periodic_writers
+            and self._may_be_timer(thread)
+        ]
+        self._periodic_writers.update(threads)
+        return bool(threads)
 
     def describe_worker(self) -> str | None:
         """Return one that is at work."""
@@ -75,7 +90,9 @@ class DaemonWorkers:
         names = [f"the thread {item.name!r}" for item in threads if self._is_thread_at_work(item)]
         for child in _list_children():
             activity = self._note_activity(child, get_process_activity(child.pid))
-            is_timer = child in self._timers and not self._has_child_written[0]
+            is_timer = child in self._setup_workers and not (
+                child in self._queue_workers or self._has_child_written[0]
+            )
             if activity is Activity.BUSY or (activity is Activity.SLEEPING and not is_timer):
                 names.append(f"the process {child.name!r}")
         return min(names, default=None)
@@ -84,19 +101,24 @@ class DaemonWorkers:
         if getattr(getattr(thread, "_target", None), "__name__", "") == "_handle_results":
             # The last argument of a pool's result handler holds the unfinished tasks.
             return bool(getattr(thread, "_args", [None])[-1])
-        is_own, is_writer = runs_own_code(thread), thread in self._writing_threads
+        is_own, is_writer = runs_own_code(thread), thread in self._write_times
         if not (thread.daemon and (is_own or is_writer or has_writing_code(thread))):
             return False
         activity = self._note_activity(thread, get_activity(thread))
         if activity is Activity.SLEEPING:
-            return is_writer or (is_own and thread not in self._timers)
+            is_writer &= thread not in self._periodic_writers
+            return is_writer or (is_own and not self._may_be_timer(thread))
         if activity is Activity.READING:
-            return is_own and thread not in self._setup_threads
+            return is_own and thread not in self._setup_workers
         return activity is Activity.BUSY
+
+    def _may_be_timer(self, thread: threading.Thread) -> bool:
+        is_endless = thread in self._setup_workers or is_in_timer_loop(thread)
+        return is_endless and thread not in self._queue_workers
 
     def _note_activity(self, worker: object, activity: Activity) -> Activity:
         if activity is Activity.AWAITING_ITEM:
-            self._timers.discard(worker)
+            self._queue_workers.add(worker)
         return activity
 
 
@@ -161,6 +183,9 @@ def wait_for_writers(describe_writer: Callable[[], str | None]) -> None:
     deadline, cpu_seconds, has_reported = 0.0, -math.inf, False
     while writer := describe_writer():
         if time.monotonic() > deadline:
+            if deadline and daemon_workers.exempt_periodic_writers(deadline - TIMEOUT_SECONDS / 2):
+                deadline = time.monotonic() + TIMEOUT_SECONDS
+                continue
             previous_seconds = cpu_seconds
             cpu_seconds = measure_cpu_seconds([os.getpid()]) - time.thread_time()
             if cpu_seconds - previous_seconds < MIN_CPU_SECONDS:
@@ -168,7 +193,7 @@ def wait_for_writers(describe_writer: Callable[[], str | None]) -> None:
                     f"{writer} is still at work after the end of its step, and has made no "
                     f"progress for {TIMEOUT_SECONDS:g} s, so a checkpoint could miss its output. "
                     "Wait for it within the step, or let it wait for its work on a queue. Start an "
-                    "endless thread that writes no output in set-up, with daemon=True"
+                    "endless worker that writes no output in set-up, with daemon=True"
                 )
             if deadline and not has_reported:
                 has_reported = True

@@ -1,6 +1,7 @@
 """Tells whether a thread or a process of the program is at work, or waits for work."""
 
 import contextlib
+import dis
 import enum
 import re
 import sys
@@ -22,6 +23,7 @@ _IDLE_FUNCTIONS = {
 }
 # The kernel functions in which a thread waits for input.
 _INPUT_CHANNELS = re.compile("pipe_(read|wait)|poll|select|unix_|accept|sk_wait|sig|pause")
+_QUEUE_METHODS = frozenset(("get", "get_nowait", "pop", "popleft", "recv"))
 # A library's thread may write output if its running code uses a name with one of these prefixes.
 _WRITER_PREFIXES = ("write", "save", "dump", "to_", "tofile", "Dataset", "File", "task_done")
 
@@ -68,6 +70,16 @@ def runs_own_code(thread: threading.Thread) -> bool:
     return any(
         INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(frame.f_code.co_filename).parts)
         for frame in _list_examined_frames(thread)
+    )
+
+
+def is_in_timer_loop(thread: threading.Thread) -> bool:
+    """Return whether a function on the thread's stack is in a loop, and none takes items."""
+    frames = _list_examined_frames(thread)
+    return all(_QUEUE_METHODS.isdisjoint(frame.f_code.co_names) for frame in frames) and any(
+        "BACKWARD" in item.opname and item.argval <= frame.f_lasti < item.offset
+        for frame in frames
+        for item in dis.get_instructions(frame.f_code)
     )
 
 

@@ -265,10 +265,23 @@ class InputFiles:
             if expected - matches.keys() and expected - set(keys):
                 event = "has lost a match" if glob.has_magic(pattern) else "has been removed"
                 raise self._create_error(pattern, event)
+            earlier_paths = [path for key, path in matches.items() if key in expected]
             for key, path in matches.items():
-                is_new = not os.path.isdir(path) or read_birth_time(path) > original.setup_end_ns
+                is_new = not os.path.isdir(path) or (
+                    original.setup_end_ns < read_birth_time(path) < self._start_ns
+                    and any(self._is_sibling_input(path, item, original) for item in earlier_paths)
+                )
                 if key not in expected and is_new and os.path.realpath(path) not in written_paths:
                     raise self._create_error(path, "has appeared")
+
+    def _is_sibling_input(self, path: bytes, sibling: bytes, original: InputRecord) -> bool:
+        """Another rank may have created the directory `path`, unless it extends a set of inputs."""
+        parent = os.path.dirname(path) + b"/"
+        if os.path.dirname(sibling) + b"/" != parent or not os.path.isdir(sibling):
+            return False
+        has_input = any(item.startswith(sibling + b"/") for item in original.fingerprints)
+        is_series = hash_name_pattern(path) == hash_name_pattern(sibling)
+        return is_series or (has_input and parent != self._scope.working_prefix)
 
     def _list_matches(self, pattern: bytes, *, has_directories: bool) -> dict[int, bytes]:
         return {
@@ -277,7 +290,12 @@ class InputFiles:
             if path not in self._exempt_paths
             and (
                 (os.path.isfile(path) and self._scope.includes(path))
-                or (has_directories and os.path.isdir(path) and self._scope.includes(path + b"/_"))
+                or (
+                    has_directories
+                    and glob.has_magic(pattern)
+                    and os.path.isdir(path)
+                    and self._scope.includes(path + b"/_")
+                )
             )
         }
 
