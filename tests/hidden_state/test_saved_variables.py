@@ -247,3 +247,33 @@ def test_k5_conditionally_created_communicator(sandbox):
         """,
     )
     assert_survives_reclaim(sandbox, step=40, error_pattern="communicator|group")
+
+
+def test_globals_of_a_script_that_runpy_has_loaded(sandbox):
+    (sandbox.current_directory / "plugin.py").write_text(
+        "count = 0\n\ndef count_call():\n    global count\n    count += 1\n    return count\n"
+    )
+    sandbox.write_program(
+        setup='import runpy; count_call = runpy.run_path("plugin.py")["count_call"]',
+        step="count_call()",
+        end='np.save(output_directory / f"count_{comm.rank}.npy", count_call())',
+    )
+    assert_survives_reclaim(sandbox)
+
+
+def test_scheduler_of_the_standard_library(sandbox):
+    sandbox.write_program(
+        setup="""
+        import sched
+        events, steps = [], [0]
+        scheduler = sched.scheduler(lambda: steps[-1], lambda seconds: None)
+        """,
+        step="""
+        steps.append(step)
+        scheduler.enter(50, 1, events.append, (step,))
+        scheduler.run(blocking=False)
+        """,
+        end='np.save(output_directory / f"events_{comm.rank}.npy", events)',
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.run_with_reclaim(step=70), expected, "`scheduler")

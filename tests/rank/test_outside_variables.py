@@ -647,6 +647,56 @@ SAVED = {
         def summarize():
             return series.to_csv(), frame.to_csv(), columns.to_csv()
         """,
+    "constant frame with an unsavable column, whose array the program names": """
+        import pandas
+        table = pandas.DataFrame({"depth": np.arange(4.0), "band": pandas.interval_range(0, 4)})
+        depth = table["depth"].to_numpy()
+        def advance(state, step):
+            state["u"] += depth
+        """,
+    "series on the state that a step creates": """
+        import pandas
+        series = None
+        def advance(state, step):
+            global series
+            if step == 5:
+                series = pandas.Series(state["u"], copy=False)
+            state["u"] += 1 if series is None else series.sum() % 7
+        """,
+    "XML tree that steps extend": """
+        from xml.etree import ElementTree
+        tree = ElementTree.ElementTree(ElementTree.fromstring("<File><Collection/></File>"))
+        def advance(state, step):
+            ElementTree.SubElement(tree.getroot()[0], "DataSet", step=str(step)).text = "text"
+            tree.getroot().set("last", str(step))
+        def summarize():
+            return ElementTree.tostring(tree.getroot())
+        """,
+    "SQLite database in memory": """
+        import sqlite3
+        database = sqlite3.connect(":memory:")
+        database.execute("create table steps(step)")
+        def advance(state, step):
+            database.execute("insert into steps values (?)", (step,))
+            if step % 5 == 0:
+                database.commit()
+            state["u"] += database.execute("select sum(step) from steps").fetchone()[0]
+        """,
+    "context variables": """
+        import contextvars
+        count, rows = contextvars.ContextVar("count", default=0), contextvars.ContextVar("rows")
+        rows.set([])
+        def advance(state, step):
+            count.set(count.get() + 1)
+            rows.get().append(step)
+            state["u"] += count.get() + sum(rows.get())
+        """,
+    "array of strings of variable length": """
+        names = np.array(["a", "b"], np.dtypes.StringDType())
+        def advance(state, step):
+            names[step % 2] += "c"
+            state["u"] += len(names[0])
+        """,
 }
 REFUSED = {
     "frames": "frames = (index for index in range(100))\nexpression = 'next(frames)'",

@@ -8,7 +8,6 @@ import contextlib
 import errno
 import os
 import stat
-import sys
 from typing import Any
 
 import msgspec
@@ -21,6 +20,7 @@ from tideover.output.open_files import list_writable_files
 from tideover.output.scanner import list_tree
 from tideover.output.sharing.client import OutputClient
 from tideover.output_paths import set_output_directory
+from tideover.rank.audit_hooks import add_audit_handler
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.setup_searches import SetupSearches
 from tideover.transport.endpoint import Endpoint
@@ -58,7 +58,7 @@ class OutputExchange:
         self._setup_searches = SetupSearches(endpoint, output.path)
         set_output_directory(*(prefix[:-1] for prefix in self._client.prefixes))
         daemon_workers.start_setup()
-        sys.addaudithook(self._handle_event)
+        add_audit_handler(self._handle_event)
 
     def finish_setup(self, *, checks_searches: bool) -> None:
         """Exchange the last directories, and remove rank 0's files, which its steps may change."""

@@ -6,12 +6,12 @@ process cannot be wrapped, and gets a placeholder for every file before it start
 
 import functools
 import os
-import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
 from tideover.output.sharing.client import Access, OutputClient
+from tideover.rank.audit_hooks import add_audit_handler
 
 _LOOKUP_FUNCTION_NAMES = ("stat", "lstat", "access", "readlink", "chdir")
 _SPAWN_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"))
@@ -37,7 +37,7 @@ def share_output_directory(rank: int, directory: Path, *, is_observed: bool) -> 
         prepare("stat", name)
         return call()
 
-    sys.addaudithook(handle_event)
+    add_audit_handler(handle_event)
     wrap_lookups(_LOOKUP_FUNCTION_NAMES, look_up)
 
 

@@ -17,6 +17,7 @@ from tideover.output.search_patterns import (
     extract_pattern,
 )
 from tideover.output.sharing.client import OutputClient
+from tideover.rank.audit_hooks import add_audit_handler
 from tideover.rank.listing_filters import find_listing_filter
 from tideover.rank.messages import OutputSearched
 from tideover.rank.output_lookups import wrap_lookups
@@ -65,7 +66,7 @@ class OutputSearches(ReportedSearches):
         self._reported_removals: set[str] = set()  # Those of the last report.
         self._renamed_paths: set[str] = set()
         if endpoint.size > 1:
-            sys.addaudithook(self._handle_event)
+            add_audit_handler(self._handle_event)
             watch_failed_lookups(self._note_lookup)
 
     def add_child_searches(self, take_searches: Callable[[], list[bytes]]) -> None:

@@ -34,7 +34,7 @@ from tideover.transport.shared_memory import fence_memory
 
 @contextlib.contextmanager
 def _suspend_garbage_collection() -> Iterator[None]:
-    """A header's many short-lived objects would trigger collections of the program's whole heap."""
+    """The runtime's many new objects would trigger collections of the program's whole heap."""
     was_enabled = gc.isenabled()
     gc.disable()
     try:
@@ -140,7 +140,8 @@ class ProtectedJob(Job):
             if not is_ended(0):
                 stepper.run_first_step()
                 if self._may_rehearse:
-                    checks.start()
+                    with _suspend_garbage_collection():
+                        checks.start()
             self._finish_setup(step_count)
             has_ended = self._pass_boundary(is_ended)
             stepper.check_first_step()

@@ -7,7 +7,6 @@ Otherwise it looks for the files of an earlier run.
 import contextlib
 import os
 import stat
-import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -24,6 +23,7 @@ from tideover.output.search_patterns import (
     match_pattern,
 )
 from tideover.output.sharing.client import OutputClient
+from tideover.rank.audit_hooks import add_audit_handler
 from tideover.rank.output_searches import describe_search, watch_failed_lookups
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.transport.endpoint import Endpoint
@@ -49,7 +49,7 @@ class SetupSearches:
         self._read_patterns: set[str] = set()  # Of the files that were read after a listing.
         self._has_listed = False
         if self._is_active:
-            sys.addaudithook(self._handle_event)
+            add_audit_handler(self._handle_event)
             watch_failed_lookups(self._note_lookup)
 
     @contextlib.contextmanager

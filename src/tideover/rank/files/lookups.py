@@ -12,6 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from tideover.rank.audit_hooks import add_audit_handler
+
 # A copy of such a file in the output directory only documents the run.
 _SOURCE_SUFFIXES = (".c", ".cpp", ".f", ".f90", ".h", ".ipynb", ".md", ".py", ".pyx", ".sh")
 
@@ -38,7 +40,7 @@ class LookupRecorder:
         self._wrap(os, "listdir", _get_listing_pattern)
         self._wrap(os, "scandir", _get_scan_pattern)
         self._wrap(os, "walk", lambda top, *_, **__: _get_listing_pattern(top) + b"*/*")
-        sys.addaudithook(self._handle_event)
+        add_audit_handler(self._handle_event)
 
     def list_archived_sources(self) -> list[bytes]:
         """Return the source files that `shutil` has copied to the output, and no code has read."""

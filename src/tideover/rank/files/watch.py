@@ -7,7 +7,6 @@ import mmap
 import os
 import signal
 import socket
-import sys
 import threading
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -18,6 +17,7 @@ from tideover.checks import Check
 from tideover.console import print_message
 from tideover.errors import ProgramError
 from tideover.output.open_files import list_writable_files
+from tideover.rank.audit_hooks import add_audit_handler
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
@@ -134,7 +134,7 @@ class FileWatch:
                 f"warning: {obstacle}. So the files that native code (NetCDF, HDF5) or a child "
                 "process opens are not checked; name such inputs with --input"
             )
-        sys.addaudithook(self._handle_audit_event)
+        add_audit_handler(self._handle_audit_event)
 
     def raise_violation(self) -> None:
         """Raise the error of a violation, if there was one."""

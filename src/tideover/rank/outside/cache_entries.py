@@ -15,7 +15,7 @@ def select_cache_entries(variable: Variable, encoder: ValueEncoder, code: StepCo
     """Return the savable keys and results of the `CacheContent` of `variable`."""
     # A function without a result is called for its effect, which may be inside a library.
     guards = code.list_property_guards(variable.holder.owner.__name__)
-    is_setup = all(guard.is_repeatable or "rcParams" in guard.inputs for guard in guards)
+    is_setup = all(guard.is_repeatable for guard in guards)
     entries, selected = variable.read(), list[Any]()
     for key, result in zip(entries[::2], entries[1::2], strict=True):
         if _find_obstacle(key, encoder) is not None:

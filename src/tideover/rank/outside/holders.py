@@ -1,6 +1,8 @@
 """The mutable objects that a program's variables reach, each with its content after step 0."""
 
 import array
+import contextvars
+import functools
 import gc
 import io
 import itertools
@@ -10,7 +12,7 @@ import queue
 import random
 import types
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -22,7 +24,7 @@ from tideover.rank.outside.library_contents import (
     get_logging_setup,
     put_logging_setup,
 )
-from tideover.rank.outside.pandas_views import get_blocks, put_blocks
+from tideover.rank.outside.pandas_views import are_same_blocks, get_blocks, put_blocks
 from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import ITEMS, UnsupportedValueError
 from tideover.rank.state.converters.numpy_types import create_plain_view
@@ -158,13 +160,8 @@ class Namespace(Holder):
     ) -> None:
         super().__init__(name, identifier, owner)
         self._is_tracked = is_tracked
-        self._slots = {
-            key: member
-            for parent in reversed(type(owner).__mro__)
-            if "__slots__" in vars(parent)
-            for key, member in vars(parent).items()
-            if type(member) is types.MemberDescriptorType
-        }
+        kind: Any = type(owner)
+        self._slots = _find_slots(kind)
         self._initial = dict(self._read_all())
         self._key_count = len(self._initial)
 
@@ -224,6 +221,17 @@ class Namespace(Holder):
             except AttributeError:
                 continue
         return values
+
+
+@functools.lru_cache(maxsize=1024)
+def _find_slots(kind: type) -> dict[str, Any]:
+    return {
+        key: member
+        for parent in reversed(kind.__mro__)
+        if "__slots__" in vars(parent)
+        for key, member in vars(parent).items()
+        if type(member) is types.MemberDescriptorType
+    }
 
 
 class Content(Holder):
@@ -345,6 +353,8 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, _get_objects, _put_objects, _are_identical_lists)
     if issubclass(kind, queue.Queue):
         return Content(*arguments, _get_queued, _put_queued, _are_identical_lists)
+    if kind is contextvars.ContextVar:
+        return Content(*arguments, _get_context_value, _put_context_value, _are_identical_lists)
     if kind is set:
         return Content(*arguments, _get_set, _put_set, operator.eq)
     if issubclass(kind, bytearray | array.array):
@@ -369,10 +379,13 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
     return access and Content(*arguments, *access)
 
 
-def create_view_content(holder: Holder) -> Content:
-    """Return the holder of a pandas object that shares memory. Every checkpoint holds it."""
-    arguments = holder.name, holder.identifier, holder.owner
-    return Content(*arguments, get_blocks, put_blocks, lambda first, second: False)
+def create_view_content(
+    holder: Holder, base_ids: Container[int], held_ids: Container[int]
+) -> Content:
+    """Return the holder of a pandas object on arrays of `base_ids`. `held_ids` have holders."""
+    get = functools.partial(get_blocks, base_ids)
+    is_same = functools.partial(are_same_blocks, held_ids)
+    return Content(holder.name, holder.identifier, holder.owner, get, put_blocks, is_same)
 
 
 def create_defaults_content(name: str, identifier: str, function: types.FunctionType) -> Content:
@@ -415,6 +428,17 @@ def _put_cell(cell: types.CellType, values: list[Any]) -> None:
         del cell.cell_contents
 
 
+def _get_context_value(variable: contextvars.ContextVar[Any]) -> list[Any]:
+    return [] if (value := variable.get(UNBOUND)) is UNBOUND else [value]
+
+
+def _put_context_value(variable: contextvars.ContextVar[Any], values: list[Any]) -> None:
+    if values:
+        variable.set(values[0])
+    elif _get_context_value(variable):
+        raise RelaunchRequiredError(f"a step has set {variable.name!r} since the checkpoint")
+
+
 def _get_defaults(function: types.FunctionType) -> list[Any]:
     return list(function.__defaults__ or ())
 
@@ -443,7 +467,9 @@ def _get_objects(objects: Array) -> list[Any]:
 
 
 def _put_objects(objects: Array, items: list[Any]) -> None:
-    np.asarray(objects)[...] = np.fromiter(items, objects.dtype).reshape(objects.shape)
+    # `fromiter` keeps an item that is a sequence whole, but crashes on `StringDType`.
+    create_array: Any = np.array if objects.dtype.kind == "T" else np.fromiter
+    np.asarray(objects)[...] = create_array(items, objects.dtype).reshape(objects.shape)
 
 
 def _get_queued(source: Any) -> list[Any]:

@@ -1,13 +1,16 @@
 """Reads, writes and compares the content of libraries' objects that programs change in place."""
 
+import contextlib
 import copy
 import logging
 import operator
 from collections.abc import Callable
 from typing import Any, NamedTuple
+from xml.etree.ElementTree import Element
 
 import numpy as np
 
+from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.state.value_digests import compute_value_digest
 
 # A read or a write of a lazy xarray variable replaces the `array` of these.
@@ -37,6 +40,10 @@ def find_content_access(value: Any) -> ContentAccess | None:
         return ContentAccess(_get_typed_items, _put_typed_items, _have_same_digest)
     if kind.__module__ == "numba.typed.typeddict":
         return ContentAccess(_get_typed_pairs, _put_typed_pairs, _have_same_digest)
+    if kind is Element:
+        return ContentAccess(get_xml_parts, _put_xml_parts, operator.eq)
+    if (package, name) == ("sqlite3", "Connection") and _is_memory_database(value):
+        return ContentAccess(_serialize_database, _deserialize_database, operator.eq)
     if package in ("_hashlib", "_blake2") and hasattr(value, "digest") and value.digest_size:
         return ContentAccess(lambda hasher: [hasher.digest()], None, operator.eq)
     return None
@@ -146,6 +153,58 @@ def _put_typed_pairs(mapping: Any, content: dict[Any, Any]) -> None:
         del mapping[key]
     for key, item in content.items():
         mapping[key] = _copy_item(item)
+
+
+def get_xml_parts(element: Element) -> list[Any]:
+    """Return the tag, the attributes, the text, the tail and then the children."""
+    return [element.tag, tuple(element.items()), element.text, element.tail, *element]
+
+
+def _put_xml_parts(element: Element, parts: list[Any]) -> None:
+    element.tag, attributes, element.text, element.tail, *children = parts
+    element.attrib.clear()
+    element.attrib.update(attributes)
+    element[:] = children
+
+
+def build_xml_element(*parts: Any) -> Element:
+    """Invert `get_xml_parts`."""
+    _put_xml_parts(element := Element(""), [*parts])
+    return element
+
+
+def _is_memory_database(connection: Any) -> bool:
+    with contextlib.suppress(connection.Error):  # It is closed, locked or another thread's.
+        (cursor := connection.cursor()).row_factory = None
+        return not cursor.execute("PRAGMA database_list").fetchone()[2]
+    return False
+
+
+def _serialize_database(connection: Any) -> tuple[bytes, bool] | None:
+    """Return the pages and whether a transaction is open, or None for a closed `connection`."""
+    try:
+        return connection.serialize(), connection.in_transaction
+    except connection.ProgrammingError:
+        return None
+    except connection.OperationalError:  # It has no pages.
+        return b"", connection.in_transaction
+
+
+def _deserialize_database(connection: Any, content: tuple[bytes, bool] | None) -> None:
+    if content is None:
+        connection.close()
+        return
+    if _serialize_database(connection) is None or not content[0]:
+        if _serialize_database(connection) == content:
+            return
+        raise RelaunchRequiredError("a step has closed or begun a database since the checkpoint")
+    connection.rollback()
+    # After its own `deserialize`, `serialize` would omit the changes of an open transaction.
+    with contextlib.closing(type(connection)(":memory:")) as source:
+        source.deserialize(content[0])
+        source.backup(connection)
+    if content[1]:
+        connection.execute("BEGIN")
 
 
 def get_logging_setup(manager: logging.Manager) -> list[Any]:

@@ -6,6 +6,7 @@ import enum
 import gc
 import importlib
 import io
+import itertools
 import random
 import re
 import sys
@@ -32,6 +33,7 @@ _LEAF_TYPES = (
     *(np.ndarray, np.generic, np.dtype, np.ufunc, np.random.Generator, np.random.RandomState),
     *(type(threading.Lock()), type(threading.RLock()), datetime.date, datetime.timedelta),
     *(PurePath, enum.Enum, array.array, bytearray, io.BytesIO, io.StringIO, random.Random),
+    itertools.count,
 )
 _STANDARD_DATA_CLASSES = ("logging.LogRecord", "subprocess.CompletedProcess")
 _CONTAINER_TYPES = (dict, list, tuple, set, frozenset, deque)

@@ -16,12 +16,15 @@ import math
 import os
 import types
 from typing import Any
+from xml.etree.ElementTree import Element, ElementTree
 
 import numpy as np
 
 from tideover.errors import CorruptDataError
 from tideover.output.open_files import list_writable_files
 from tideover.rank.outside.factorizations import build_factors, split_factors
+from tideover.rank.outside.library_contents import build_xml_element, get_xml_parts
+from tideover.rank.outside.pandas_views import build_view
 from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
 from tideover.rank.outside.recreated_values import RECREATING_BUILDERS, split_recreated_value
 
@@ -74,6 +77,10 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
             return "xarray_file", (opener_name, path, dict(value._kwargs))
     if id(value) in _PURE_FUNCTION_NAMES:
         return "pure_function", (_PURE_FUNCTION_NAMES[id(value)],)
+    if kind is Element:
+        return "xml_element", tuple(get_xml_parts(value))
+    if kind is ElementTree:
+        return "xml_tree", (value.getroot(),)
     if kind is functools.partial:
         return "partial", (value.func, value.args, value.keywords)
     if kind in (io.BytesIO, io.StringIO) and not value.closed:
@@ -171,6 +178,9 @@ _BUILDERS: dict[str, Any] = {
     **PROCESS_BUILDERS,
     **RECREATING_BUILDERS,
     "factors": build_factors,
+    "pandas_view": build_view,
+    "xml_element": build_xml_element,
+    "xml_tree": ElementTree,
     "memory_stream": _build_memory_stream,
     "partial": lambda function, items, keywords: functools.partial(function, *items, **keywords),
     "pure_function": _PURE_FUNCTIONS.__getitem__,

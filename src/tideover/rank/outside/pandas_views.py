@@ -18,13 +18,18 @@ def is_view_of(value: Any, base_ids: Container[int]) -> bool:
     return (
         str(kind.__module__).partition(".")[0] == "pandas"
         and kind.__name__ in ("DataFrame", "Series")
-        and any(id(find_base(item.values)[0]) in base_ids for item in _list_array_blocks(value))
+        and bool(_list_array_blocks(value, base_ids))
     )
 
 
-def get_blocks(value: Any) -> list[Any]:
-    """Return the other columns as a pandas object, all labels, and each array and its positions."""
-    blocks = _list_array_blocks(value)
+def has_pandas_sibling(value: Any) -> bool:
+    """Return whether a write copies a block first, because another pandas object has it."""
+    return any(block.refs.has_reference() for block in value._mgr.blocks)
+
+
+def get_blocks(base_ids: Container[int], value: Any) -> list[Any]:
+    """Return a copy of the other columns, all labels, and each view and its columns' positions."""
+    blocks = _list_array_blocks(value, base_ids)
     arrays = [(item.values, item.mgr_locs.as_array.copy()) for item in blocks]
     if value.ndim == 1:
         return [
@@ -36,6 +41,29 @@ def get_blocks(value: Any) -> list[Any]:
     return [value.take(positions, axis=1).copy(), value.columns, *arrays]
 
 
+def are_same_blocks(held_ids: Container[int], first: list[Any], second: list[Any]) -> bool:
+    """Compare results of `get_blocks`. Only the arrays of `held_ids` are saved elsewhere."""
+    layouts = [
+        [(array.__array_interface__, positions.tolist()) for array, positions in content[2:]]
+        for content in (first, second)
+    ]
+    return (
+        layouts[0] == layouts[1]
+        and all(id(find_base(array)[0]) in held_ids for array, _ in first[2:])
+        and first[0].equals(second[0])
+        and (first[1] is second[1] or np.array_equal(first[1], second[1]))
+    )
+
+
+def build_view(class_name: str, *content: Any) -> Any:
+    """Return a new frame or series for a result of `get_blocks`."""
+    pandas = importlib.import_module("pandas")
+    put_blocks(
+        value := pandas.Series() if class_name == "Series" else pandas.DataFrame(), [*content]
+    )
+    return value
+
+
 def put_blocks(value: Any, content: list[Any]) -> None:
     """Invert `get_blocks`. A block that stays keeps pandas' record of who shares it."""
     remainder, labels, *arrays = content
@@ -44,7 +72,7 @@ def put_blocks(value: Any, content: list[Any]) -> None:
         type(value).__init__(value, remainder)
         return
     internals = importlib.import_module("pandas.core.internals.blocks")
-    blocks, current = [], _list_array_blocks(value)
+    blocks, current = [], [x for x in value._mgr.blocks if type(x.values) is np.ndarray]
     for array, positions in arrays:
         interface = array.__array_interface__
         references = next(
@@ -56,15 +84,19 @@ def put_blocks(value: Any, content: list[Any]) -> None:
         value._mgr, value.name = type(value._mgr)(blocks[0], remainder.index), labels
         return
     other_positions = _list_other_positions(len(labels), arrays)
-    for block in remainder._mgr.blocks:
+    for block in remainder.copy()._mgr.blocks:
         placement = internals.BlockPlacement(other_positions[block.mgr_locs.as_array])
         blocks.append(internals.new_block(block.values, placement, ndim=2))
     value._mgr = type(value._mgr)(tuple(blocks), [labels, remainder.index])
 
 
-def _list_array_blocks(value: Any) -> list[Any]:
-    blocks = value._mgr.blocks
-    return [x for x in blocks if type(x.values) is np.ndarray and not x.values.dtype.hasobject]
+def _list_array_blocks(value: Any, base_ids: Container[int]) -> list[Any]:
+    return [
+        block
+        for block in value._mgr.blocks
+        if type(block.values) is np.ndarray and not block.values.dtype.hasobject
+        if id(find_base(block.values)[0]) in base_ids
+    ]
 
 
 def _list_other_positions(column_count: int, arrays: list[Any]) -> Any:

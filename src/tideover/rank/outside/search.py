@@ -2,6 +2,7 @@
 
 import argparse
 import ast
+import contextvars
 import copy
 import functools
 import gc
@@ -17,6 +18,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Set
 from pathlib import Path
 from typing import Any
+from xml.etree.ElementTree import Element, ElementTree
 
 import numpy as np
 
@@ -109,6 +111,7 @@ class Search:
         self.packages = {name.partition(".")[0] for name in sys.modules}
         self._advance = advance
         self._state_ids: Set[int] = frozenset()
+        self._module_dictionary_ids: set[int] = set()
         self.module_names: set[str] = set()
         self._trees: dict[str, ast.Module] = {}
         self._postponed: deque[tuple[_Child, str | None]] = deque()
@@ -161,6 +164,8 @@ class Search:
                 if id(value) not in state_ids:
                     self.objects[name], self.identifiers[name] = value, identifier
                 kind: Any = type(value)
+                if kind is tuple and SCALAR_TYPES.issuperset(map(type, value)):
+                    continue
                 is_entered = id(value) not in state_ids and _may_enter(value, library_name)
                 if is_entered or _has_own_attributes(value):
                     library_name = name if is_entered else None
@@ -200,6 +205,9 @@ class Search:
                 for key, item in vars(value).items() if is_own else ():
                     if type(item) is types.FunctionType and _has_own_attributes(item):
                         yield f"{name}.{key}", key, item
+            elif type(value) is types.FunctionType and _is_unlisted(value.__globals__):
+                if id(value.__globals__) not in self._module_dictionary_ids:
+                    yield f"{name}.__globals__", identifier, value.__globals__
             elif items := list_referents(value, passed_ids, _has_own_attributes, visited):
                 if len(items) > 1 and not issubclass(type(value), dict):
                     names = names or {id(item): key for key, item in self.objects.items()}
@@ -216,8 +224,14 @@ class Search:
         if issubclass(kind, np.ndarray):
             yield from self.visit_array(name, identifier, value)
             return
+        if kind is list and id(value) not in self._state_ids:
+            self.holders += filter(None, [create_content(name, identifier, value)])
+            yield from ((key, identifier, item) for key, item in list_members(name, value))
+            return
         if kind in (types.ModuleType, types.FunctionType):
             _note_unlisted_module(vars(value) if kind is types.ModuleType else value.__globals__)
+        if kind is types.ModuleType:
+            self._module_dictionary_ids.add(id(vars(value)))
         if _is_foreign_code(value):
             self.opaque_identifiers[name] = identifier
         content = create_content(name, identifier, value)
@@ -238,7 +252,7 @@ class Search:
             for key, item in namespace.list_items():
                 if is_module and not self.usage.may_be_shown(key):
                     self._postpone([(f"{name}.{key}", key, item)])
-                else:
+                elif type(item) not in SCALAR_TYPES:
                     yield f"{name}.{key}", key, item
             yield f"{name}.__class__", identifier, kind
         if kind is types.CellType and content is not None:
@@ -295,7 +309,8 @@ def _has_other_references(kind: type) -> bool:
 
 def _may_enter(value: Any, library_name: str | None) -> bool:
     """Return whether `value` is a library's instance whose attributes are variables."""
-    kind = type(value)
+    if (kind := type(value)).__module__ == "builtins":
+        return False
     name = f"{kind.__module__}.{kind.__name__}"
     is_stateless = name.startswith(_STATELESS_PACKAGES) and not name.startswith("numpy.poly")
     if _has_own_attributes(value) or is_stateless:
@@ -322,6 +337,7 @@ def _maps_temporary_file(array: Any) -> bool:
     return is_private and not Path.cwd().is_relative_to(root)
 
 
+@functools.lru_cache(maxsize=1024)
 def _is_tracked(usage: Usage | None, key: object) -> bool:
     """`usage` is for a module. An instance's attributes may be read without their names."""
     is_plain = isinstance(key, str) and not key.endswith("__") and key != "_abc_impl"
@@ -419,6 +435,12 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{name}[handler #{index}]", item) for index, item in enumerate(handlers))
     elif issubclass(kind, logging.handlers.BufferingHandler):
         yield f"{name}.buffer", value.buffer
+    elif kind is Element:
+        yield from ((f"{name}[{index}]", child) for index, child in enumerate(value))
+    elif kind is ElementTree:
+        yield f"{name}.getroot()", value.getroot()
+    elif kind is contextvars.ContextVar:
+        yield f"{name}.get()", value.get(None)
     elif kind is property:
         yield from ((f"{name}.fget", value.fget), (f"{name}.fset", value.fset))
     elif kind is memoryview:
@@ -432,6 +454,10 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
 
 def _is_own_instance(value: Any) -> bool:
     return type(value) not in SCALAR_TYPES and is_own_module(type(value).__module__)
+
+
+def _is_unlisted(namespace: dict[str, Any]) -> bool:
+    return namespace.get("__name__") in _unlisted_modules
 
 
 def _note_unlisted_module(namespace: dict[str, Any]) -> None:

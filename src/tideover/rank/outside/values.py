@@ -36,6 +36,7 @@ from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve_value
 from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
+from tideover.rank.outside.pandas_views import get_blocks, has_pandas_sibling, is_view_of
 from tideover.rank.outside.placeholders import (
     STALE_KEY_TYPES,
     LostKey,
@@ -251,6 +252,9 @@ class ValueEncoder:
                 list(attributes),
                 self._encode_items(attributes.values()),
             )
+        if is_view_of(value, self) and not has_pandas_sibling(value):
+            content = [kind.__name__, *get_blocks(self, value)]
+            return ("library", "pandas_view", self._encode_items(content))
         self.has_waited |= wait_for_task(value)
         if recipe := split_library_value(value):
             if isinstance(value, logging.FileHandler):  # Its stream may then stay open.

@@ -174,7 +174,8 @@ class OutsideVariables:
             self._packages = add_package_variables(search, state_ids)
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})
-        self.has_native_code = any(map(is_own_native_code, map(resolve_value, objects.values())))
+        values = (x for x in map(resolve_value, objects.values()) if type(x) not in (tuple, list))
+        self.has_native_code = any(map(is_own_native_code, values))
         covered_ids = _find_covered_ids(encoder.arrays)
         arrays = [item for item in holders if isinstance(item, ArrayContent)]
         for array in sorted(arrays, key=lambda item: (not item.was_writeable, item.owner.nbytes)):
@@ -184,13 +185,18 @@ class OutsideVariables:
                 array.record(is_copied=self._copied_bytes <= COPIED_BYTES)
         base_ids = {*self._arrays, *(id(entry.base) for entry in encoder.arrays)}
         self._holders[holder_count:] = holders = [
-            create_view_content(item) if is_view_of(item.owner, base_ids) else item
+            create_view_content(item, base_ids, self._arrays)
+            if is_view_of(item.owner, base_ids)
+            else item
             for item in holders
         ]
         weaken = functools.partial(self._weaken, covered_ids, set(map(id, encoder.mutables)))
         for name in names:
             # A tuple or a method of the state's objects is saved by value, as they may leave it.
-            if state_ids.isdisjoint(map(id, _iterate_referents(objects[name]))):
+            referents = (
+                _iterate_referents(value) if _may_refer(value := objects[name], state_ids) else ()
+            )
+            if state_ids.isdisjoint(map(id, referents)):
                 objects[name] = weaken(objects[name])
             else:
                 del objects[name]
@@ -904,16 +910,27 @@ def _list_references(holders: list[Holder], ids: set[int]) -> list[tuple[Variabl
     references: list[tuple[Variable, Any]] = []
     for holder in holders:
         if isinstance(holder, Namespace):
-            references += ((Variable(holder, key), value) for key, value in holder.list_items())
+            references += (
+                (Variable(holder, key), value)
+                for key, value in holder.list_items()
+                if _may_refer(value, ids)
+            )
         elif (variable := Variable(holder, WHOLE)).has_items:
             items = holder.get_initial(WHOLE)
-            references += ((variable, item) for item in items if type(item) not in SCALAR_TYPES)
+            references += ((variable, item) for item in items if _may_refer(item, ids))
     return [
         (variable, item)
         for variable, value in references
         for item in _iterate_referents(value)
         if id(item) in ids
     ]
+
+
+def _may_refer(value: Any, ids: set[int]) -> bool:
+    """Return False if `_iterate_referents` certainly yields no object of `ids`."""
+    if (kind := type(value)) is tuple:
+        return not SCALAR_TYPES.issuperset(map(type, value))
+    return kind not in SCALAR_TYPES and (id(value) in ids or callable(value))
 
 
 def _iterate_referents(value: Any) -> Iterator[Any]:
