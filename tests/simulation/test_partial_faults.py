@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from tests.simulation.run import check_world, run_seeds, select_entries
-from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
+from tests.simulation.run import check_world, run_scenario, run_seeds, select_entries
+from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario, generate_scenario
 from tests.simulation.test_job_end import list_outcomes, run_until
 from tests.simulation.test_operations import RARE_CHECKPOINTS
 from tests.simulation.world import World
@@ -156,3 +156,26 @@ def test_replacements_that_join_during_a_notice_revoke_no_commit(boot_seconds, t
         forbidden_counts=("revocation_count",),
         seed_count=3,
     )
+
+
+def test_replacements_do_not_discard_the_evacuation_of_staggered_notices():
+    run_seeds(
+        Fault(1, "save_request"),
+        *(Fault(60 + 0.6 * index, "reclaim", f"node-{index}", 24) for index in range(5)),
+        group_count=6,
+        spare_count=0,
+        step_count=250,
+        boot_seconds=12.0,
+        store_bundle_seconds=2.3,
+        transfer_seconds=7.0,
+        time_spread=0.05,
+        is_link_shared=True,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 20.0, "max_loss_seconds": 600},
+        forbidden_counts=("revocation_count",),
+        seed_count=6,
+    )
+
+
+@pytest.mark.parametrize("seed", [20003303, 20007482, 20011675, 20016166])
+def test_disk_error_of_the_last_node_or_before_a_slow_first_record_fails_no_job(seed):
+    assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"

@@ -57,8 +57,9 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         # Without an outcome the new agents would wait for the dead ones.
         outcome = ABANDONED_RUN_OUTCOME
         if tail.failure:
+            message = f"{tail.failure.message}\n{outcome.message}"
             outcome, logs = (
-                Outcome("failed", tail.failure.message),
+                Outcome("failed", message),
                 RankLogWriter(store, job.job_id),
             )
             logs.add(Marker(time.time(), f"the job failed: {outcome.message}"))

@@ -61,6 +61,7 @@ from tideover.ticks import PeriodCounter, Ticker
 STATUS_WRITE_SECONDS = 2.0
 # A status lists every node, so a large job builds it less often.
 STATUS_SECONDS_PER_NODE = 0.002
+FORWARDING_TIMEOUT_SECONDS = 1.0  # Below the timeout of a command's query.
 MEMORY_SAMPLE_SECONDS = 2.0
 # An idle node writes the status and samples the memory this many times less often.
 IDLE_SLOWDOWN = 5
@@ -321,6 +322,9 @@ class Agent:
             case requests.SharedOutputRequest():
                 await self._ranks.serve_shared_output(connection, request)
             case requests.StatusRequest():
+                status = self.get_status() or await self._fetch_status()
+                await self._context.network.reply(connection, status)
+            case requests.ForwardedStatusRequest():
                 await self._context.network.reply(connection, self.get_status())
             case requests.StopRequest():
                 self._submit(events.StopRequested())
@@ -341,6 +345,19 @@ class Agent:
             case requests.DrainRequest():
                 self._submit(events.DrainRequested(request.is_cancelled))
                 await self._context.network.reply(connection, None)
+
+    async def _fetch_status(self) -> JobStatus | None:
+        """The log names a former coordinator while its successor cannot write to the store."""
+        leader = self._node.election.leader
+        if leader and leader.node_id != self._settings.node_id:
+            request = requests.ForwardedStatusRequest()
+            decoder: msgspec.msgpack.Decoder[JobStatus | None]
+            decoder = msgspec.msgpack.Decoder(JobStatus | None)
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(FORWARDING_TIMEOUT_SECONDS):
+                    network = self._context.network
+                    return await network.call(leader.node_id, leader.address, request, decoder)
+        return None
 
     async def _sample_periodically(self) -> None:
         free_bytes, memory_period = 0, PeriodCounter()

@@ -457,11 +457,13 @@ class EvacuationOrder(Value, frozen=True):
     """The only checkpoint that is uploaded during the notices.
 
     Attributes:
+        due_seconds: What is left of the notice once it is overdue; infinite if that is unknown.
         is_exclusive: It fits into the notice and copies do not, so none shares an uploader's link.
     """
 
     checkpoint_id: str
-    is_exclusive: bool
+    due_seconds: float
+    is_exclusive: bool = False
 
 
 class Delegation(Message, frozen=True):

@@ -195,5 +195,5 @@ class Operation:
 
 
 def _hide_abandoned_run(record: Record) -> Record:
-    is_resuming = record.outcome == ABANDONED_RUN_OUTCOME
+    is_resuming = record.outcome and record.outcome.message.endswith(ABANDONED_RUN_OUTCOME.message)
     return replace(record, outcome=None, leader=None) if is_resuming else record

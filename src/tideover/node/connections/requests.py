@@ -19,11 +19,15 @@ class ControlRequest(Request, frozen=True):
 
 
 class StatusRequest(Request, frozen=True):
+    """Answered by the job's status, or by None if the node reaches no coordinator."""
+
+
+class ForwardedStatusRequest(Request, frozen=True):
     """Answered by the job's status, or by None if the node does not coordinate."""
 
 
 class StopRequest(Request, frozen=True):
-    """Saves and stops the job. Answered like a `StatusRequest`."""
+    """Saves and stops the job. Answered like a `ForwardedStatusRequest`."""
 
 
 class SaveRequest(Request, frozen=True):
@@ -169,6 +173,7 @@ class SharedOutputRequest(Request, frozen=True):
 AnyRequest = (
     ControlRequest
     | StatusRequest
+    | ForwardedStatusRequest
     | StopRequest
     | SaveRequest
     | DrainRequest

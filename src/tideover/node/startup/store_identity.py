@@ -20,6 +20,7 @@ def check_store_identity(client: JobClient, location: str) -> None:
     store = client.store
     if not (nodes := list_known_nodes(store, client.read_tail())[:MAX_ASKED_NODE_COUNT]):
         return
+    has_long_timeouts, store.has_long_timeouts = store.has_long_timeouts, False
     nonce, is_found = secrets.token_hex(16), None
     # A store that is merely full must not keep a replacement from its takeover.
     with contextlib.suppress(StoreError):
@@ -28,6 +29,7 @@ def check_store_identity(client: JobClient, location: str) -> None:
             is_found = asyncio.run(_ask_nodes(client, nodes, nonce))
         finally:
             store.delete(key)
+    store.has_long_timeouts = has_long_timeouts
     if is_found is False:
         raise ConfigurationError(
             f"--store {location} is a copy of the store that the job's running nodes use. Give "

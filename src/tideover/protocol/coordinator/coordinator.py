@@ -141,9 +141,11 @@ class Coordinator:
         self._save_requests = requests = SaveRequests(
             environment, log, rank_map, checkpoints, recovery
         )
+        self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         self._cut_schedule = CutSchedule(
-            environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush
-        )
+            environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush,
+            self._evacuation,
+        )  # fmt: skip
         self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
         self._retention = retention = Retention(environment, log, inventory, rank_map, checkpoints)
 
@@ -156,7 +158,6 @@ class Coordinator:
             takeovers, flush, transfers, Hedges(environment, members, costs, transfers),
             termination,
         )  # fmt: skip
-        self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         self._finish = Finish(
             environment, members, log, rank_map, checkpoints, takeovers, recovery, requests,
             transfers, termination,

@@ -6,6 +6,7 @@ from tideover.protocol import intervals
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.evacuation import Evacuation
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.plan import RankMap
@@ -28,6 +29,7 @@ class CutSchedule:
     _save_requests: SaveRequests
     _termination: Termination
     _flush: Flush
+    _evacuation: Evacuation
     _has_warned: bool = False
 
     def schedule_cut(self) -> None:
@@ -65,7 +67,9 @@ class CutSchedule:
         if attempt is None or attempt.is_saved or not attempt.is_captured:
             return False
         # A hold that starts now can still leave a node that is about to go.
-        if costs.lacks_copy_targets and (owners := self._takeovers.list_warned_owners()):
+        order = self._evacuation.order
+        is_store_only = costs.lacks_copy_targets or (order is not None and order.is_exclusive)
+        if is_store_only and (owners := self._takeovers.list_warned_owners()):
             return now + costs.latency_seconds + self._log.upload_seconds >= owners[0][1].deadline
         for owner in self._takeovers.list_urgent_owners():
             copy_seconds = costs.first_copy_rounds * costs.compute_first_copy_latency(owner)

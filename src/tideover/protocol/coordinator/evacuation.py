@@ -1,7 +1,10 @@
 """Chooses the checkpoint that gets the store's whole bandwidth when too few nodes stay."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
@@ -14,6 +17,8 @@ from tideover.protocol.messages import EvacuationOrder
 
 # An upload yields only to copies that fit this many times, since its last parts still delay them.
 COPY_MARGIN = 2
+# After this multiple of its measured time an upload is overdue, and yields to any copy.
+UPLOAD_MARGIN = 1.25
 
 
 @dataclass(eq=False)
@@ -40,26 +45,33 @@ class Evacuation:
         previous, self.order = self.order, None
         if not shares:
             return None
-        upload_seconds, is_exclusive = self._log.upload_seconds, False
+        order = self._choose_checkpoint(shares, seconds, previous)
+        is_needed = order.is_exclusive or self._costs.lacks_copy_targets
+        is_exclusive = is_needed and seconds > order.due_seconds and self._are_copies_late(seconds)
+        self.order = replace(order, is_exclusive=is_exclusive)
+        return self.order
+
+    def _choose_checkpoint(
+        self, shares: dict[str, float], seconds: float, previous: EvacuationOrder | None
+    ) -> EvacuationOrder:
         for checkpoint_id, share in shares.items():
             if previous and checkpoint_id == previous.checkpoint_id:
-                is_exclusive = previous.is_exclusive
-                break
-            if share * upload_seconds < seconds:
-                is_exclusive = upload_seconds > 0 and self._costs.lacks_copy_targets
-                break
-        else:
-            checkpoint_id = min(shares, key=shares.__getitem__)
-        is_exclusive &= COPY_MARGIN * self._costs.copy_seconds > seconds
-        self.order = EvacuationOrder(checkpoint_id, is_exclusive)
-        return self.order
+                return previous
+            if (upload_seconds := share * self._log.upload_seconds) < seconds:
+                due_seconds = seconds - UPLOAD_MARGIN * upload_seconds
+                return EvacuationOrder(checkpoint_id, due_seconds if upload_seconds else math.inf)
+        return EvacuationOrder(min(shares, key=shares.__getitem__), math.inf)
+
+    def _are_copies_late(self, seconds: float) -> bool:
+        return COPY_MARGIN * self._costs.copy_seconds > seconds
 
     def _needs_store(self, seconds: float) -> bool:
         members = self._members.by_node.values()
         is_warned = any(member.state.notice_seconds for member in members)
         safe_count = sum(member.is_safe for member in members)
         # Copies to replacements that join late start from nothing, so the upload may go on.
-        is_too_late = self.order is not None and COPY_MARGIN * self._costs.copy_seconds > seconds
+        is_on_time = self.order is not None and not seconds < self.order.due_seconds < math.inf
+        is_too_late = is_on_time and self._are_copies_late(seconds)
         is_required = safe_count < MIN_COPY_COUNT or is_too_late
         return self._costs.lacks_copy_targets or (is_warned and is_required)
 

@@ -75,9 +75,10 @@ class NodeFaults:
             return
         self._faulty_since = None
         self._attempt_count += 1
+        pending = self._log.pending
         is_local = (
-            2 * len(faults) <= len(owners)
-            and self._committed_step is not None
+            2 * len(faults) <= parameters.group_count
+            and (self._committed_step is not None or bool(pending and pending.commits))
             and all(fault.is_certain for fault in faults.values())
         )
         has_spares = len(self._hosts.list_spares()) >= len(faults)
