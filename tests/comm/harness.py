@@ -60,7 +60,8 @@ class RankError(Exception):
 def run_ranks(function, size, group_size, generation_count=1, timeout_seconds=120):
     """Return each rank's `function(comm, host)`. It starts attached and in set-up."""
     context = multiprocessing.get_context("fork")
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(size)]
+    # Not 127.0.0.1, where the agents of other tests probe the ports of their dead peers.
+    listeners = [socket.create_server(("127.0.0.2", 0)) for _ in range(size)]
     channels = [
         [GroupChannels.create(group_size) for _ in range(0, size, group_size)]
         for _ in range(generation_count)

@@ -179,3 +179,27 @@ def test_replacements_do_not_discard_the_evacuation_of_staggered_notices():
 @pytest.mark.parametrize("seed", [20003303, 20007482, 20011675, 20016166])
 def test_disk_error_of_the_last_node_or_before_a_slow_first_record_fails_no_job(seed):
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(20057600, marks=pytest.mark.xfail(reason="K38: full caches in a squeeze")),
+        pytest.param(20043813, marks=pytest.mark.xfail(reason="CORE-21: a stale load's verdict")),
+    ],
+)
+def test_seed_keeps_all_invariants(seed):
+    assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
+
+
+@pytest.mark.xfail(reason="K21: no upload fits into the notice", strict=True)
+def test_notice_to_all_nodes_revokes_no_commit_on_a_slow_store():
+    run_seeds(
+        Fault(29, "capacity_outage", duration=40),
+        Fault(30, "reclaim", "all", 10),
+        step_count=150,
+        store_bundle_seconds=5.0,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
+        forbidden_counts=("revocation_count",),
+        seed_count=1,
+    )
