@@ -110,7 +110,7 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         os.environ["STEP_TIMES_DIRECTORY"] = directory
         run = run_under_tideover(*layout, run_options, arguments, {"events": events}, timed_program)
-        process_times = [np.fromfile(path) for path in Path(directory).iterdir()]
+        process_times = [np.fromfile(path)[1:] for path in Path(directory).iterdir()]
         del os.environ["STEP_TIMES_DIRECTORY"]
     if options.check:
         check_digest(run, run_under_tideover(*layout, ["--spares", 0], arguments, None, program))

@@ -1,10 +1,9 @@
 """The stencil, with the end of every step, repeated ones too, in `$STEP_TIMES_DIRECTORY`."""
 
+import ctypes
 import mmap
 import os
 import time
-
-import numpy as np
 
 import tideover
 from tideover.examples import stencil
@@ -19,12 +18,13 @@ def run_timed_steps(advance, state, **options):
     # A mapping survives a kill, and needs no write call, which would prevent a live takeover.
     with open(f"{os.environ['STEP_TIMES_DIRECTORY']}/{os.getpid()}", "x+b") as file:
         file.truncate(8 * MAX_STEP_COUNT)
-        end_times = np.frombuffer(mmap.mmap(file.fileno(), 0))
-    indices = iter(range(MAX_STEP_COUNT))
+        # No checkpoint holds a ctypes array. Its first item counts the others.
+        end_times = (ctypes.c_double * MAX_STEP_COUNT).from_buffer(mmap.mmap(file.fileno(), 0))
 
     def advance_and_record(state, step):
         advance(state, step)
-        end_times[next(indices)] = time.time()
+        end_times[0] += 1
+        end_times[int(end_times[0])] = time.time()
 
     run_steps(advance_and_record, state, **options)
 
