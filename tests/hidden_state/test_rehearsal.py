@@ -266,3 +266,21 @@ def test_step_that_reads_back_its_output_is_not_refused(sandbox):
         step='np.save(path, np.load(path) + 1)\nstate["u"] += np.load(path) % 2',
     )
     assert_finishes_without_faults(sandbox)
+
+
+def test_log_that_library_reopens_with_another_descriptor_is_not_refused(sandbox):
+    sandbox.write_program(
+        setup="""
+        import logging
+        path = output_directory / f"{comm.rank}.log"
+        logging.root.addHandler(logging.FileHandler(path))
+        """,
+        step="""
+        descriptor = os.dup2(logging.root.handlers[0].stream.fileno(), 500 + step)
+        logging.warning("before step %d", step)
+        logging.root.handlers[0].setStream(open(descriptor, "a")).close()
+        np.save(output_directory / f"latest_{comm.rank}.npy", step)
+        """,
+        step_count=60,
+    )
+    assert_finishes_without_faults(sandbox)

@@ -171,6 +171,18 @@ def test_divergence_fails_the_job_with_the_primary_state_in_the_store():
         assert end.newest_store_commit.checkpoint_id == hold.checkpoint_id
 
 
+def test_diverged_standby_ends_the_job_only_after_all_groups_have_captured():
+    """Its copy of one group's piece takes less time than a step of another group."""
+    fault = Fault(6, "divergence", "node-2", 12)
+    timing = {"step_seconds": 1.5, "transfer_seconds": 0.001, "message_delay_seconds": 0.001}
+    for world in run_seeds(fault, settings=LIVE, **timing):
+        end = next(record for record in world.store.records if record.outcome)
+        end_time = select_entries(world, history.JobEnded)[0].time
+        captures = select_entries(world, history.Captured)
+        hold = [entry for entry in captures if entry.is_hold and entry.time < end_time][-1]
+        assert end.newest_store_commit.checkpoint_id == hold.checkpoint_id
+
+
 def test_notice_to_the_coordinator_does_not_turn_a_rehearsal_into_a_takeover():
     for seed in range(30):
         world = World(Scenario(seed=seed, store_latency_seconds=0.3))

@@ -108,13 +108,20 @@ class Takeovers:
         position = digest = shadow_id = None
         if self.is_standby(group, route):
             shadow_id = self.by_group[group].shadow_id
-            if hold is not None and group in hold.summaries and self.by_group[group].needs_hold:
+            is_due = self.by_group[group].needs_hold and not self._awaits_captures(group)
+            if hold is not None and group in hold.summaries and is_due:
                 position, digest = hold.checkpoint_id, hold.digests.get(group)
         else:
             position = self._map.header.position
             if commit is not None and commit.checkpoint_id == position:
                 digest = commit.digests[group]
         return InstanceOrder(route.instance_id, group, position, digest, shadow_id)
+
+    def _awaits_captures(self, group: int) -> bool:
+        """A diverged standby's load ends all ranks, so each group must have captured the hold."""
+        member = self._members.by_node.get(self.by_group[group].target.node_id)
+        has_diverged = member is not None and member.state.digest_mismatch is not None
+        return has_diverged and self._checkpoints.get_captured_hold() is None
 
     def export_states(self) -> dict[int, TakeoverState]:
         """Return the takeovers in the form that a successor adopts, which a rehearsal lacks."""

@@ -57,7 +57,7 @@ class OutputOverlay:
 
     def __init__(self, output_directory: str, abort: Callable[[str], None]) -> None:
         self._prefix, self._abort = os.fsencode(f"{output_directory}/"), abort
-        self._inherited_paths = {i.descriptor: i.path for i in list_open_files(output_directory)}
+        self._inherited_files = list_open_files(output_directory)
         self._descriptors: dict[bytes, int] = {}
         self._byte_counts: dict[bytes, int] = {}
         self._copied_bytes = 0
@@ -65,7 +65,7 @@ class OutputOverlay:
         self._open_descriptor, self._read_link = os.open, os.readlink
 
     def install(self, open_files: list[OpenFile]) -> None:
-        """Redirect Python's calls, and the descriptors of the rank's `open_files` at the piece."""
+        """Redirect Python's calls, and this process's files. `open_files` are the piece's."""
         self.reset_files(open_files)
         original_open = io.open
 
@@ -85,10 +85,13 @@ class OutputOverlay:
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
         self._byte_counts = {file.path: file.byte_count for file in open_files}
-        for file in open_files:
-            if self._inherited_paths.get(file.descriptor) == file.path:
-                descriptor = self.open_for_writing(file.path, file.flags)
-                os.lseek(descriptor, file.offset, os.SEEK_SET)
+        offsets = {file.path: file.offset for file in open_files}
+        for file in self._inherited_files:
+            # The rank may have closed a log, or opened it again with another descriptor.
+            if file.path in offsets or not file.flags & os.O_RDWR:
+                descriptor = self.open_for_writing(file.path, file.flags | os.O_CREAT)
+                offset = offsets.get(file.path, os.fstat(descriptor).st_size)
+                os.lseek(descriptor, offset, os.SEEK_SET)
                 os.dup2(descriptor, file.descriptor, os.get_inheritable(file.descriptor))
                 os.close(descriptor)
 
@@ -165,6 +168,7 @@ class OutputOverlay:
         source, target = (resolve_path(os.fsencode(path), None) for path in (source, target))
         if source in self._descriptors:
             self._replace_file(target, self._descriptors.pop(source))
+            self._byte_counts[source] = 0
 
 
 def resolve_path(path: bytes, directory: int | None) -> bytes:
