@@ -17,6 +17,9 @@ from tests.sandbox.jobs import (
 )
 from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket, create_error
 from tideover.node.startup.program import Program, compute_identity
+from tideover.protocol import history
+from tideover.store.directory import DirectoryStore
+from tideover.store.event_log import read_events
 from tideover.store.s3 import SMALL_LIMITS
 
 
@@ -25,6 +28,12 @@ def test_memory_error_of_the_program_fails_the_job(sandbox):
     launcher = sandbox.start_launcher("--nodes", 1)
     assert launcher.wait_for_exit() == 1
     assert sandbox.get_status()["state"] == "failed", launcher.describe_result()
+    # A commit of a new step resets the count, and a replacement may make one before step 20.
+    entries = read_events(DirectoryStore(sandbox.store / "job"))
+    commits = [item for item in entries if isinstance(item, history.RecordAppended) and item.step]
+    start_time = max(commits, key=lambda item: item.step).time if commits else 0
+    problems = [item for item in entries if isinstance(item, history.Problem)]
+    assert sum("evicting" in item.message and item.time > start_time for item in problems) <= 2
 
 
 def test_corrupt_download_of_step_digests_is_no_divergence(sandbox):

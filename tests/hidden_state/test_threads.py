@@ -1,6 +1,9 @@
 """Threads that outlast a step neither lose work at a restore nor delay a checkpoint."""
 
+import threading
+
 from tests.sandbox.fault_runs import assert_survives_reclaim
+from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
 
 
 def test_request_inside_prefetching_thread_survives_reclaim(sandbox):
@@ -84,3 +87,9 @@ def test_finished_instance_of_thread_subclass_survives_reclaim(sandbox):
         """,
     )
     assert_survives_reclaim(sandbox)
+
+
+def test_restored_instance_of_thread_subclass_can_be_saved_again():
+    arguments = ("worker", type("Summation", (threading.Thread,), {}), {"total": 1})
+    thread = PROCESS_BUILDERS["thread_subclass"](*arguments)
+    assert split_process_value(thread) == ("thread_subclass", arguments)

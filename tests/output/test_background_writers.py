@@ -123,7 +123,7 @@ def test_endless_daemon_is_an_error_unless_it_is_a_timer(
     tmp_path, monkeypatch, workers, is_process, kind
 ):
     is_timer = kind == "timer" or (kind != "writer" and not is_process)
-    timeout_seconds = 4 if kind == "heartbeat" else 60
+    timeout_seconds = 60 if kind == "timer" else 4
     monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", timeout_seconds if is_timer else 0.1)
     has_started, is_stopped = multiprocessing.RawValue("b"), multiprocessing.RawValue("b")
 

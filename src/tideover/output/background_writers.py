@@ -25,6 +25,7 @@ from tideover.output.worker_activity import (
     get_activity,
     get_process_activity,
     has_writing_code,
+    is_in_endless_loop,
     is_in_timer_loop,
     runs_own_code,
 )
@@ -40,14 +41,15 @@ MIN_CPU_SECONDS = 0.3
 class DaemonWorkers:
     """The daemon threads and the processes of `multiprocessing`, some of which never end.
 
-    Such a *timer* is not awaited while it sleeps. It is a library's, is from set-up or sleeps in a
-    loop, and has never been seen to wait for an item. It opens no output file, or goes on writing
-    while the steps are paused.
+    Such a *timer* is not awaited while it sleeps. It is a library's, is from set-up or is in a
+    loop that has no exit or has outlasted a wait. It has never been seen to wait for an item. It
+    opens no output file, or goes on writing while the steps are paused.
     """
 
     def __init__(self) -> None:
         self._setup_workers: weakref.WeakSet[Any] = weakref.WeakSet()
         self._queue_workers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._endless_threads: weakref.WeakSet[Any] = weakref.WeakSet()
         self._periodic_writers: weakref.WeakSet[Any] = weakref.WeakSet()
         self._write_times: weakref.WeakKeyDictionary[Any, float] = weakref.WeakKeyDictionary()
         self._pid = os.getpid()
@@ -71,18 +73,23 @@ class DaemonWorkers:
         if os.getpid() != self._pid:
             self._has_child_written[0] = True
 
-    def exempt_periodic_writers(self, start_time: float) -> bool:
-        """Note the timers that have written since `start_time`, long after the last step."""
-        threads = [
+    def exempt_timers(self, start_time: float) -> bool:
+        """Note the threads that still loop, and those that have written since `start_time`.
+
+        Call long after the last step. Return whether any thread is new.
+        """
+        daemons = [thread for thread in threading.enumerate() if thread.daemon]
+        looping_threads = set(filter(is_in_timer_loop, daemons)) - set(self._endless_threads)
+        self._endless_threads.update(looping_threads)
+        writers = [
             thread
-            for thread in threading.enumerate()
-            if thread.daemon
-            and self._write_times.get(thread, 0) > start_time
+            for thread in daemons
+            if self._write_times.get(thread, 0) > start_time
             and thread not in self._periodic_writers
             and self._may_be_timer(thread)
         ]
-        self._periodic_writers.update(threads)
-        return bool(threads)
+        self._periodic_writers.update(writers)
+        return bool(looping_threads or writers)
 
     def describe_worker(self) -> str | None:
         """Return one that is at work."""
@@ -113,8 +120,8 @@ class DaemonWorkers:
         return activity is Activity.BUSY
 
     def _may_be_timer(self, thread: threading.Thread) -> bool:
-        is_endless = thread in self._setup_workers or is_in_timer_loop(thread)
-        return is_endless and thread not in self._queue_workers
+        is_endless = thread in self._setup_workers or thread in self._endless_threads
+        return (is_endless or is_in_endless_loop(thread)) and thread not in self._queue_workers
 
     def _note_activity(self, worker: object, activity: Activity) -> Activity:
         if activity is Activity.AWAITING_ITEM:
@@ -183,7 +190,7 @@ def wait_for_writers(describe_writer: Callable[[], str | None]) -> None:
     deadline, cpu_seconds, has_reported = 0.0, -math.inf, False
     while writer := describe_writer():
         if time.monotonic() > deadline:
-            if deadline and daemon_workers.exempt_periodic_writers(deadline - TIMEOUT_SECONDS / 2):
+            if deadline and daemon_workers.exempt_timers(deadline - TIMEOUT_SECONDS / 2):
                 deadline = time.monotonic() + TIMEOUT_SECONDS
                 continue
             previous_seconds = cpu_seconds

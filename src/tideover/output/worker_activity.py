@@ -83,6 +83,14 @@ def is_in_timer_loop(thread: threading.Thread) -> bool:
     )
 
 
+def is_in_endless_loop(thread: threading.Thread) -> bool:
+    """Return whether the thread is in a timer loop, and in a function that has no `return`."""
+    return is_in_timer_loop(thread) and not all(
+        any(item.opname.startswith("RETURN_") for item in dis.get_instructions(frame.f_code))
+        for frame in _list_examined_frames(thread)
+    )
+
+
 def has_writing_code(thread: threading.Thread) -> bool:
     """Return whether a function on the thread's stack calls something like `write`."""
     names = (name for frame in _list_examined_frames(thread) for name in frame.f_code.co_names)

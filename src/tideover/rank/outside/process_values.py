@@ -131,6 +131,7 @@ def _build_thread(name: str) -> threading.Thread:
 
 def _build_thread_subclass(name: str, kind: Any, attributes: dict[str, Any]) -> threading.Thread:
     thread = _build_thread(name)
+    del vars(thread)["exitcode"], vars(thread)["close"]
     thread.__class__ = kind
     vars(thread).update(attributes)
     return thread

@@ -1,0 +1,23 @@
+"""Daemon threads that a step starts."""
+
+from tests.sandbox.fault_runs import assert_survives_reclaim
+
+
+def test_thread_that_sleeps_in_a_loop_before_it_writes_is_awaited(sandbox):
+    sandbox.write_program(
+        setup="""
+        import threading
+
+        def write_mark(step):
+            deadline = time.monotonic() + 25 * float(sys.argv[1])
+            while time.monotonic() < deadline:
+                time.sleep(0.3)
+            (output_directory / f"mark_{step}_{comm.rank}").write_text(str(step))
+        """,
+        step="""
+        if step % 5 == 0:
+            threading.Thread(target=write_mark, args=[step], daemon=True).start()
+        """,
+        end="time.sleep(2)",
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
