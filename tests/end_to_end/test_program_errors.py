@@ -1,5 +1,6 @@
 """A faulty program ends in an error that names the cause, never in a stall or a wrong result."""
 
+import re
 import signal
 import textwrap
 
@@ -258,7 +259,9 @@ def test_program_edited_while_it_runs_is_never_mixed_in(job, fault):
     else:
         (job.directory / "crash").touch()
     assert job.launcher.wait() == 1
-    assert "script: expected" in job.launcher.stderr.partition("the job 'job' failed: ")[2]
+    # A spare that starts during the edit finds it in set-up, after its agent has hashed the script.
+    message = job.launcher.stderr.partition("the job 'job' failed: ")[2]
+    assert re.search(r"script: expected|^'model.py', which the set-up of .* has changed", message)
 
     assert gated.start_gated(job, 2, 1, *arguments).wait() == 1
     assert "different program" in job.launcher.stderr

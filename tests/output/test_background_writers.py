@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import nullcontext
 from unittest.mock import Mock
 
+import psutil
 import pytest
 
 from tests.sandbox.harness import wait_until
@@ -200,3 +201,10 @@ def test_other_ranks_are_not_examined(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "waitid", Mock(side_effect=ChildProcessError))
     wait_for_background_writers(tmp_path, -1, {-2})
     assert examined_pids == [-3]
+
+
+def test_exiting_child_without_a_directory_is_no_writer(tmp_path, monkeypatch):
+    monkeypatch.setattr(psutil.Process, "cwd", Mock(side_effect=FileNotFoundError))
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE):
+        wait_for_background_writers(tmp_path)
+    psutil.Process.cwd.assert_called()

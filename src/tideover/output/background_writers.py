@@ -260,4 +260,13 @@ def _waits_for_input(process: psutil.Process) -> bool:
 def runs_in(process: psutil.Process, directory: Path) -> bool:
     """Return whether it was started for `directory`, as by `Popen(..., cwd=directory)`."""
     root = directory.resolve()
-    return Path(process.cwd()).is_relative_to(root) and not Path.cwd().is_relative_to(root)
+    is_inside = read_working_directory(process).is_relative_to(root)
+    return is_inside and not Path.cwd().is_relative_to(root)
+
+
+def read_working_directory(process: psutil.Process) -> Path:
+    """Raise `psutil.Error` if the process has ended or cannot be examined."""
+    try:
+        return Path(process.cwd())
+    except FileNotFoundError as error:  # Before psutil 7.1, for a process that is exiting.
+        raise psutil.NoSuchProcess(process.pid) from error

@@ -7,7 +7,11 @@ from pathlib import Path
 
 import psutil
 
-from tideover.output.background_writers import may_write_to, wait_for_writers
+from tideover.output.background_writers import (
+    may_write_to,
+    read_working_directory,
+    wait_for_writers,
+)
 from tideover.system_calls import adopt_orphans, list_child_pids
 
 
@@ -55,7 +59,7 @@ class ChildProcesses:
 
     def _names_output(self, process: psutil.Process) -> bool:
         """Return whether an argument is the relative path of a file written since start-up."""
-        directory, command = Path(process.cwd()), process.cmdline()
+        directory, command = read_working_directory(process), process.cmdline()
         if command == psutil.Process(process.ppid()).cmdline():  # A worker that was only forked.
             return False
         for path in map(Path, " ".join(command[1:]).split()):
