@@ -8,7 +8,7 @@
   two are compared: once early, and from a late boundary to the exit if the job has been restarted. No check can find
   state that shows in neither interval, or only in files that also hold timers. A job that an earlier release began is
   not checked, nor is the exit of one that was restarted in its last interval. The final checkpoint precedes the exit,
-  so a resume after a difference there ends with code 0.
+  so a difference there is recorded as a permanent failure; at first a resume ended with code 0.
 - **Failed attempts:** To continue the job in the restarted process would make hidden state change the result without a
   fault. A trial from the last boundary would flag values that every step computes again.
 - **Cost:** Each checked interval runs twice, or three times if a file differs, with one launch for each repetition.

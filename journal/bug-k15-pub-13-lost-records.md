@@ -5,8 +5,7 @@
   that start-up removes, were lost with exit code 0.
 - **Cause:** Any open file of a model with `libgfortran` counted as flushed, threads and `--flushed-files` were trusted,
   and a missing history file was skipped.
-- **Fix:** Only descriptors with libgfortran's `O_CLOEXEC` count as its units. A removed history file is an error unless
-  it was renamed or compressed. The restart check shows the loss in a thread or a falsely declared file. One form is
+- **Fix:** Only descriptors with libgfortran's `O_CLOEXEC` count as its units. A removed history file is an error once the model writes it again; an error at the removal stopped models that had finished with the file. The restart check shows the loss in a thread or a falsely declared file. One form is
   open: a closed file with one record, which the restarted model overwrites and never appends to.
 - **Failed attempts:** The open form makes the same system calls as a correct model that writes one file twice, so an
   error would stop that model too.

@@ -9,10 +9,12 @@ import pytest
 
 from tests.compiled import builds
 from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
+from tests.compiled.slow_models import build_gated_model
 from tests.compiled.test_image_faults import FORCING, IGNORED_TRACES
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files, wait_until
 from tests.end_to_end.test_library_files import write_veros_program
+from tests.sandbox.compiled_models import run_job
 from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.releases import RELEASES, install_release
 from tideover.node.startup.program import describe_differences
@@ -135,3 +137,18 @@ def test_example_has_the_identity_of_the_release(sandbox, release, name):
         for executable in (install_release(release), TIDEOVER)
     )
     assert describe_differences(expected, actual) == []
+
+
+@pytest.mark.xfail(reason="EXEC-35: an image holds the client library of its release", strict=True)
+def test_resumed_image_has_the_fixes_of_the_client_library(sandbox):
+    """The fix of EXEC-23 stands for those of K34, PUB-10, EXEC-24 and EXEC-32."""
+    expected = build_gated_model(sandbox, end='u += system("kill -TERM $$");')
+    run_and_stop_release(
+        sandbox,
+        "6543837",
+        sandbox.store,
+        ("--exec", sandbox.root / "model"),
+        lambda: "gate" in sandbox.commands[1].stdout_path.read_text(),
+    )
+    (sandbox.root / "gate").unlink()
+    sandbox.assert_output(run_job(sandbox), expected)

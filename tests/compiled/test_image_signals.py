@@ -5,7 +5,8 @@ import signal
 import pytest
 
 from tests.compiled.slow_models import build_gated_model, start_gated_job
-from tests.sandbox.compiled_models import build_model, run_reference, start_job
+from tests.compiled.test_working_directory import CLIENT_SETUP, CLIENT_STEP, with_modes
+from tests.sandbox.compiled_models import build_model, get_client_flags, run_reference, start_job
 from tests.sandbox.harness import send_signal, wait_until
 
 
@@ -40,3 +41,67 @@ def test_model_without_a_recent_child_discards_sigterm(sandbox):
     (sandbox.root / "gate").unlink()
     sandbox.assert_output(launcher, expected)
     assert not sandbox.read_summary()["interruptions"]
+
+
+def start_waiting_job(sandbox):
+    """Return the launcher, the expected output and the processes of the node of rank 0."""
+    expected = run_reference(sandbox)
+    (sandbox.root / "gate").touch()
+    launcher = start_job(sandbox)
+    assert wait_until(lambda: "waiting" in launcher.stdout_path.read_text())
+    return launcher, expected, find_node_processes(sandbox)
+
+
+def test_reaped_child_from_vfork_is_started_again(sandbox):
+    gate_path = sandbox.root / "gate"
+    command = f"echo waiting; while [ -e {gate_path} ]; do sleep 0.1; done; echo 1 > result"
+    step = f"""
+    if (step == 10 && !rank) {{
+        if (!vfork()) execl("/bin/sh", "sh", "-c", "{command}", NULL), _exit(1);
+        wait(NULL), puts("reaped");
+        while (!access("{gate_path}", F_OK)) usleep(10000);
+    }}
+    """
+    build_model(sandbox, "c", declarations="#include <sys/wait.h>", step=step)
+    launcher, expected, processes = start_waiting_job(sandbox)
+    model = next(item for item in processes if item.name() == "model")
+    send_signal(model.children(), signal.SIGTERM)
+    assert wait_until(lambda: "reaped" in launcher.stdout_path.read_text())
+    send_signal(processes, signal.SIGTERM)
+    gate_path.unlink()
+    sandbox.assert_output(launcher, expected)
+
+
+@with_modes
+@pytest.mark.parametrize(
+    "installation",
+    ["signal(SIGTERM, count)", "sigaction(SIGTERM, &(struct sigaction){.sa_handler = count}, 0)"],
+    ids=["signal", "sigaction"],
+)
+def test_own_handler_of_sigterm_does_not_end_the_run(sandbox, uses_client, installation):
+    declarations = """
+    #include <signal.h>
+    static volatile int signal_count;
+    static void count(int number) { signal_count++; }
+    """
+    step = f"""
+    if (step == 8) raise(SIGTERM), u += signal_count--;
+    if (step == 10 && !rank) puts("waiting"), fflush(stdout);
+    while (step == 10 && !access("{sandbox.root}/gate", F_OK)) usleep(10000);
+    int is_stopped = signal_count;
+    MPI_Allreduce(MPI_IN_PLACE, &is_stopped, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+    if (is_stopped) step = 100;
+    """
+    build_model(
+        sandbox,
+        "c",
+        100,
+        declarations=declarations + '#include "tideover.h"' * uses_client,
+        setup=f"{installation};" + CLIENT_SETUP * uses_client,
+        step=step + CLIENT_STEP * uses_client,
+        flags=get_client_flags(),
+    )
+    launcher, expected, processes = start_waiting_job(sandbox)
+    send_signal(processes, signal.SIGTERM)
+    (sandbox.root / "gate").unlink()
+    sandbox.assert_output(launcher, expected)

@@ -222,7 +222,6 @@ def test_mean_over_the_whole_run_of_a_restarted_client_model_is_reported(sandbox
     assert_error(run_job_with_reclaim(sandbox), "differ at the exit: 'final.")
 
 
-@pytest.mark.xfail(reason="K14: a resume from the last step cannot be checked", strict=False)
 def test_k14_resume_after_a_difference_at_the_exit_is_reported(sandbox):
     build_marker_model(sandbox, setup="double sum = 0;", step="sum += u;", end="u = sum / step;")
     expected = run_reference(sandbox)

@@ -124,3 +124,27 @@ def test_read_only_large_input_is_linked(tmp_path, monkeypatch):
     _, path = launch_with_large_input(tmp_path)
 
     assert path.readlink() == tmp_path / "state.3"
+
+
+def test_restarted_model_may_remove_a_history_file_but_not_write_it_again(tmp_path):
+    monitor = restart_with_text(tmp_path / "history", ["1", "1 2"], "1 2")
+    (tmp_path / "history").unlink()
+    monitor.check_restart(tmp_path, ())
+    monitor.record_tails(tmp_path, (), ())
+
+    (tmp_path / "history").write_text("3")
+
+    with pytest.raises(ProgramError, match="removed 'history'"):
+        monitor.record_tails(tmp_path, (), ())
+
+
+def test_file_that_a_step_has_removed_before_may_be_removed_after_a_restart(tmp_path):
+    monitor, path = HistoryMonitor(is_shared=False, is_fatal=True), tmp_path / "spool"
+    for is_restarted in (False, True, False):
+        for text in ("1", "1 2"):
+            path.write_text(text)
+            monitor.record_tails(tmp_path, (), ())
+        path.unlink()
+        if is_restarted:
+            monitor.check_restart(tmp_path, ())
+        monitor.record_tails(tmp_path, (), ())

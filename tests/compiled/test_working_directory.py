@@ -282,6 +282,42 @@ def test_numbered_log_of_another_agent_may_grow(sandbox, text, exit_code):
     assert launcher.returncode == exit_code, launcher.describe_result()
 
 
+def test_log_that_is_named_after_another_host_may_grow(sandbox):
+    (path := sandbox.current_directory / "beta.log").touch()
+    build_gated_model(sandbox, uses_client=False)
+    launcher = run_with_resume(
+        sandbox,
+        *("--input", "."),
+        prefixes=[("sh", "-c", 'exec "$@" > alpha.log', "sh")] * 2,
+        before_resume=lambda: path.write_text("step 1\n"),
+    )
+    assert launcher.returncode == 0, launcher.describe_result()
+
+
+@with_modes
+def test_hard_links_of_inputs_and_restart_files_survive_a_resume(sandbox, uses_client):
+    for name in ("first", "table"):
+        (sandbox.current_directory / name).write_text("1\n")
+    os.link(sandbox.current_directory / "first", sandbox.current_directory / "second")
+    step = """
+        if (!rank && step == 1) u += system("ln table alias; echo 1 > restart; ln restart latest");
+        if (!rank && step == 90) u += system("echo 2 | tee -a first alias latest");
+    """
+    build_gated_model(sandbox, uses_client, step=step)
+    names = ("first", "second", "table", "alias", "restart", "latest")
+    expected = run_reference(sandbox) | dict.fromkeys(names, b"1\n2\n")
+    options = ("--input", ".", *("--restart-files", "restart") * uses_client)
+    sandbox.assert_output(run_with_resume(sandbox, *options), expected)
+
+
+@pytest.mark.xfail(reason="K27: an outside write cannot roll back", strict=True)
+def test_model_with_images_may_write_an_outside_file(sandbox):
+    path = sandbox.current_directory / "result"
+    build_model(sandbox, "c", end=f'if (!rank && (file = fopen("{path}", "w"))) fclose(file);')
+    launcher = run_job(sandbox)
+    assert launcher.returncode == 0, launcher.describe_result()
+
+
 def test_hard_links_in_a_scratch_directory_survive_a_resume(sandbox):
     setup = f"""
         char directory[] = "{sandbox.root}/scratchXXXXXX", first[4096], second[4096];
@@ -302,3 +338,19 @@ def test_hard_links_in_a_scratch_directory_survive_a_resume(sandbox):
         before_resume=lambda: [path.unlink() for path in sandbox.root.glob("scratch*/second")],
     )
     sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.xfail(reason="EXEC-26: an existing directory is no scratch directory", strict=True)
+def test_scratch_directory_that_a_lost_node_has_left_can_be_used_again(sandbox):
+    directory = sandbox.root / "scratch.90"
+    step = f"""
+    if (step == 90 && !rank) {{
+        mkdir("{directory}", 0700);
+        if (!(file = fopen("{directory}/data", "w"))) return 1;
+        fclose(file), remove("{directory}/data"), remove("{directory}");
+    }}
+    """
+    build_gated_model(sandbox, uses_client=False, step=step)
+    expected = run_reference(sandbox)
+    sandbox.environment["TMPDIR"] = str(sandbox.root)
+    sandbox.assert_output(run_with_resume(sandbox, before_resume=directory.mkdir), expected)

@@ -174,6 +174,8 @@ class AgentState:
             mismatch = None
         if isinstance(event, events.InstanceFailed) and event.failure.kind == "divergence":
             self._error = self._error or JobFailure(event.failure.message, mismatch is not None)
+        elif isinstance(event, events.InstanceFailed) and event.failure.kind == "inexact":
+            self._error = JobFailure(event.failure.message, is_permanent=True)
         elif mismatch and instance.report.position == mismatch.checkpoint_id:
             self._digest_mismatch = None  # The load has compared the states, and they are equal.
 

@@ -203,10 +203,11 @@ class Failure(Value, frozen=True):
     """Why an instance ended.
 
     A "mismatch" is a set-up that differs from its log, and a "divergence" a shadow whose state
-    differs from its primary's. A rank that a load has "interrupted" needs a new process.
+    differs from its primary's. A rank that a load has "interrupted" needs a new process. A
+    model's restart that proves "inexact" at its exit fails every resume too.
     """
 
-    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted"]
+    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact"]
     message: str
 
 

@@ -21,8 +21,10 @@
 extern int tideover_has_control_area;
 /* Whether the model has started a process since its last pause, before which all have ended. */
 extern volatile int tideover_may_have_children;
+void tideover_forget_children(void);
 void tideover_end_workers(void), tideover_restart_workers(void);
 int tideover_update_pid(void); /* Returns the real id. Only the model's own process may call it. */
+int tideover_is_model_pid(int real_id);
 void tideover_discard_stop_signals(void), tideover_check_read_variables(void);
 void tideover_transfer_locks(int previous_id, int id);
 

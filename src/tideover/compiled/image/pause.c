@@ -80,9 +80,9 @@ void tideover_run_hook(void) {
     else tideover_end_workers();
     sigfillset(&all_signals);
     sigprocmask(SIG_SETMASK, &all_signals, &mask);
-    tideover_may_have_children = 0;
     int previous_pid = tideover_update_pid();
     call_stub();
+    tideover_forget_children(); /* A restored process has other counts. */
     tideover_transfer_locks(previous_pid, tideover_update_pid());
     sigprocmask(SIG_SETMASK, &mask, NULL);
     tideover_check_read_variables();

@@ -30,6 +30,8 @@ int tideover_update_pid(void) {
     return actual_pid;
 }
 
+int tideover_is_model_pid(int real_id) { return real_id == actual_pid; }
+
 static long translate_id(long id) { return virtual_pid && (int)id == virtual_pid ? actual_pid : id; }
 
 const char *tideover_translate_proc_path(const char *path, char *buffer) {

@@ -5,13 +5,18 @@
  *
  * A signal to all processes of a node also ends the model's children, and their work is then
  * missing. So a model that may have one does end, and its rank rolls back.
+ *
+ * A handler of the model's own would end the run early or write further files. So it runs only for a
+ * signal from the model or its child.
  */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <sched.h>
 #include <signal.h>
 #include <stddef.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include "control.h"
 
@@ -22,14 +27,72 @@ static char is_forking; /* A lock for forking_mask. */
 
 volatile int tideover_may_have_children;
 
+static volatile long forgotten_fault_count;
+
+/* It grows whenever a child is reaped, also one from vfork. */
+static long count_child_faults(void) {
+    struct rusage usage;
+    return getrusage(RUSAGE_CHILDREN, &usage) ? 0 : usage.ru_minflt;
+}
+
+void tideover_forget_children(void) {
+    tideover_may_have_children = 0;
+    forgotten_fault_count = count_child_faults();
+}
+
 static void discard_signal(int number) {
     int error_number = errno;
-    if (tideover_may_have_children || !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT)) {
+    int has_child = !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT);
+    if (tideover_may_have_children || has_child || count_child_faults() != forgotten_fault_count) {
         signal(number, SIG_DFL);
         raise(number);
     }
     errno = error_number;
 }
+
+/* The model's handlers of SIGINT and SIGTERM. */
+static struct sigaction own_actions[2];
+static int model_pid;
+
+static void filter_signal(int number, siginfo_t *details, void *context) {
+    struct sigaction action = own_actions[number == SIGTERM];
+    int error_number = errno, sender = details->si_pid;
+    int is_own = getpid() != model_pid || tideover_is_model_pid(sender) ||
+                 (sender > 0 && !waitid(P_PID, sender, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT));
+    errno = error_number;
+    if (!is_own) return discard_signal(number);
+    if (action.sa_flags & SA_RESETHAND) signal(number, SIG_DFL);
+    action.sa_sigaction(number, details, context); /* sa_handler ignores the further arguments. */
+}
+
+static int is_filtered(int number, sighandler_t handler) {
+    return (number == SIGTERM || number == SIGINT) && handler != SIG_DFL && handler != SIG_IGN &&
+           handler != discard_signal;
+}
+
+EXPORT int sigaction(int number, const struct sigaction *action, struct sigaction *previous) {
+    struct sigaction *own = &own_actions[number == SIGTERM], previous_own = *own, filter;
+    if (action && is_filtered(number, action->sa_handler) && action->sa_sigaction != filter_signal) {
+        filter = *own = *action;
+        filter.sa_sigaction = filter_signal;
+        filter.sa_flags = (filter.sa_flags & ~SA_RESETHAND) | SA_SIGINFO | SA_RESTART;
+        action = &filter;
+    }
+    int result = NEXT(sigaction)(number, action, previous);
+    if (!result && previous && previous->sa_sigaction == filter_signal) *previous = previous_own;
+    return result;
+}
+
+/* The C library's own versions would bypass the sigaction above. */
+#define DEFINE_SIGNAL(name, flags)                                                              \
+    EXPORT sighandler_t name(int number, sighandler_t handler) {                                \
+        struct sigaction action = {.sa_handler = handler, .sa_flags = flags};                   \
+        if (number != SIGTERM && number != SIGINT) return (sighandler_t)NEXT(name)(number, handler); \
+        struct sigaction previous;                                                              \
+        return sigaction(number, &action, &previous) ? SIG_ERR : previous.sa_handler;           \
+    }
+
+DEFINE_SIGNAL(signal, SA_RESTART) DEFINE_SIGNAL(__sysv_signal, SA_RESETHAND | SA_NODEFER)
 
 static void replace_handler(int number, sighandler_t expected, sighandler_t handler) {
     struct sigaction action;
@@ -57,6 +120,7 @@ static void reset_handlers(void) {
 }
 
 void tideover_discard_stop_signals(void) {
+    model_pid = getpid();
     replace_handler(SIGTERM, SIG_IGN, discard_signal);
     replace_handler(SIGINT, SIG_IGN, discard_signal);
     __register_atfork(block_signals, restore_mask, reset_handlers, NULL);

@@ -15,7 +15,14 @@ from tideover.output.manifest import OutputSection
 from tideover.output.scanner import list_tree, read_symbolic_link
 from tideover.output.write_errors import is_disk_full
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.compiled.inputs import InputState, InputSupply, get_signature, remove_inputs
+from tideover.rank.compiled.hard_links import find_hard_links
+from tideover.rank.compiled.inputs import (
+    InputState,
+    InputSupply,
+    get_signature,
+    record_hard_links,
+    remove_inputs,
+)
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.shared_directory import SharedDirectory
 from tideover.rank.loading import restore_output
@@ -88,7 +95,10 @@ class WorkingDirectory:
                 "--work-directory"
             )
         names = self._list_unchanged_inputs()
-        return {name: self._states[name] for name in names}, self._link.output.snapshot(set(names))
+        states = {name: self._states[name] for name in names}
+        if any((self.path / name).lstat().st_nlink > 1 for name in names):
+            states = record_hard_links(states, find_hard_links(list_tree(self.path), states))
+        return states, self._link.output.snapshot(set(names))
 
     def restore(self, section: OutputSection, inputs: Mapping[str, InputState]) -> None:
         """Raise `CorruptDataError` if output data has no valid copy."""

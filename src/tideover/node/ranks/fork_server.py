@@ -18,7 +18,7 @@ import msgspec
 from tideover.compiled.image.driver import ImageDriver
 from tideover.job_token import erase_environment_token
 from tideover.node.ranks.channel import AsyncChannel
-from tideover.node.ranks.rank_signals import discard_stop_signals, ignore_stop_signals
+from tideover.node.ranks.rank_signals import discard_stop_signals
 from tideover.node.ranks.remaining_processes import RemainingProcesses
 from tideover.node.ranks.standard_error import ErrorPipe
 from tideover.node.startup.program import Program
@@ -29,6 +29,7 @@ from tideover.rank.files.monitor import run_monitor
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
+from tideover.rank.stop_signals import ignore_stop_signals
 from tideover.system_calls import adopt_orphans
 
 _PR_SET_PDEATHSIG = 1

@@ -10,18 +10,14 @@ import signal
 import threading
 from typing import Any
 
+from tideover.rank.stop_signals import ignore_stop_signals
+
 _DEFAULT_HANDLERS: dict[int, Any] = {
     signal.SIGTERM: signal.SIG_DFL,
     signal.SIGINT: signal.default_int_handler,
 }
 
 _forking_thread = threading.local()
-
-
-def ignore_stop_signals() -> None:
-    """Ignore SIGTERM and SIGINT in this process and its descendants."""
-    for signal_number in _DEFAULT_HANDLERS:
-        signal.signal(signal_number, signal.SIG_IGN)
 
 
 def discard_stop_signals() -> None:

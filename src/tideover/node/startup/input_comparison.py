@@ -38,7 +38,7 @@ def list_unchecked_names(
 ) -> set[str]:
     """Return those of the inputs `names` that may differ from the job's identity."""
     log_names = {*job.log_names, *list_log_names(settings)}
-    log_patterns = set(map(_remove_numbers, log_names))
+    log_patterns = set(map(_derive_log_pattern, log_names))
     is_exempt = FileScope([], []).exclude([], [], settings.ignored_files).is_exempt
     directories = list(filter(os.path.isdir, settings.input_files))
     explicit_names = set(map(os.path.basename, set(settings.input_files) - set(directories)))
@@ -51,8 +51,8 @@ def list_unchecked_names(
         if name not in digests and settings.program.model:
             return True
         paths = [os.path.join(directory, name) for directory in directories]
-        # Logs are often numbered by run or node. So are inputs, as with `fort.10` and `> fort.6`.
-        if _remove_numbers(name) in log_patterns and (
+        # An input may be named like a log, as with `fort.10` and `> fort.6`.
+        if _derive_log_pattern(name) in log_patterns and (
             digests.get(name, empty_digest) == empty_digest or any(map(_has_message, paths))
         ):
             return True
@@ -86,5 +86,7 @@ def _has_message(path: str) -> bool:
     return False
 
 
-def _remove_numbers(name: str) -> str:
-    return re.sub(r"\d+", "0", name)
+def _derive_log_pattern(name: str) -> str:
+    """The logs of several agents or runs differ in a number, a host name or the stream."""
+    is_log = re.search(r"(\A|[-_./])(logs?|out|err|stdout|stderr)([-_./0-9]|\Z)", name)
+    return "" if is_log else re.sub(r"\d+", "0", name)

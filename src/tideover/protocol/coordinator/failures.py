@@ -163,7 +163,7 @@ class Failures:
                 if self._map.header.state == "restoring" and not is_restorable(instance):
                     self._recovery.relaunch("ranks have left job.run or not yet reached it")
                     return
-            elif failure.kind in ("error", "divergence"):
+            elif failure.kind in ("error", "divergence", "inexact"):
                 self._termination.end_job(Outcome("failed", failure.message))
                 return
             elif failure.kind == "mismatch":

@@ -17,6 +17,7 @@ from tideover.rank.piece import PieceReader
 from tideover.rank.shared_words import IS_WAITING, STEP, SharedWords
 from tideover.rank.stack_dumps import STACK_DUMP_SIGNAL
 from tideover.rank.standard_output import StepMarker
+from tideover.rank.stop_signals import ignore_stop_signals
 
 Link = TypeVar("Link", bound=AgentLink)
 
@@ -57,8 +58,7 @@ class BaseDriver(abc.ABC, Generic[Link]):
 
     def _finish_setup(self, step_count: int | None) -> None:
         signal.signal(STACK_DUMP_SIGNAL, self._print_model_pid)
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            signal.signal(signal_number, signal.SIG_IGN)  # The model inherits this.
+        ignore_stop_signals()  # The model inherits this.
         self._words[STEP], self._link.is_held = 0, True
         self._link.send(messages.SetupComplete(0, step_count, 0))
 

@@ -7,6 +7,7 @@ same rollbacks and stop-and-copy takeovers as with Python ranks.
 
 import contextlib
 import os
+import signal
 import socket
 import time
 from collections.abc import Sequence
@@ -20,7 +21,7 @@ from tideover.rank.compiled.base_driver import BaseDriver
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_process import ModelFailure
 from tideover.rank.compiled.model_runner import ExitFailure, ModelRunner
-from tideover.rank.compiled.restart_check import RestartCheck
+from tideover.rank.compiled.restart_check import InexactOutputError, RestartCheck
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.trial_restarts import TrialRestarts
 from tideover.rank.failures import describe_failure
@@ -29,6 +30,7 @@ from tideover.rank.piece import PieceReader
 from tideover.rank.shared_words import (
     IS_WAITING,
 )
+from tideover.rank.stop_signals import STOP_SIGNALS
 from tideover.transport.shared_memory import fence_memory
 
 FAILURE_REPORT_SECONDS = 1.0
@@ -61,6 +63,8 @@ class Driver(BaseDriver[DriverLink]):
         """Serve until the model has exited after its last step, or has a permanent error."""
         link = self._link
         self._finish_setup(self._settings.final_step)
+        for signal_number in STOP_SIGNALS:
+            signal.signal(signal_number, lambda number, _: self._runner.handle_stop_signal(number))
         try:
             while True:
                 with contextlib.suppress(Rollback):
@@ -70,7 +74,11 @@ class Driver(BaseDriver[DriverLink]):
             self._runner.kill_model()
             self._marker.end_step(self._runner.step)
             text = self._runner.describe_refusal() or describe_failure(error)
-            link.send(messages.Failed("error", self._runner.describe_error(text)))
+            message, is_inexact = (
+                self._runner.describe_error(text),
+                isinstance(error, InexactOutputError),
+            )
+            link.send(messages.Failed("inexact" if is_inexact else "error", message))
             os._exit(1)
 
     def _run_until_exit(self) -> None:

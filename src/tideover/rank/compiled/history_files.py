@@ -23,8 +23,12 @@ TAIL_BYTES = 256
 # HDF5 updates metadata anywhere in a file when it appends, so only the size can be compared.
 _HDF5_MAGIC = b"\x89HDF"
 
-WritePattern = Literal["unknown", "open", "appended", "rewritten", "recreated"]
-"""`unknown`, `open` and `recreated` (by a restart) last until the file changes within a launch."""
+WritePattern = Literal["unknown", "open", "appended", "rewritten", "recreated", "removed"]
+"""`unknown`, `open` and `recreated` (by a restart) last until the file changes within a launch.
+
+`removed` is a history file that a restarted model has removed. It may have been done with it, so
+only the file's return shows a loss.
+"""
 
 
 class FileTail(msgspec.Struct, frozen=True, array_like=True):
@@ -36,14 +40,27 @@ class FileTail(msgspec.Struct, frozen=True, array_like=True):
     write_pattern: WritePattern
 
 
+class HistoryExemptions(msgspec.Struct):
+    """The files whose loss after a restart can be the work of a step.
+
+    Attributes:
+        transient_paths: A step has removed them before, so a removal is no loss.
+        verified_paths: A trial restart has continued them exactly, so no change is a loss.
+    """
+
+    transient_paths: set[str] = set()
+    verified_paths: set[str] = set()
+
+
 class HistoryMonitor:
-    """Follows the files of a run directory. `tails` is saved in the piece.
+    """Follows the files of a run directory. `tails` and `exemptions` are saved in the piece.
 
     `is_shared`: other ranks may be writing to the directory during `check_restart`.
     """
 
     def __init__(self, tails: Iterable[FileTail] = (), *, is_shared: bool, is_fatal: bool) -> None:
         self.tails = {tail.path: tail for tail in tails}
+        self.exemptions = HistoryExemptions()
         self._is_shared, self._is_fatal = is_shared, is_fatal
         self._signatures: dict[str, tuple[int, int]] = {}
         self._unchanged_paths: set[str] = set()
@@ -53,7 +70,8 @@ class HistoryMonitor:
         self, root: Path, open_paths: Collection[Path], ignored_paths: Collection[str]
     ) -> None:
         """Read the tails of the files that have changed."""
-        tails, signatures = {}, {}
+        tails = {path: tail for path, tail in self.tails.items() if tail.write_pattern == "removed"}
+        signatures = {}
         for path, status in list_tree(root).items():
             if path in ignored_paths or not stat.S_ISREG(status.st_mode):
                 continue
@@ -65,11 +83,20 @@ class HistoryMonitor:
             if pattern == "unknown" and root / path in open_paths:
                 pattern = "open"
             tails[path] = _read_tail(root, path, status.st_size, pattern)
+        self.exemptions.transient_paths.update(
+            path
+            for path in self.tails.keys() - tails.keys()
+            if self.tails[path].write_pattern == "appended" and path not in self._unchanged_paths
+        )
         self.tails, self._signatures = tails, signatures
 
     def record_deletions(self, root: Path) -> None:
         """Call in `MPI_Init`, when only the hook and a wrapper script have run."""
-        self._deleted_paths = [path for path in self.tails if not (root / path).exists()]
+        self._deleted_paths = [
+            path
+            for path, tail in self.tails.items()
+            if tail.write_pattern != "removed" and not (root / path).exists()
+        ]
 
     def check_restart(self, root: Path, open_paths: Collection[Path]) -> None:
         """Call at a launch's first boundary. Raise `ProgramError` if a history file was lost."""
@@ -79,7 +106,7 @@ class HistoryMonitor:
                     f"the restart deleted the output file {path!r} before MPI_Init; the hook and "
                     "a wrapper script must keep earlier output. The checkpoint is intact"
                 )
-        self._check_removals(root)
+        self._record_removals(root)
         self._signatures.clear()
         self._deleted_paths, self._unchanged_paths = [], set(self.tails)
         for path, tail in list(self.tails.items()):
@@ -92,16 +119,13 @@ class HistoryMonitor:
                 self.tails[path] = _read_tail(root, path, size, self._classify(root, tail, size))
         self._unchanged_paths -= {str(path.relative_to(root)) for path in open_paths}
 
-    def _check_removals(self, root: Path) -> None:
-        """A history file may be missing only if the model has renamed or compressed it."""
+    def _record_removals(self, root: Path) -> None:
+        """The model may also have renamed or compressed a history file."""
         for path, tail in self.tails.items():
             is_missing = tail.write_pattern == "appended" and not (root / path).exists()
-            if is_missing and not self._has_successor(root, tail):
-                self._report_loss(
-                    f"the restarted model removed {path!r}, which had {tail.size} bytes at the "
-                    "checkpoint; it must append to that file after a restart. The checkpoint is "
-                    "intact"
-                )
+            is_transient = path in self.exemptions.transient_paths
+            if is_missing and not (is_transient or self._has_successor(root, tail)):
+                self.tails[path] = msgspec.structs.replace(tail, write_pattern="removed")
 
     def _has_successor(self, root: Path, tail: FileTail) -> bool:
         for item in root.rglob("*"):
@@ -116,6 +140,14 @@ class HistoryMonitor:
 
     def _classify(self, root: Path, previous: FileTail, size: int) -> WritePattern:
         path, pattern = previous.path, previous.write_pattern
+        if path in self.exemptions.verified_paths:
+            return "rewritten"
+        if pattern == "removed":
+            self._report_loss(
+                f"the restarted model removed {path!r} and has written it again; it must append to "
+                f"that file after a restart. Its first {previous.size} bytes are lost"
+            )
+            return "unknown"
         is_intact = _is_intact(root, previous)
         if pattern == "rewritten" or (is_intact and size == previous.size):
             return pattern

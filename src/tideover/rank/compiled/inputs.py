@@ -5,12 +5,13 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.rank.compiled.hard_links import create_hard_link, find_hard_links
 from tideover.rank.messages import RankSpecification
 
 STORE_NAME = "tideover-store"
@@ -28,10 +29,22 @@ class InputState(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         modified_ns: None for the time of the original.
         link_target: The target of a symbolic link to another input, or to a missing file.
+        first_path: If the input is a further hard link, its result of `find_hard_links`.
     """
 
     modified_ns: int | None = None
     link_target: str | None = None
+    first_path: str | None = None
+
+
+def record_hard_links(
+    states: Mapping[str, InputState], hard_links: Mapping[str, str]
+) -> dict[str, InputState]:
+    """Return `states` with the result of `find_hard_links`."""
+    return {
+        name: msgspec.structs.replace(state, first_path=hard_links.get(name))
+        for name, state in states.items()
+    }
 
 
 def is_generated_name(name: str) -> bool:
@@ -83,11 +96,14 @@ class InputSupply:
             if (is_supplied or not os.path.exists(path)) and not os.path.lexists(root / name):
                 states[name] = InputState(link_target=target)
         link_names = {name for name, state in states.items() if state.link_target}
-        return {
+        states = {
             name: state
             for name, state in sorted(states.items())
             if link_names.isdisjoint(map(str, Path(name).parents))
         }
+        names = states.keys() - self._unchecked_names
+        tree = {name: original.lstat() for name in names if (original := self.locate(name))}
+        return record_hard_links(states, find_hard_links(tree))
 
     def add_input(
         self, root: Path, name: str, state: InputState, *, may_link: bool = True
@@ -104,6 +120,8 @@ class InputSupply:
                 target.symlink_to(state.link_target)
             elif path is None:
                 raise ProgramError(f"{name!r} has been removed from its --input directory")
+            elif create_hard_link(root, state.first_path, name):
+                state = msgspec.structs.replace(state, modified_ns=target.stat().st_mtime_ns)
             elif is_checked or not os.access(path, os.W_OK):  # Then it is no log.
                 _copy_input(path, target, may_link=may_link)
             else:
@@ -118,7 +136,7 @@ class InputSupply:
                 f"cannot copy --input {path} to {target.parent}: {error.strerror}. An input above "
                 "1 MiB is linked instead if this user has no permission to write to it"
             ) from error
-        return InputState(modified_ns, state.link_target)
+        return msgspec.structs.replace(state, modified_ns=modified_ns)
 
 
 def remove_inputs(root: Path, names: Iterable[str]) -> set[str]:

@@ -91,6 +91,7 @@ class MarkerModel(ModelProcess):
         self._continue()
 
     def check_still_waiting(self) -> None:
+        super().check_still_waiting()
         if self._was_continued:
             raise ModelFailure("was resumed by SIGCONT while its restart files were being read")
 

@@ -9,6 +9,7 @@ from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.manifest import OutputSection
 from tideover.output.scanner import list_tree
+from tideover.rank.compiled.hard_links import find_hard_links
 from tideover.rank.compiled.history_files import FileTail, HistoryMonitor
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.memory_directory import mount_memory_directory
@@ -73,6 +74,10 @@ class ModelFiles:
         """Call at a launch's first boundary, or at its exit if there was none."""
         self._history.check_restart(self._link.output.path, self._list_open_paths(model))
 
+    def exempt_history_files(self, paths: set[str]) -> None:
+        """Note the files that a trial restart has continued exactly."""
+        self._history.exemptions.verified_paths |= paths
+
     def check_open_files(self, model: ModelProcess, step: int) -> None:
         """Refuse an open file whose data may be in a buffer that the driver cannot examine."""
         for root in (model.directory, self.restart_directory):
@@ -111,7 +116,8 @@ class ModelFiles:
         """Return the output section and the state section of a piece."""
         root = self.restart_directory
         run_files, output = self.run_directory.snapshot(step, is_beginning)
-        files = (*describe_files("restart", root, list_tree(root)), *run_files)
+        tree = list_tree(root)
+        files = (*describe_files("restart", root, tree, find_hard_links(tree)), *run_files)
         tails = tuple(self._history.tails.values())
         inputs = self.run_directory.input_states
         index = RestartIndex(
@@ -123,6 +129,7 @@ class ModelFiles:
             inputs,
             self.restart_check,
             self.run_directory.copies.record,
+            self._history.exemptions,
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -135,6 +142,7 @@ class ModelFiles:
         """Call after `clear_restart_directory` and `restore_output`."""
         index = extract_files(piece.state, self._get_roots())
         self._history = self._create_history_monitor(index.tails)
+        self._history.exemptions = index.exemptions
         # The job that `--restart-from` extends had other inputs.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.run_directory.input_states = None if is_import else index.inputs

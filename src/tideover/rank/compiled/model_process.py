@@ -19,6 +19,7 @@ from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS, iterate_w
 from tideover.rank.compiled.shared_segments import SharedSegments
 from tideover.rank.failures import describe_exit
 from tideover.rank.messages import RankSpecification
+from tideover.rank.stop_signals import ignore_stop_signals, is_signal_delivered
 from tideover.removal_guard import RemovalGuard
 from tideover.system_calls import open_process_descriptor
 
@@ -65,6 +66,7 @@ class ModelProcess(abc.ABC):
         self._specification = specification
         self._link = link
         self._is_trial = launch.is_trial
+        self._handled_signal: signal.Signals | None = None
         self._children = ChildProcesses()
         self._cleanup = contextlib.ExitStack()
         self._pmi = PmiConnection(
@@ -93,7 +95,8 @@ class ModelProcess(abc.ABC):
     @property
     def has_succeeded(self) -> bool:
         """Whether the process has exited with 0."""
-        return self._process.returncode == 0 and self._pmi.abort_code is None
+        is_aborted = self._pmi.abort_code is not None or self._handled_signal is not None
+        return self._process.returncode == 0 and not is_aborted
 
     @property
     def has_skipped_finalize(self) -> bool:
@@ -102,6 +105,8 @@ class ModelProcess(abc.ABC):
 
     def describe_end(self) -> str:
         """Describe how the process ended."""
+        if self._handled_signal:
+            return f"was ended because it handles {self._handled_signal.name}, which its node got"
         if self._pmi.abort_code is not None:
             return f"called MPI_Abort with code {self._pmi.abort_code}"
         return describe_exit(self._process.returncode)
@@ -118,8 +123,17 @@ class ModelProcess(abc.ABC):
     def release(self) -> None:
         """Let the model go on from its boundary."""
 
-    def check_still_waiting(self) -> None:  # noqa: B027
+    def check_still_waiting(self) -> None:
         """Raise `ModelFailure` unless the files are certainly those of the boundary."""
+        if self._handled_signal:
+            raise ModelFailure(self.describe_end())
+
+    def handle_stop_signal(self, signal_number: int) -> None:
+        """End a model with a handler: it may stop early, and its children do not ignore it."""
+        if not self.has_ended and is_signal_delivered(self.pid, signal_number):
+            self._handled_signal = signal.Signals(signal_number)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
 
     def wait_for_mpi_init(self) -> bool:
         """Return whether the model waits in `MPI_Init`, and has not gone on without that call."""
@@ -185,6 +199,7 @@ class ModelProcess(abc.ABC):
                 stdout=sink if stdout is None else stdout,
                 stderr=sink,
                 pass_fds=[*inherited, *descriptors],
+                preexec_fn=ignore_stop_signals,
             )
         except OSError as error:
             raise ProgramError(f"cannot run {command[0]}: {error.strerror}") from error

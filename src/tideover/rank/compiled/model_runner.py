@@ -98,9 +98,9 @@ class ModelRunner:
 
     @property
     def has_outside_writes(self) -> bool:
-        """Whether the file monitor knows of a written file outside the driver's directories."""
+        """Whether the file monitor knows of an effect that a trial restart would repeat."""
         record = msgspec.msgpack.decode(self._watch.save(), type=FileRecord).writes
-        return bool(record.setup_paths or record.step_files)
+        return bool(record.setup_paths or record.step_files or record.has_late_effects)
 
     @property
     def has_restart_files(self) -> bool:
@@ -241,6 +241,11 @@ class ModelRunner:
         """Raise `ModelFailure` unless the files are certainly those of the boundary."""
         if self._model is not None:
             self._model.check_still_waiting()
+
+    def handle_stop_signal(self, signal_number: int) -> None:
+        """Call in the driver's handler of a signal that all processes of the node may have got."""
+        if self._model is not None:
+            self._model.handle_stop_signal(signal_number)
 
     def kill_model(self) -> None:
         """End the model's process, if there is one."""

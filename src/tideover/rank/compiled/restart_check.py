@@ -6,6 +6,7 @@ and, after a real restart, the last interval up to the exit.
 
 import contextlib
 import os
+import re
 import shlex
 import shutil
 import time
@@ -33,11 +34,18 @@ CLIENT_BOUNDARY_COUNT, MARKER_BOUNDARY_COUNT = 256, 8
 # The client's last step is unknown, so its checkpoints are copied, in this share of the time.
 COPY_TIME_SHARE, MAX_LAST_INTERVAL_SECONDS = 0.01, 600.0
 MAX_LISTED_FILE_COUNT = 4
+_OUTSIDE_EFFECTS = (
+    "the model writes outside its working directory, or starts a program after its last step"
+)
 _TIMEOUT_FACTOR, _MIN_TIMEOUT_SECONDS = 3, 30.0
 # The saved boundary and two trials, with room for what they write.
 _DISK_FACTOR, _MEMORY_FACTOR = 4, 1.5
 # A time in a file must differ between two trials, also if it has whole seconds.
 _TRIAL_DISTANCE_SECONDS = 1.1
+
+
+class InexactOutputError(ProgramError):
+    """The job's last checkpoint follows an inexact restart, so a resume must fail too."""
 
 
 class RestartCheck:
@@ -146,8 +154,17 @@ class RestartCheck:
                 return
             paths = start.get_job_state().list_differences(first)
             paths = {path for path in paths if not self._is_exempt_name(path)}
+            self._runner.files.exempt_history_files(start.list_changed_paths() - paths)
+            log_paths = start.get_job_state().list_logs(first, paths, start.creation_time)
+            paths -= log_paths
             self._runner.check_model_waits()
-            if not self._pass_fence({"differs": ""} if paths else {}):
+            kinds = {"differs": paths, "log": log_paths}
+            entries = self._pass_fence({kind: min(item) for kind, item in kinds.items() if item})
+            if "log" in entries and not self._specification.rank:
+                print_message(
+                    f"warning: a restart changes start-up messages or timers in {entries['log']!r}"
+                )
+            if "differs" not in entries:
                 return
             self._link.wait_until(lambda: time.monotonic() > trial_time + _TRIAL_DISTANCE_SECONDS)
             if not (second := self._run_trial(start, end_step, timeout_seconds)):
@@ -180,7 +197,7 @@ class RestartCheck:
             _DISK_FACTOR * file_bytes * (1 if self._settings.shared_directory else rank_count)
         )
         conditions = {
-            "the model writes files outside its working directory": runner.has_outside_writes,
+            _OUTSIDE_EFFECTS: runner.has_outside_writes,
             "too little memory is free for a second process": (
                 read_memory().available_bytes < _MEMORY_FACTOR * memory_bytes * rank_count
             ),
@@ -230,15 +247,20 @@ def _measure_tree(root: Path) -> int:
 
 def _create_error(paths: list[str], start_step: int, end_step: int | None) -> ProgramError:
     end = "the exit" if end_step is None else f"step {end_step}"
-    consequence = (
-        "The job has been restarted, so its output may be wrong, also after a resume. "
-        * (end_step is None)
-    )
-    return ProgramError(
+    message = (
         f"the model's restart is not exact: after a trial restart at step {start_step}, "
         f"{len(paths)} file(s) differ at {end}: "
-        f"{', '.join(map(repr, paths[:MAX_LISTED_FILE_COUNT]))}. {consequence}The restart files "
+        f"{', '.join(map(repr, paths[:MAX_LISTED_FILE_COUNT]))}. The restart files "
         "must hold the whole state and follow all output of their step, also that of threads and "
-        "buffers, and a restart must keep earlier output. If a file may differ, as a log may, pass "
-        f"--ignore-file {shlex.quote(paths[0])}; {Check.RESTART.option} turns this check off"
+        "buffers, and a restart must keep earlier output"
+    )
+    if end_step is None:
+        return InexactOutputError(
+            f"{message}. The job has been restarted, so its output may be wrong. If the difference "
+            "is harmless, resume with --ignore-divergence"
+        )
+    pattern = shlex.quote(re.sub(r"[0-9]+", "*", paths[0]))
+    return ProgramError(
+        f"{message}. If a file may differ, as a log may, pass --ignore-file {pattern}; "
+        f"{Check.RESTART.option} turns this check off"
     )

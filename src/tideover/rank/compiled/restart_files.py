@@ -18,7 +18,8 @@ from tideover.alignment import round_up
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.manifest import is_valid_path
 from tideover.output.scanner import read_symbolic_link
-from tideover.rank.compiled.history_files import FileTail
+from tideover.rank.compiled.hard_links import create_hard_link
+from tideover.rank.compiled.history_files import FileTail, HistoryExemptions
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.restart_copies import CopyRecord
 from tideover.store.digests import PartDigests, fill_and_hash
@@ -35,7 +36,7 @@ PendingCheck = Literal["early", "last", "none"]
 class RestartFile(msgspec.Struct, frozen=True, array_like=True):
     """A file, directory or symbolic link. `mode` includes its type.
 
-    `is_rooted` is that of `SymbolicLinkEntry`.
+    `is_rooted` is that of `SymbolicLinkEntry`, and `first_path` is from `find_hard_links`.
     """
 
     location: Location
@@ -45,13 +46,14 @@ class RestartFile(msgspec.Struct, frozen=True, array_like=True):
     link_target: str | None
     modified_ns: int | None = None
     is_rooted: bool = False
+    first_path: str | None = None
 
 
 class RestartIndex(msgspec.Struct, frozen=True):
     """`is_beginning`: the model starts without restart files. `is_final`: no step follows.
 
-    `startup_searches` is `ModelSearches.startup_patterns`, and `inputs` is
-    `RunDirectory.input_states`.
+    `startup_searches` is `ModelSearches.startup_patterns`, `inputs` is
+    `RunDirectory.input_states`, and `exemptions` is that of `HistoryMonitor`.
     """
 
     is_beginning: bool
@@ -62,10 +64,14 @@ class RestartIndex(msgspec.Struct, frozen=True):
     inputs: dict[str, InputState] | None = None
     restart_check: PendingCheck = "none"
     copies: CopyRecord = msgspec.field(default_factory=CopyRecord)
+    exemptions: HistoryExemptions = msgspec.field(default_factory=HistoryExemptions)
 
 
 def describe_files(
-    location: Location, root: Path, tree: Mapping[str, os.stat_result]
+    location: Location,
+    root: Path,
+    tree: Mapping[str, os.stat_result],
+    hard_links: Mapping[str, str] = {},
 ) -> Iterable[RestartFile]:
     """Describe the entries of `tree`, parents first."""
     for path, status in sorted(tree.items()):
@@ -78,7 +84,14 @@ def describe_files(
         link = read_symbolic_link(root, path) if is_link else None
         target, is_rooted = (link.target, link.is_rooted) if link else (None, False)
         yield RestartFile(
-            location, path, status.st_mode, size, target, status.st_mtime_ns, is_rooted
+            location,
+            path,
+            status.st_mode,
+            size,
+            target,
+            status.st_mtime_ns,
+            is_rooted,
+            hard_links.get(path),
         )
 
 
@@ -134,7 +147,7 @@ def extract_files(
     encoded = section[-_SUFFIX.size - index_bytes : -_SUFFIX.size]
     index, offset = msgspec.msgpack.decode(encoded, type=RestartIndex), 0
     for file in index.files:
-        if not is_valid_path(file.path):
+        if not (is_valid_path(file.path) and is_valid_path(file.first_path or file.path)):
             raise CorruptDataError(f"the restart section has the invalid path {file.path!r}")
         path = roots[file.location] / file.path
         if file.link_target is None or has_links:
@@ -144,7 +157,7 @@ def extract_files(
                 path.symlink_to(f"{roots[file.location]}/" * file.is_rooted + file.link_target)
         elif stat.S_ISDIR(file.mode):
             path.mkdir()
-        else:
+        elif not (has_links and create_hard_link(roots[file.location], file.first_path, file.path)):
             with open(path, "xb") as target:
                 target.write(section[offset : offset + file.size])
             path.chmod(stat.S_IMODE(file.mode))

@@ -10,10 +10,12 @@ from pathlib import Path
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.scanner import list_tree
+from tideover.rank.compiled.hard_links import find_hard_links
 from tideover.rank.compiled.inputs import (
     InputState,
     InputSupply,
     get_signature,
+    record_hard_links,
     remove_inputs,
     report_read,
 )
@@ -23,6 +25,7 @@ from tideover.rank.compiled.restart_copies import RestartCopies
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.messages import RankSpecification
+from tideover.rank.stop_signals import ignore_stop_signals
 
 
 def get_trial_directory(specification: RankSpecification) -> Path:
@@ -67,6 +70,8 @@ class RunDirectory:
         """Add the inputs and run the hook. Return the model's working directory."""
         root = self.path
         self._record_removed_inputs()
+        if self._temporary_signatures:  # Otherwise the inputs' hard links are those of a piece.
+            self.input_states = self.list_remaining_inputs()
         self._remove_temporary_files()
         saved_tree = list_tree(root)
         if restart_step is not None and (self._settings.restart_hook or self._settings.is_script):
@@ -122,7 +127,10 @@ class RunDirectory:
             if path not in temporary_paths
             and (path in matching_paths or stat.S_ISLNK(status.st_mode))
         }
-        files = list(describe_files("run", output.path, restart_tree))
+        hard_links = find_hard_links(tree, temporary_paths, restart_tree)
+        if self.input_states:
+            self.input_states = record_hard_links(self.input_states, hard_links)
+        files = list(describe_files("run", output.path, restart_tree, hard_links))
         return files, output.snapshot(temporary_paths | restart_tree.keys())
 
     def list_restart_paths(self, step: int) -> set[str]:
@@ -137,7 +145,8 @@ class RunDirectory:
     def list_remaining_inputs(self) -> dict[str, InputState]:
         """Return the inputs that the next launch would get."""
         self._record_removed_inputs()
-        return dict(self.input_states or {})
+        hard_links = find_hard_links(list_tree(self.path), self.list_temporary_paths())
+        return record_hard_links(self.input_states or {}, hard_links)
 
     def list_unpublished_paths(self, step: int) -> set[str]:
         """Return the temporary files and the restart files."""
@@ -216,7 +225,12 @@ class RunDirectory:
         try:
             # Its lines go to standard error, since only the model's lines belong to a step.
             subprocess.run(
-                command, cwd=root, env={**environment, "PWD": str(root)}, stdout=2, check=True
+                command,
+                cwd=root,
+                env={**environment, "PWD": str(root)},
+                stdout=2,
+                check=True,
+                preexec_fn=ignore_stop_signals,
             )
         except (OSError, subprocess.CalledProcessError) as error:
             raise ProgramError(f"--restart-hook failed for step {step}: {error}") from error

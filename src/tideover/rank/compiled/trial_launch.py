@@ -15,6 +15,7 @@ from tideover.errors import ProgramError
 from tideover.output.scanner import create_symbolic_link, list_tree, read_symbolic_link
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.log_comparison import has_equal_records
 from tideover.rank.compiled.model_process import ModelFailure, ModelProcess
 from tideover.rank.compiled.model_runner import ModelRunner
 from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directory
@@ -38,6 +39,16 @@ class ModelState(NamedTuple):
             paths -= others.copies.record.paths  # See `remove_outdated_files`.
         return paths
 
+    def list_logs(self, trial: "ModelState", paths: set[str], start_time: float) -> set[str]:
+        """Return those of the differing `paths` for which `has_equal_records` is true."""
+        if not ((own := self.run_directory) and (other := trial.run_directory)):
+            return set()
+        return {
+            path
+            for path in paths
+            if has_equal_records(own.path / path, other.path / path, start_time)
+        }
+
 
 class SavedBoundary:
     """A copy of the files of the boundary at which `runner` waits. All ranks create one."""
@@ -49,7 +60,7 @@ class SavedBoundary:
         link: DriverLink,
         runner: ModelRunner,
     ) -> None:
-        self.step = runner.step
+        self.step, self.creation_time = runner.step, time.time()
         self._specification, self._settings = specification, settings
         self._link, self._runner = link, runner
         name = f"trial-{secrets.token_hex(8)}"
@@ -69,6 +80,17 @@ class SavedBoundary:
         files = self._runner.files
         run_directory = files.run_directory if self._has_run_directory else None
         return ModelState(run_directory, files.restart_directory)
+
+    def list_changed_paths(self) -> set[str]:
+        """Return the files with data that the job's own process has since resized or removed."""
+        if not self._has_run_directory:
+            return set()
+        tree = list_tree(self._runner.files.run_directory.path)
+        return {
+            path
+            for path, status in list_tree(self._run_root / "run").items()
+            if status.st_size and (path not in tree or tree[path].st_size != status.st_size)
+        }
 
     def run_trial(self, end_step: int | None, timeout_seconds: float) -> ModelState | str:
         """Run from the copy to the boundary of `end_step`, or to the exit. All ranks call this.

@@ -105,8 +105,14 @@ class FileLedger:
         """Whether only a further call can change the record or the result of `check_inputs`."""
         return self._inputs.is_idle and self.logs.is_idle and self.temporary_files.is_idle
 
+    @property
+    def _is_model_exiting(self) -> bool:
+        return self._has_returned and self._scope.is_compiled
+
     def can_skip(self, request: FileRequest) -> bool:
         """Return whether `observe` is needless. It does no I/O, and any thread may call it."""
+        if request.is_exec and self._is_model_exiting:
+            return False
         for path in request.paths:
             if request.action == "open":
                 if self._expiry_times.get((path, request.flags), 0) > time.monotonic():
@@ -124,6 +130,11 @@ class FileLedger:
             self._writes.begin_step(step)
             self._new_inputs.clear()
         paths = [_normalise(path) for path in request.paths]
+        if self._is_model_exiting:
+            is_change = request.action != "open" or request.flags & WRITE_FLAGS
+            targets = map(self._scope.follow_links, paths if is_change else ())
+            if request.is_exec or any(map(self._scope.includes, targets)):
+                self._writes.record.has_late_effects = True
         if request.flags & (os.O_DIRECTORY | os.O_PATH):
             if paths and not request.flags & os.O_PATH:
                 self._observe_directory(request, resolve_path(paths[0]))

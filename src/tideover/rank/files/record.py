@@ -45,12 +45,14 @@ class WriteRecord(msgspec.Struct):
         truncated_paths: Those of them that were created or truncated, and not for appending.
         scratch_paths: Those that are also read, or whose names should be unique.
         step_files: For a hash of each path that later steps wrote, the last step, or `APPENDED`.
+        has_late_effects: After its last step, a compiled model wrote one, or started a program.
     """
 
     setup_paths: set[bytes] = set()
     truncated_paths: set[bytes] = set()
     scratch_paths: set[bytes] = set()
     step_files: dict[int, int] = {}
+    has_late_effects: bool = False
 
 
 class FileRecord(msgspec.Struct):

@@ -134,6 +134,7 @@ class FileRequest(NamedTuple):
     thread_id: int = 0
     request_id: int = 0
     addresses: tuple[int, ...] = ()
+    is_exec: bool = False
 
 
 def read_kernel_version() -> list[int]:
@@ -194,7 +195,10 @@ def receive_request(listener: int) -> FileRequest | None:
     except OSError:
         paths = []
     addresses = tuple(arguments[index] for index, _ in call.paths)
-    return FileRequest(call.action, paths, flags, mode & 0o777, thread_id, request_id, addresses)
+    is_exec = call is _SYSTEM_CALLS["execve"]
+    return FileRequest(
+        call.action, paths, flags, mode & 0o777, thread_id, request_id, addresses, is_exec
+    )
 
 
 def is_filtered(call_number: int) -> bool:

@@ -1,4 +1,4 @@
-# T8-3: SIGTERM to all processes of a node changed a model's output
+# EXEC-34: SIGTERM to all processes of a node changed a model's output
 
 - **Found by:** An independent tester (a language model).
 - **Symptom:** A `system("gzip ...")` ended early, the model continued, and the job finished with exit code 0. The fix of EXEC-23 had introduced this.

@@ -1,4 +1,4 @@
-# T8-4: a FIFO in a directory from `mkdtemp` stopped the job
+# EXEC-36: a FIFO in a directory from `mkdtemp` stopped the job
 
 - **Found by:** An independent tester (a language model).
 - **Symptom:** "is no regular file" at the first boundary. The fix of EXEC-26 had introduced this.

@@ -1,0 +1,12 @@
+# EXEC-31: a start line or a coarse timer in a log stopped a correct model
+
+- **Found by:** An independent tester (a language model), in a check of the fix for K14.
+- **Symptom:** "The model's restart is not exact", with no fault.
+- **Cause:** Only a file that differed between two trials was exempt. These lines are equal in both.
+- **Fix:** A text file is compared without its labelled timers, the current time of day and the lines that the start-up
+  adds. Its other numbers must be equal, and a repeated record or a table's repeated header is still an error.
+- **Rejected:** A pause in the second trial would show an elapsed time without a label, but no CPU time, and would exempt
+  the results in the same file. So would a rule by file name alone.
+- **Cost:** After a fault such a log differs from that of an uninterrupted run, and the job warns of it. A coarse timer
+  with an unknown label still needs `--ignore-file`.
+- **Tests:** `test_log_that_differs_in_no_result_is_accepted`, `test_only_start_lines_and_timers_may_differ`

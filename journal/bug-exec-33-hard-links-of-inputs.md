@@ -1,0 +1,8 @@
+# EXEC-33: a restore separated hard links to inputs and restart files
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** A write through one name no longer reached the other, with exit code 0.
+- **Cause:** Only the output section recorded hard links, and it omits those two kinds of file.
+- **Fix:** Their entries name the path that a restore creates first. Links among the original inputs are kept too.
+- **Cost:** One optional field in each kind of entry.
+- **Test:** `test_hard_links_of_inputs_and_restart_files_survive_a_resume`

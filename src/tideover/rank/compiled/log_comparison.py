@@ -1,0 +1,71 @@
+"""Recognises a text file that a restart changes only in its start-up messages and its timers.
+
+Two trials show a timer only if it is fine enough to differ between them.
+"""
+
+import re
+import time
+from pathlib import Path
+
+MAX_LOG_BYTES = 16 << 20
+_LOG_NAME = re.compile(r"(?<![a-z])(log|std(out|err))|log(?![a-z])", re.IGNORECASE)
+_START_WORD = re.compile(rb"start|resum|continu|launch|initiali|checkpoint", re.IGNORECASE)
+_FRACTION = re.compile(rb"\.[0-9]|0x")
+_NUMBER = re.compile(rb"\s*[-+]?(0x[0-9a-f.]+|[0-9.]*[0-9])([edp][-+]?[0-9]+)?", re.IGNORECASE)
+_TIMER = re.compile(
+    rb"(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)[^0-9\n]*[0-9][0-9.:]*"
+    rb"|(wall[ :=]*[0-9.]+ ?s|[ \t]*[0-9.]+ ?[a-z]* elapsed)",
+    re.IGNORECASE,
+)
+
+
+def has_equal_records(job_path: Path, trial_path: Path, start_time: float) -> bool:
+    """Return whether all results in the two files are equal.
+
+    `start_time` is the `time.time()` at which the compared interval began.
+    """
+    try:
+        texts = _read_differing_ends(job_path, trial_path)
+    except OSError:
+        return False
+    if any(b"\0" in text or len(text) > MAX_LOG_BYTES for text in texts):
+        return False
+    job_lines, trial_lines = (_list_records(text, start_time) for text in texts)
+    added_count = len(trial_lines) - len(job_lines)
+    if added_count <= 0:
+        return job_lines == trial_lines
+    indices = (index for index, line in enumerate(job_lines) if line != trial_lines[index])
+    index = next(indices, len(job_lines))
+    later_lines, added_lines = job_lines[index:], trial_lines[index : index + added_count]
+    job_count, trial_count = (len(_START_WORD.findall(text)) for text in texts)
+    return (
+        later_lines == trial_lines[index + added_count :]
+        and (trial_count > job_count or _LOG_NAME.search(job_path.name) is not None)
+        # A line in the format of the later ones is a repeated record.
+        and _list_formats(added_lines).isdisjoint(_list_formats(later_lines))
+    )
+
+
+def _read_differing_ends(first_path: Path, second_path: Path) -> tuple[bytes, bytes]:
+    """Skip the equal lines at the start, since a log can be large after days."""
+    with first_path.open("rb") as first, second_path.open("rb") as second:
+        while True:
+            lines = first.readline(MAX_LOG_BYTES), second.readline(MAX_LOG_BYTES)
+            if lines[0] != lines[1] or not lines[0] or b"\0" in lines[0]:
+                return lines[0] + first.read(MAX_LOG_BYTES), lines[1] + second.read(MAX_LOG_BYTES)
+
+
+def _list_records(text: bytes, start_time: float) -> list[bytes]:
+    minutes = range(int(start_time) // 60, int(time.time()) // 60 + 1)
+    times = {
+        time.strftime("%H:%M", convert(60 * minute)).encode()
+        for minute in minutes
+        for convert in (time.localtime, time.gmtime)
+    }
+    text = re.sub(rb"(%b)(:[0-9][0-9])?" % b"|".join(times), b"", _TIMER.sub(b"", text))
+    lines = text.splitlines()
+    return [line for line in lines if _FRACTION.search(line) or not _START_WORD.search(line)]
+
+
+def _list_formats(lines: list[bytes]) -> set[bytes]:
+    return {_NUMBER.sub(b"0", line) for line in lines if _NUMBER.search(line)}

@@ -1,0 +1,101 @@
+"""The checks of a restart neither stop a correct model nor change its result."""
+
+import time
+
+import pytest
+
+from tests.compiled.test_inexact_restarts import assert_error, build_client_model
+from tests.compiled.test_working_directory import build_gated_model, run_with_resume
+from tests.sandbox.compiled_models import run_job, run_reference
+from tideover.rank.compiled.log_comparison import has_equal_records
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'fputs("x", file = fopen("PATH", "a")), fclose(file)',
+        'u += symlink("PATH", "link"), fputs("x", file = fopen("link", "a")), fclose(file)',
+        'u += system("printf x >> PATH")',
+    ],
+    ids=["path", "link", "child"],
+)
+def test_trial_at_the_exit_repeats_no_outside_effect(sandbox, statement):
+    path = sandbox.current_directory / "results.txt"
+    end = f"if (!rank) {statement.replace('PATH', str(path))};"
+    build_gated_model(sandbox, uses_client=True, end=end)
+    launcher = run_with_resume(sandbox)
+    assert launcher.returncode == 0, launcher.describe_result()
+    assert path.read_text() == "x"
+
+
+def test_model_may_remove_an_appended_file_in_the_step_after_a_restart(sandbox):
+    step = """
+    sprintf(path, "spool.%d", rank);
+    if (step < 30) fputs("x", file = fopen(path, "a")), fclose(file);
+    else if (!getenv("GATE_PATH") || access(getenv("GATE_PATH"), F_OK)) remove(path);
+    """
+    build_gated_model(sandbox, uses_client=True, step=step)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_with_resume(sandbox), expected)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        r'if (!count++) fprintf(file, "=== Ocean 1.2 ===\nfirst step is %d\n", step)',
+        r'fprintf(file, "elapsed %d s\n", ++count / 100)',
+    ],
+    ids=["start_line", "coarse_timer"],
+)
+def test_log_that_differs_in_no_result_is_accepted(sandbox, statement):
+    step = rf"""
+    sprintf(path, "log.%d", rank);
+    file = fopen(path, "a");
+    {statement};
+    fprintf(file, "step %d u %a\n", step, u), fclose(file);
+    """
+    build_client_model(sandbox, setup="int count = 0;", step=step)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(launcher := run_job(sandbox), expected)
+    assert "start-up messages or timers in 'log." in launcher.stderr_path.read_text()
+
+
+@pytest.mark.parametrize(
+    ("name", "job_text", "trial_text", "expected"),
+    [
+        ("run.txt", "1 0.5;2 0.7", "1 0.5;restarted at t = 1.0;2 0.7", True),
+        ("run.txt", "started at step 0", "started at step 20", True),
+        ("run.txt", "u 0.5 cpu time: 1.5", "u 0.5 cpu time: 0.5", True),
+        ("run.txt", "NOW:01 u 0.5", "NOW:09 u 0.5", True),
+        ("run.txt", "u 0.5 (3 s elapsed)", "u 0.5 (0 s elapsed)", True),
+        ("run.log", "cpu 1.5 u 0.5", "cpu 0.5 u 0.6", False),
+        ("run.log", "3 s elapsed, u 0.5", "0 s elapsed, u 0.6", False),
+        ("run.log", "time 2.0 s", "time 1.0 s", False),
+        ("run.log", "mean since start 0.5", "mean since start 0.6", False),
+        ("run.log", "u 0.5;u -1e-07", "u 0.5;restarted;u 0.5;u -1e-07", False),
+        ("run.log", "u 0.5;u 0.7", "restarted;u 0.7", False),
+        ("series.csv", "step,u;1,0.5;2,0.7", "step,u;1,0.5;step,u;2,0.7", False),
+    ],
+)
+def test_only_start_lines_and_timers_may_differ(tmp_path, name, job_text, trial_text, expected):
+    start_time, paths = time.time(), (tmp_path / name, tmp_path / "trial")
+    for path, text in zip(paths, (job_text, trial_text), strict=True):
+        path.write_text(f"{text};".replace(";", "\n").replace("NOW", time.strftime("%H:%M")))
+    assert has_equal_records(*paths, start_time) == expected
+
+
+def test_difference_at_the_exit_fails_each_resume_until_it_is_accepted(sandbox):
+    sections = {"setup": "double sum = 0;", "step": "sum += u;", "end": "u = sum / step;"}
+    build_gated_model(sandbox, uses_client=True, **sections)
+    assert_error(run_with_resume(sandbox), "differ at the exit")
+    assert_error(run_job(sandbox), "differ at the exit", "--ignore-divergence")
+    launcher = run_job(sandbox, "--ignore-divergence")
+    assert launcher.returncode == 0, launcher.describe_result()
+
+
+@pytest.mark.xfail(reason="K14: the omitted state shows in no compared interval", strict=True)
+def test_omitted_state_that_shows_in_no_compared_interval_is_reported(sandbox):
+    sections = {"setup": "double kept = 0;", "step": "if (step == 20) kept = u;"}
+    build_gated_model(sandbox, uses_client=True, **sections, end="u += kept;")
+    expected = run_reference(sandbox)
+    sandbox.assert_output_or_error(run_with_resume(sandbox), expected, "restart")
