@@ -1,9 +1,11 @@
 """Nodes that answer the coordinator, but have a failing link to the store or to a peer."""
 
+import contextlib
 import signal
 import subprocess
 from textwrap import dedent
 
+import psutil
 import pytest
 
 from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, send_signal, wait_until
@@ -123,3 +125,30 @@ def test_flush_completes_if_one_node_cannot_write_to_store(sandbox, is_read_only
     require_precondition(is_remounted, "the remount succeeds")
     checkpoint = sandbox.run_tideover("checkpoint", "--timeout", f"{0.8 * TIMEOUT_SECONDS}s")
     assert checkpoint.returncode == 0, checkpoint.describe_result()
+
+
+def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(sandbox):
+    """The monitor is suspended, so the child's execve is pending when the agent is killed."""
+    step = """
+    if step == 1:
+        psutil.Process().parent().parent().suspend()
+        os.system("sleep 1000")
+    """
+    # The kernel sends SIGHUP to an orphaned process group with a suspended member.
+    sandbox.write_program("import psutil, signal; signal.signal(signal.SIGHUP, signal.SIG_IGN)", step)
+    agent = sandbox.start_agent("--nodes", 1)
+
+    def find_blocked_children():
+        monitors = [item for item in agent.process.children() if item.status() == "stopped"]
+        ranks = [rank for item in monitors for rank in item.children()[0].children()]
+        return [child for rank in ranks for child in rank.children()]
+
+    def has_exited(process):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return process.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    children = require_precondition(wait_until(find_blocked_children), "a child is blocked")
+    sandbox.list_own_processes()  # The sandbox then also kills those that lose their parent.
+    agent.kill()
+    assert wait_until(lambda: all(map(has_exited, children)))

@@ -2,6 +2,7 @@ import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
 from tideover.node.cache import transfers
+from tideover.node.cache.bundles import Bundle, BundleCache
 from tideover.protocol import events, history
 from tideover.protocol.cache import CacheState
 from tideover.protocol.instructions import StartFetch
@@ -50,6 +51,22 @@ def test_upload_whose_event_follows_its_cancellation_is_not_reported():
     cache.handle(events.UploadDone(key, "digest"), now=0)
 
     assert not cache.stored
+
+
+def test_corruption_of_a_replaced_copy_does_not_release_its_successor():
+    key, state = ("1-0-1", 0), CacheState(output=[], retry_seconds=1)
+    cache = BundleCache(MagicMock(), lambda event: state.handle(event, now=0))
+
+    async def report_both_copies():
+        old_copy, new_copy = Bundle(key, [], []), Bundle(key, [], [])
+        state.expect(key)
+        cache.add_verified(new_copy, [])
+        cache.report_corruption(old_copy)
+        assert key in state.digests
+        cache.report_corruption(new_copy)
+        assert key not in state.digests
+
+    asyncio.run(report_both_copies())
 
 
 def test_transfer_time_excludes_the_share_of_concurrent_fetches(monkeypatch):

@@ -181,15 +181,40 @@ def test_disk_error_of_the_last_node_or_before_a_slow_first_record_fails_no_job(
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(20057600, marks=pytest.mark.xfail(reason="K38: full caches in a squeeze")),
-        pytest.param(20043813, marks=pytest.mark.xfail(reason="CORE-21: a stale load's verdict")),
-    ],
-)
+@pytest.mark.parametrize("seed", [20043128, 20057600, 20043813])
 def test_seed_keeps_all_invariants(seed):
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
+
+
+def test_hold_leaves_time_for_an_upload_after_a_cache_has_refused_a_copy():
+    scenario = generate_scenario(20010592)
+    scenario.settings["replica_count"] = 2
+    run_scenario(replace(scenario, boot_seconds=12.0, cache_bundle_count=6, group_count=6))
+
+
+@pytest.mark.parametrize(("boot_seconds", "transfer_seconds"), [(60, 3), (18, 3), (8, 7)])
+def test_store_that_slows_to_a_fifth_during_a_notice_revokes_no_commit(
+    boot_seconds, transfer_seconds
+):
+    """A checkpoint's upload then takes 20 s of the notice's 24 s."""
+    scenario = Scenario(
+        faults=(Fault(1, "save_request"), Fault(60, "reclaim", "all", 24)),
+        group_count=4,
+        spare_count=0,
+        step_count=250,
+        boot_seconds=boot_seconds,
+        store_bundle_seconds=1.0,
+        transfer_seconds=transfer_seconds,
+        time_spread=0.05,
+        is_link_shared=True,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 20.0, "max_loss_seconds": 600},
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 60)
+    world.scenario = replace(scenario, store_bundle_seconds=5.0)
+    world.run()
+    assert "revoke" not in [record.kind for record in world.store.records]
+    assert not any(verdict.violations for verdict in check_world(world))
 
 
 @pytest.mark.xfail(reason="K21: no upload fits into the notice", strict=True)

@@ -13,10 +13,12 @@ class CacheState:
 
     Attributes:
         digests: Held bundles. The digest is None while the node's own ranks produce the bundle.
+        copy_ids: Tell each held copy from an earlier copy of the same bundle.
     """
 
     def __init__(self, output: Output, retry_seconds: float) -> None:
         self.digests: dict[BundleKey, str | None] = {}
+        self.copy_ids: dict[BundleKey, object] = {}
         self.stored: set[BundleKey] = set()
         self.corrupt_in_store: set[BundleKey] = set()
         self.published: set[BundleKey] = set()
@@ -51,6 +53,7 @@ class CacheState:
         self._cancel_fetch(key)
         self._cancel_upload(key)
         self._spilled.discard(key)
+        self.copy_ids.pop(key, None)
         self._refusals.pop(key, None)
         if key in self.digests:
             if self.digests.pop(key) is not None:
@@ -68,6 +71,8 @@ class CacheState:
         match event:
             case events.BundleReady(digest=digest):
                 self._add_bundle(key, digest)
+            case events.BundleCorrupt(is_released=True):
+                self.publishing.pop(key, None)
             case events.BundleCorrupt():
                 self._report_problem(f"the cached copy of {_describe(key)} is corrupt")
                 self.publishing.pop(key, None)
@@ -163,7 +168,7 @@ class CacheState:
         else:
             self._output.append(instructions.ReleaseBundle(key))
             return
-        self.digests[key] = digest
+        self.digests[key], self.copy_ids[key] = digest, object()
         self._output.append(
             history.BundleHeld(
                 checkpoint_id=key[0], group=key[1], digest=digest, source=source_name

@@ -181,7 +181,9 @@ class BundleReady(BundleEvent, frozen=True):
 
 
 class BundleCorrupt(BundleEvent, frozen=True):
-    """The cached copy no longer matches its digest."""
+    """A copy no longer matches its digest. With `is_released`, it has left the cache already."""
+
+    is_released: bool = False
 
 
 class FetchFailed(BundleEvent, frozen=True):

@@ -52,6 +52,7 @@ class InstanceState:
         self._held_step = 0
         self._has_joined = False
         self._loading = ("", "")
+        self._loading_copy_id: object = None
         self._cut: Cut | None = None
         self._is_capture_requested = False
         self._shadow_generation: Epoch | None = None
@@ -86,7 +87,9 @@ class InstanceState:
                 self._update(phase="held")
                 self._output.append(history.Problem(message=event.message))
                 if event.cause == "bundle":
-                    self._cache.release((self._loading[0], self._group), is_corrupt=True)
+                    key = (self._loading[0], self._group)
+                    if self._cache.copy_ids.get(key) is self._loading_copy_id:
+                        self._cache.release(key, is_corrupt=True)
                 else:
                     self.unusable_id = self._loading[0]
                     self._output.append(
@@ -201,6 +204,7 @@ class InstanceState:
         if digest is None or order.digest not in (None, digest) or not is_loadable:
             return
         self._loading = (order.position, digest)
+        self._loading_copy_id = self._cache.copy_ids[order.position, self._group]
         self._update(phase="loading", generation=None, position=None, end_step=None)
         self._output.append(instructions.Load(self._id, order.position))
 

@@ -129,8 +129,9 @@ class BundleCache:
         return is_valid
 
     def report_corruption(self, bundle: Bundle) -> None:
-        """Tell the protocol, which releases the bundle."""
-        self._submit(events.BundleCorrupt(bundle.key))
+        """Tell the protocol, which releases the bundle unless another copy has replaced it."""
+        is_released = self.bundles.get(bundle.key) is not bundle
+        self._submit(events.BundleCorrupt(bundle.key, is_released))
 
     def release(self, key: BundleKey) -> None:
         """Drop a bundle."""

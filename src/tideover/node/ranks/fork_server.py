@@ -25,6 +25,7 @@ from tideover.node.startup.program import Program
 from tideover.node.supervisor_messages import ErrorTextPrinted
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.compiled.driver import Driver
+from tideover.rank.compiled.model_process import signal_on_activity
 from tideover.rank.files.monitor import run_monitor
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
@@ -124,6 +125,8 @@ def _start_file_monitor(connection: socket.socket, program: Program) -> socket.s
     if server_pid := os.fork():
         connection.close()
         rank_end.close()
+        if os.getpgrp() == os.getpid():
+            _kill_group_at_exit()
         script_directories = [] if program.is_module else [os.path.dirname(program.target)]
         input_files = program.model.input_files if program.model else ()
         run_monitor(monitor_end, [*script_directories, *program.arguments, *input_files])
@@ -242,3 +245,12 @@ def _detach_from_agent(connection: socket.socket) -> None:
 
 def _die_with_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def _kill_group_at_exit() -> None:
+    """Have the kernel kill this process's group at its death, as a launcher does for its nodes.
+
+    Whichever end of the pipe closes first triggers the other's signal.
+    """
+    for descriptor in os.pipe():
+        signal_on_activity(descriptor, -os.getpid(), signal.SIGKILL)

@@ -35,6 +35,7 @@ class Costs:
     first_copy_rounds: int = 1
     copy_seconds: float = 0.0
     lacks_copy_targets: bool = False
+    _has_full_cache: bool = False  # One has refused a bundle during the current notices.
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
     _slow_ids: set[str] = field(default_factory=set)
@@ -64,6 +65,9 @@ class Costs:
         self._target_transfer_seconds = max([self._median_transfer_seconds, *targets])
         notice_seconds = min(
             filter(None, (item.state.notice_seconds for item in members)), default=math.inf
+        )
+        self._has_full_cache = notice_seconds < math.inf and (
+            self._has_full_cache or any(member.state.refusals for member in safe_members)
         )
         # The copies of the newest commit precede those of the hold.
         copy_seconds = 2 * self.first_copy_rounds * self._target_transfer_seconds
@@ -114,6 +118,9 @@ class Costs:
         if self.lacks_copy_targets:
             # Only the store can save a checkpoint. An unmeasured upload may take all of the notice.
             latency_seconds += self._log.upload_seconds or notice_seconds
+        elif self._has_full_cache:
+            # A refusal is reported after one retry, and then starts an upload.
+            latency_seconds += self._parameters.heartbeat_seconds + self._log.upload_seconds
         # The cut may have to wait for a long step, such as one that writes a periodic output.
         excess_seconds = self.highest.longest_step_seconds - 2 * self.highest.step_seconds
         return max(0.0, excess_seconds) + compute_safety_margin(

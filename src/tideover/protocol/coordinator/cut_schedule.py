@@ -66,8 +66,11 @@ class CutSchedule:
         now, costs, attempt = self._environment.now, self._costs, self._checkpoints.attempt
         if attempt is None or attempt.is_saved or not attempt.is_captured:
             return False
-        # A hold that starts now can still leave a node that is about to go.
         order = self._evacuation.order
+        is_evacuated = order is not None and order.checkpoint_id == attempt.checkpoint_id
+        if is_evacuated and self._evacuation.must_finish and not self._can_copy_hold():
+            return True
+        # A hold that starts now can still leave a node that is about to go.
         is_store_only = costs.lacks_copy_targets or (order is not None and order.is_exclusive)
         if is_store_only and (owners := self._takeovers.list_warned_owners()):
             return now + costs.latency_seconds + self._log.upload_seconds >= owners[0][1].deadline
@@ -77,6 +80,14 @@ class CutSchedule:
                 return False
         is_overdue = now - attempt.started_at > costs.transfer_timeout_seconds
         return not (is_overdue and self._takeovers.list_ready_groups())
+
+    def _can_copy_hold(self) -> bool:
+        """Return whether a hold that starts now reaches safe nodes without the store."""
+        now, costs = self._environment.now, self._costs
+        return not costs.lacks_copy_targets and all(
+            now + costs.first_copy_rounds * costs.compute_first_copy_latency(owner) < owner.deadline
+            for _, owner in self._takeovers.list_warned_owners()
+        )
 
     def _is_cut_due(self) -> bool:
         return (

@@ -17,7 +17,7 @@ from tideover.protocol.messages import EvacuationOrder
 
 # An upload yields only to copies that fit this many times, since its last parts still delay them.
 COPY_MARGIN = 2
-# After this multiple of its measured time an upload is overdue, and yields to any copy.
+# After this multiple of its measured time an upload is overdue, and delays no copy.
 UPLOAD_MARGIN = 1.25
 
 
@@ -32,6 +32,7 @@ class Evacuation:
     _costs: Costs
     _checkpoints: Checkpoints
     order: EvacuationOrder | None = None
+    must_finish: bool = False  # No newer checkpoint may replace that of `order`.
 
     def adopt_order(self, order: EvacuationOrder | None) -> None:
         """Continue the evacuation of the coordinator that delegated its role."""
@@ -43,6 +44,11 @@ class Evacuation:
         seconds = min((member.deadline for member in members), default=0.0) - self._environment.now
         shares = self._find_unstored_shares() if self._needs_store(seconds) else {}
         previous, self.order = self.order, None
+        self.must_finish = (
+            previous is not None
+            and previous.checkpoint_id in shares
+            and self._is_worth_finishing(previous, seconds)
+        )
         if not shares:
             return None
         order = self._choose_checkpoint(shares, seconds, previous)
@@ -54,6 +60,8 @@ class Evacuation:
     def _choose_checkpoint(
         self, shares: dict[str, float], seconds: float, previous: EvacuationOrder | None
     ) -> EvacuationOrder:
+        if previous and self.must_finish:
+            return previous
         for checkpoint_id, share in shares.items():
             if previous and checkpoint_id == previous.checkpoint_id:
                 return previous
@@ -61,6 +69,11 @@ class Evacuation:
                 due_seconds = seconds - UPLOAD_MARGIN * upload_seconds
                 return EvacuationOrder(checkpoint_id, due_seconds if upload_seconds else math.inf)
         return EvacuationOrder(min(shares, key=shares.__getitem__), math.inf)
+
+    def _is_worth_finishing(self, order: EvacuationOrder, seconds: float) -> bool:
+        """Return whether another upload fits after it, or the store is slower than measured."""
+        next_seconds = self._costs.latency_seconds + UPLOAD_MARGIN * self._log.upload_seconds
+        return min(seconds, next_seconds) < order.due_seconds < math.inf
 
     def _are_copies_late(self, seconds: float) -> bool:
         return COPY_MARGIN * self._costs.copy_seconds > seconds
@@ -70,8 +83,7 @@ class Evacuation:
         is_warned = any(member.state.notice_seconds for member in members)
         safe_count = sum(member.is_safe for member in members)
         # Copies to replacements that join late start from nothing, so the upload may go on.
-        is_on_time = self.order is not None and not seconds < self.order.due_seconds < math.inf
-        is_too_late = is_on_time and self._are_copies_late(seconds)
+        is_too_late = self.order is not None and self._are_copies_late(seconds)
         is_required = safe_count < MIN_COPY_COUNT or is_too_late
         return self._costs.lacks_copy_targets or (is_warned and is_required)
 

@@ -79,7 +79,7 @@ class Replication:
         for group in attempt.summaries:
             key = (attempt.checkpoint_id, group)
             if moving_groups and self._may_defer(key, is_moving=group in moving_groups):
-                self._transfers.keep_holders(key)
+                self._transfers.defer_copies(key, attempt.digests.get(group))
             else:
                 self._transfers.protect(key, attempt.digests.get(group))
         if attempt.is_captured and not (attempt.is_hold or self._takeovers.by_group):

@@ -65,6 +65,7 @@ class Transfers:
     _deferrable: set[tuple[str, BundleKey]] = field(default_factory=set)
     _load_source_ids: set[str] = field(default_factory=set)
     _sole_upload_id: str | None = None
+    _refused_keys: set[BundleKey] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         self._store_workers = StoreWorkers(self._environment)
@@ -86,6 +87,10 @@ class Transfers:
         self._previous_workers, self._workers = self._workers, {}
         self._store_workers.start_round()
         self._is_placement_current = self._has_urgent_upload = False
+        # A notice may end before every cache has been tried, so one refusal starts the upload.
+        states = [member.state for member in self._members.by_node.values()]
+        is_warned = any(state.notice_seconds for state in states)
+        self._refused_keys = {item.key for state in states if is_warned for item in state.refusals}
         self._first_copy_counts = Counter(
             node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
         )
@@ -163,10 +168,9 @@ class Transfers:
             return
         targets = self._targets[key] = self._choose_targets(key, digest, target_count)
         lacks_nodes = target_count < 2 or any(self._lacks_room(item, key) for item in targets)
-        lacks_nodes |= key[0] == self._sole_upload_id
+        lacks_nodes |= key[0] == self._sole_upload_id or key in self._refused_keys
         if holders and (lacks_nodes or all(member.is_quarantined for member in holders)):
-            self._has_urgent_upload = True
-            self._assign_worker("upload", key, holders, self.uploads)
+            self._upload_urgently(key, holders)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
         if targets and self._lacks_safe_copy(key):
             if target_id := self._choose_first_target(key, targets):
@@ -176,6 +180,13 @@ class Transfers:
             if key not in self.fetches[node_id] and key[0] != self._map.header.launch_id:
                 self._deferrable.add((node_id, key))
             self.fetch(node_id, key, digest)
+
+    def defer_copies(self, key: BundleKey, digest: str | None) -> None:
+        """Order no copy of the bundle yet. An evacuation's upload of it goes on."""
+        self.keep_holders(key)
+        is_evacuated = key[0] == self._sole_upload_id and not self._redundancy.is_saved(key, digest)
+        if is_evacuated and (holders := self._members.list_holders(key, digest)):
+            self._upload_urgently(key, holders)
 
     def spread(self, key: BundleKey, digest: str) -> bool:
         """Copy a bundle whose holders share a pool to a partner in another. Return whether so."""
@@ -256,6 +267,10 @@ class Transfers:
             )
         )
         return remaining
+
+    def _upload_urgently(self, key: BundleKey, holders: list[Member]) -> None:
+        self._has_urgent_upload = True
+        self._assign_worker("upload", key, holders, self.uploads)
 
     def _assign_worker(
         self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
