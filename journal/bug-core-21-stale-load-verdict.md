@@ -1,8 +1,9 @@
-# CORE-21: a failed load drops a copy that has been fetched again (open)
+# CORE-21: a failed load dropped a copy that had been fetched again
 
-- **Found by:** The protocol's simulator, in one of 100,000 seeds.
+- **Found by:** The protocol's simulator, in one of about 58,000 seeds.
 - **Symptom:** A node dropped a valid copy, so the newest commit had one copy until the next fetch.
-- **Cause:** The load had failed on the corrupt copy that this one replaced, and its verdict names only the bundle.
-- **Fix:** None yet.
+- **Cause:** The load had failed on the corrupt copy that this one replaced, and its verdict named only the bundle. So did the
+  verdicts of a publication and of a transfer to a peer.
+- **Fix:** A verdict releases only the copy that it is about.
 - **Cost:** None.
-- **Test:** An expected failure: `test_seed_keeps_all_invariants[20043813]`
+- **Tests:** `test_seed_keeps_all_invariants[20043813]`, `test_corruption_of_a_replaced_copy_does_not_release_its_successor`

@@ -2,14 +2,17 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 
+from tests.simulation.ranks import Instance
 from tests.simulation.run import check_world, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario, generate_scenario
 from tests.simulation.test_job_end import list_outcomes, run_until
 from tests.simulation.test_operations import RARE_CHECKPOINTS
 from tests.simulation.world import World
 from tideover.protocol import history, instructions
+from tideover.protocol.messages import Traffic
 
 FAULT_SECONDS = 1000
 
@@ -215,6 +218,28 @@ def test_store_that_slows_to_a_fifth_during_a_notice_revokes_no_commit(
     world.run()
     assert "revoke" not in [record.kind for record in world.store.records]
     assert not any(verdict.violations for verdict in check_world(world))
+
+
+@pytest.mark.parametrize("group_count", [2, 3])
+def test_job_fails_if_the_links_of_all_replacements_stall(monkeypatch, group_count):
+    send, get_progress = Instance._send, Instance.get_progress
+
+    def send_until_stall(instance, *arguments):
+        if instance.step < 3:
+            send(instance, *arguments)
+
+    def report_missing_bytes(instance):
+        peer_groups = (group for group in range(group_count) if group != instance.group)
+        traffic = tuple(Traffic(group, 1, 2000, 0, 0) for group in peer_groups)
+        return msgspec.structs.replace(get_progress(instance), traffic=traffic)
+
+    monkeypatch.setattr(Instance, "_send", send_until_stall)
+    monkeypatch.setattr(Instance, "get_progress", report_missing_bytes)
+    world = World(Scenario(group_count=group_count))
+    while not (outcome := world.store.records[-1].outcome):
+        assert world.now < FAULT_SECONDS
+        world.run_next()
+    assert outcome.message.startswith(f"giving up after {group_count + 3} evictions")
 
 
 @pytest.mark.xfail(reason="K21: no upload fits into the notice", strict=True)

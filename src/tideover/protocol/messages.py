@@ -447,11 +447,12 @@ class TakeoverState(Value, frozen=True):
 
 
 class FaultCounts(Value, frozen=True):
-    """The evictions for local faults and for store access since the commit of `committed_step`."""
+    """The evictions for local faults, store access and stalled links since `committed_step`."""
 
     committed_step: int | None = None
     attempt_count: int = 0
     store_eviction_count: int = 0
+    stall_eviction_count: int = 0
 
 
 class EvacuationOrder(Value, frozen=True):

@@ -57,6 +57,7 @@ class Failures:
     _takeovers: Takeovers
     _recovery: Recovery
     _termination: Termination
+    stall_eviction_count: int = 0
     _attempt_count: int = 0
     _failed_step: int = 0
     _failure_epoch: Epoch = NO_EPOCH
@@ -67,6 +68,10 @@ class Failures:
     _broken_links: dict[LinkFailure, float] = field(default_factory=dict)
     _link_failed_at: dict[frozenset[str], float] = field(default_factory=dict)
     _stalled_links: set[frozenset[str]] = field(default_factory=set)
+
+    def set_stall_eviction_count(self, count: int) -> None:
+        """Set the number of evictions for stalled links since the newest committed step."""
+        self.stall_eviction_count = count
 
     def note_pause(self) -> None:
         """Restart the timers after the coordinator's own process was suspended."""
@@ -281,7 +286,10 @@ class Failures:
         )
 
     def _handle_stalled_links(self, pairs: list[tuple[int, int]]) -> None:
-        """Roll back, which opens new connections. Evict one end of a link that stalls again."""
+        """Roll back, which opens new connections. Evict one end of a link that stalls again.
+
+        The network is at fault if replacing more nodes than the job has brought no commit.
+        """
         ends = {
             frozenset((sender.node_id, receiver.node_id)): (sender, receiver)
             for pair in pairs
@@ -290,11 +298,18 @@ class Failures:
         }
         repeated = [link for link in ends if link in self._stalled_links]
         self._stalled_links.update(ends)
-        if repeated:
+        reason = f"data between {' and '.join(sorted(next(iter(ends))))} does not arrive"
+        if not repeated:
+            self._recovery.roll_back(reason)
+        elif self.stall_eviction_count < self._environment.parameters.group_count + MAX_ATTEMPTS:
+            self.stall_eviction_count += 1
             self._evict_one_end(*ends[repeated[0]])
         else:
-            node_ids = " and ".join(sorted(next(iter(ends))))
-            self._recovery.roll_back(f"data between {node_ids} does not arrive")
+            message = (
+                f"giving up after {self.stall_eviction_count} evictions with no new checkpoint: "
+                f"{reason}; check the network's MTU"
+            )
+            self._termination.end_job(Outcome("failed", message))
 
     def _is_in_failed_attempt(self, group: int) -> bool:
         """Return whether the group's instance predates the last failure, and has not run since."""

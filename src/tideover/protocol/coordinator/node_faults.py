@@ -40,12 +40,18 @@ class NodeFaults:
 
     def export_counts(self) -> FaultCounts:
         """Return the counts in the form that a successor adopts."""
-        return FaultCounts(self._committed_step, self._attempt_count, self._store_eviction_count)
+        return FaultCounts(
+            self._committed_step,
+            self._attempt_count,
+            self._store_eviction_count,
+            self._failures.stall_eviction_count,
+        )
 
     def adopt_counts(self, counts: FaultCounts) -> None:
         """Continue the counts of the coordinator that delegated its role."""
         self._committed_step, self._attempt_count = counts.committed_step, counts.attempt_count
         self._store_eviction_count = counts.store_eviction_count
+        self._failures.set_stall_eviction_count(counts.stall_eviction_count)
 
     def replace_faulty_nodes(self) -> None:
         """Evict them, or fail the job if their replacements would have the same fault."""
@@ -53,6 +59,7 @@ class NodeFaults:
         if newest is not None and newest.step != self._committed_step:
             self._committed_step = newest.step
             self._attempt_count = self._store_eviction_count = 0
+            self._failures.set_stall_eviction_count(0)
         members = self._members.by_node.values()
         faults = self._room.make_room()
         faults |= {member: member.state.fault for member in members if member.state.fault}
