@@ -135,7 +135,9 @@ def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(sandbox):
         os.system("sleep 1000")
     """
     # The kernel sends SIGHUP to an orphaned process group with a suspended member.
-    sandbox.write_program("import psutil, signal; signal.signal(signal.SIGHUP, signal.SIG_IGN)", step)
+    sandbox.write_program(
+        "import psutil, signal; signal.signal(signal.SIGHUP, signal.SIG_IGN)", step
+    )
     agent = sandbox.start_agent("--nodes", 1)
 
     def find_blocked_children():
