@@ -25,8 +25,10 @@ def write_batch(store, *records):
 
 def read_lines(store, *arguments, shows_repeats=False):
     formatter = LogFormatter(shows_repeats=shows_repeats)
-    records = RankLogReader(store, "id", *arguments).read_new_records()
+    reader = RankLogReader(store, "id", *arguments)
+    records = reader.read_new_records()
     text = b"".join(map(formatter.format_record, records)) + formatter.format_partial_lines()
+    reader.check_batches()
     return text.decode().splitlines()
 
 
@@ -121,3 +123,12 @@ def test_corrupt_batch_is_named_only_if_its_ranks_are_read(log_store):
     assert read_lines(log_store, [4]) == []
     with pytest.raises(CorruptDataError, match=key):
         read_lines(log_store)
+
+
+@pytest.mark.xfail(reason="OPS-23: small batches are never merged", strict=True)
+def test_object_count_stays_below_the_flush_count(log_store):
+    writer = RankLogWriter(log_store, "id")
+    for step in range(100):
+        writer.add(OutputLines(step, 0, step, 0, [b"line"]))
+        writer.flush()
+    assert len(log_store.list_keys("")) < 100

@@ -5,7 +5,7 @@ import json
 import pytest
 import xarray
 
-from tests.sandbox.harness import TIDEOVER
+from tests.sandbox.harness import TIDEOVER, read_files
 from tests.sandbox.jobs import require_success
 
 PROGRAM = """
@@ -65,3 +65,13 @@ def test_extension_refuses_lower_runlen_and_added_output_variable(sandbox):
     for expected, launcher in launchers.items():
         assert launcher.wait_for_exit() == 1, launcher.describe_result()
         assert expected in launcher.stderr_path.read_text()
+
+
+@pytest.mark.xfail(reason="OPS-6: HDF5 stores a longer runlen at another offset", strict=True)
+def test_extension_to_a_runlen_with_more_digits_has_the_bytes_of_one_longer_run(sandbox):
+    (sandbox.current_directory / "model.py").write_text(PROGRAM)
+    single = start_job(sandbox, "single", "model.py", 2, "temp")
+    require_success(start_job(sandbox, "source", "model.py", 1, "temp"), "the source finishes")
+    launcher = start_job(sandbox, "job", "--restart-from", "source", "model.py", 2, "temp")
+    require_success(single, "the longer run finishes")
+    sandbox.assert_output(launcher, read_files(sandbox.store / "single" / "output"))

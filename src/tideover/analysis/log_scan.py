@@ -4,6 +4,7 @@ For the checks, each process also sorts its part by group into a temporary file.
 """
 
 import contextlib
+import functools
 import gc
 import itertools
 import math
@@ -170,11 +171,14 @@ def scan_share(
     segments: list[Segment],
     record_indices: range = range(0),
     writer: PartitionWriter | None = None,
+    *,
+    skips_corrupt: bool = False,
 ) -> Scan:
     """Condense `segments`. Pass them, and the records with `record_indices`, to `writer` too."""
     store, condenser, outline = open_store(), Condenser(), RecordOutline()
     for share in split_segments(segments, count_partitions(segments)):
-        entries = list(itertools.chain.from_iterable(read_segments(store, share)))
+        batches = read_segments(store, share, skips_corrupt=skips_corrupt)
+        entries = list(itertools.chain.from_iterable(batches))
         condenser.add(entries)
         if writer is not None:
             writer.add_entries(entries)
@@ -201,13 +205,14 @@ def merge_entries(scans: Iterable[Scan]) -> list[Entry]:
     return condenser.list_entries()
 
 
-def read_condensed_entries(open_store: OpenStore) -> list[Entry]:
+def read_condensed_entries(open_store: OpenStore, *, skips_corrupt: bool = False) -> list[Entry]:
     """Return the entries of the job that determine its summary and its report, by time."""
     segments = list_segments(open_store())
     process_count = count_processes(segments)
     with start_processes(process_count) as map_in_processes:
         shares = split_segments(segments, process_count)
-        return merge_entries(map_in_processes(scan_share, itertools.repeat(open_store), shares))
+        scan = functools.partial(scan_share, open_store, skips_corrupt=skips_corrupt)
+        return merge_entries(map_in_processes(scan, shares))
 
 
 def _read_record(log: CommitLog, index: int) -> Record:

@@ -67,6 +67,7 @@ def show_logs(
             else:
                 output.write(formatter.format_record(record))
         output.write(formatter.format_partial_lines())
+    reader.check_batches()
 
 
 def _follow(client: "JobClient", reader: "RankLogReader") -> Iterator["LogRecord | None"]:

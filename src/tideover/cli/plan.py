@@ -141,7 +141,7 @@ def _measure_job(location: str, job: str | None, token_file: Path | None) -> dic
     from tideover.store.event_log import iterate_events
 
     _, client = open_job(location, job, token_file)
-    entries = condense_entries(iterate_events(client.store))
+    entries = condense_entries(iterate_events(client.store, skips_corrupt=True))
     return measure_inputs(client.job, client.read_tail().newest_commit, entries)
 
 

@@ -59,7 +59,7 @@ def write_report(
             live_status = query_status(job_store, token)
     # Entries form no cycles, and collections among millions of them take a fifth of the time.
     gc.disable()
-    entries = read_condensed_entries(open_job_store)
+    entries = read_condensed_entries(open_job_store, skips_corrupt=True)
     client, prices = JobClient(job_store, None), Prices(node_hour=spot_price)
     estimator = functools.partial(estimate_bill, client.job, client.read_tail(), prices=prices)
     status, is_live = live_status or stored_status, live_status is not None

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from tideover.errors import ProgramError
 from tideover.rank import discards
+from tideover.rank.side_effects import trace_condition
 from tideover.rank.state.format import Array
 
 State = TypeVar("State")
@@ -21,7 +22,6 @@ class EndCondition:
 
     def __init__(self, step_count: int | None, until: Callable[[], object] | None) -> None:
         self._last_result: tuple[int, bool] | None = None  # The step, and the answer before it.
-        self._continued_step: int | None = None
         self._step_count, self._until = step_count, until
 
     def is_ended(self, step: int) -> bool:
@@ -32,19 +32,34 @@ class EndCondition:
             return False
         if (result := self.get_result(step)) is None:
             result = bool(self._until())
-            if result and step == self._continued_step:
-                raise ProgramError(
-                    f"until is true at step {step}, the step of the checkpoint from "
-                    "--restart-from, where the source job's was false. Give a later end, such as "
-                    "a higher runlen, or make until independent of its previous call"
-                )
             self._last_result = step, result
         return result
 
-    def restore_result(self, step: int, result: bool | None, *, is_imported: bool) -> None:
-        """Invert `get_result`. With `is_imported` it is the answer of another job's `until`."""
-        self._last_result = None if result is None or is_imported else (step, result)
-        self._continued_step = step if is_imported and result is False else None
+    def decide_at_import(self, step: int, source_result: bool) -> bool | None:
+        """Return the answer before `step`, where the source of `--restart-from` has had its own.
+
+        This calls `until` for the second time at that step, so the caller must undo its effects.
+        """
+        if self._until is None or (self._step_count is not None and step >= self._step_count):
+            return None
+        result, has_side_effects = trace_condition(self._until)
+        position = f"at step {step}, the step of the checkpoint from --restart-from"
+        if result and has_side_effects and source_result:
+            raise ProgramError(
+                f"until has side effects and is true {position}, which may be due to the source "
+                "job's call there. To continue, import an earlier checkpoint with --fresh "
+                f"--restart-from JOB@STEP. To end there, pass step_count={step} to job.run"
+            )
+        if result and not has_side_effects and not source_result:
+            raise ProgramError(
+                f"until is true {position}, where the source job's was false. Give a later end, "
+                "such as a higher runlen, or make until independent of its previous call"
+            )
+        return result and source_result
+
+    def restore_result(self, step: int, result: bool | None) -> None:
+        """Invert `get_result`."""
+        self._last_result = None if result is None else (step, result)
 
     def get_result(self, step: int) -> bool | None:
         """Return the answer of `until` before `step`, or None if it has not been called there."""

@@ -13,6 +13,7 @@ from tideover.output.background_writers import wait_for_background_writers
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import OutputSection
 from tideover.output.write_errors import flush_c_streams
+from tideover.protocol.identifiers import NO_BALLOT, parse_epoch
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import LogReader
@@ -296,16 +297,28 @@ class Stepper:
         self.marker.abort_step(self.step)
         restore_output(self.specification, self._link, OutputSection(piece.output))
         if self.replay_imports(piece):  # They may have printed, and written files.
-            self.files.restore(piece.header.files, piece.header.step)
-            self._wait_for_writers()
-            self.marker.abort_step(self.step)
-            restore_output(self.specification, self._link, OutputSection(piece.output))
+            self._undo_output(piece)
         self.restore_values(piece)
+        is_imported = (
+            piece.header.step == self.specification.imported_step
+            and parse_epoch(piece.header.label.checkpoint_id)[:2] == NO_BALLOT
+        )
+        if is_imported and (source_result := piece.header.until_result) is not None:
+            result = self._end_condition.decide_at_import(piece.header.step, source_result)
+            self._undo_output(piece)
+            self.restore_values(piece)
+            self._end_condition.restore_result(piece.header.step, result)
         for pattern in piece.header.searches:
             self._searches.add_pattern(pattern)
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
         self._interruptions.note_boundary()
+
+    def _undo_output(self, piece: PieceReader) -> None:
+        self.files.restore(piece.header.files, piece.header.step)
+        self._wait_for_writers()
+        self.marker.abort_step(self.step)
+        restore_output(self.specification, self._link, OutputSection(piece.output))
 
     def replay_imports(self, piece: PieceReader) -> bool:
         """Import the modules that steps had imported. Return whether this process lacked any."""
@@ -344,11 +357,7 @@ class Stepper:
         if self.variables is not None:
             self.variables.restore(piece.variables, load_state, is_import=is_import)
         self._process.restore_streams(piece.header.process)
-        self._end_condition.restore_result(
-            piece.header.step,
-            piece.header.until_result,
-            is_imported=piece.header.step == self.specification.imported_step,
-        )
+        self._end_condition.restore_result(piece.header.step, piece.header.until_result)
         self._flow_control.restore(piece.header.barrier_step)
         self._open_inputs.restore(piece.header.open_inputs, is_import=is_import)
         restore_global_generators(piece.header.global_generators)

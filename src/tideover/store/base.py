@@ -17,6 +17,10 @@ class RejectedRequestError(StoreError):
     """
 
 
+class StoreFullError(StoreError):
+    """The store has no room for a write, or a quota is exhausted."""
+
+
 @contextmanager
 def refuse_rejected_requests() -> Iterator[None]:
     """Raise `ConfigurationError` in place of `RejectedRequestError`, for a node that starts."""
@@ -130,6 +134,15 @@ class Store(ABC):
     def put_hint(self, key: str, data: Bytes) -> None:
         """Like `put`, for an object that is rewritten often, and that a power loss may damage."""
         self.put(key, data)
+
+    @contextmanager
+    def use_short_timeouts(self) -> Iterator[None]:
+        """Clear `has_long_timeouts`, for a write that a full store may reject."""
+        has_long_timeouts, self.has_long_timeouts = self.has_long_timeouts, False
+        try:
+            yield
+        finally:
+            self.has_long_timeouts = has_long_timeouts
 
     @contextmanager
     def batch_writes(self) -> Iterator["Store"]:

@@ -221,7 +221,9 @@ class DirectoryStore(Store):
         """Return the path of the directory `prefix`, which need not exist."""
         return self._get_path(normalize_prefix(prefix)) if prefix else self.root
 
-    def list_entries(self, directory: Path) -> tuple[list[str], list[str]]:
+    def list_entries(
+        self, directory: Path, *, includes_links: bool = False
+    ) -> tuple[list[str], list[str]]:
         """Return the names of the directories and of the regular files in `directory`."""
         with (
             translate_os_errors("list", directory),
@@ -232,7 +234,12 @@ class DirectoryStore(Store):
                 entries = [entry for entry in iterator if entry.name != STAGING_DIRECTORY_NAME]
             return (
                 [entry.name for entry in entries if entry.is_dir(follow_symlinks=False)],
-                [entry.name for entry in entries if entry.is_file(follow_symlinks=False)],
+                [
+                    entry.name
+                    for entry in entries
+                    if entry.is_file(follow_symlinks=False)
+                    or (includes_links and entry.is_symlink())
+                ],
             )
         self.check_root()
         return [], []
@@ -343,7 +350,7 @@ class DirectoryStore(Store):
         sync_path(self.root)
 
     def _delete_contents(self, directory: Path) -> None:
-        directory_names, file_names = self.list_entries(directory)
+        directory_names, file_names = self.list_entries(directory, includes_links=True)
         for name in file_names:
             (directory / name).unlink(missing_ok=True)
         for name in directory_names:

@@ -18,7 +18,7 @@ import msgspec
 
 from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError
-from tideover.protocol.history import AnyEntry, Entry, StepReached
+from tideover.protocol.history import AnyEntry, Entry, Problem, StepReached
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 
@@ -155,7 +155,8 @@ def list_segments(store: Store) -> list[Segment]:
 def read_segments(
     store: Store, segments: Sequence[Segment], *, skips_corrupt: bool = False
 ) -> Iterator[list[AnyEntry]]:
-    """Yield the entries of each segment. With `skips_corrupt`, an invalid one is only reported."""
+    """Yield each segment's entries. With `skips_corrupt`, an invalid one becomes a `Problem`."""
+    messages, last_time = [], None
     with ThreadPoolExecutor(_READ_THREAD_COUNT) as executor:
         for index in range(0, len(segments), _READ_WINDOW_SEGMENT_COUNT):
             window = segments[index : index + _READ_WINDOW_SEGMENT_COUNT]
@@ -163,12 +164,19 @@ def read_segments(
             contents = list(executor.map(functools.partial(_read_segment, store), window))
             for segment, data in zip(window, contents, strict=True):
                 try:
-                    yield _decoder.decode_lines(data)
+                    if data is None:
+                        raise msgspec.DecodeError("it is truncated")
+                    entries = _decoder.decode_lines(data)
+                    last_time = entries[-1].time if entries else last_time
+                    yield entries
                 except (msgspec.DecodeError, UnicodeDecodeError) as error:
                     message = f"{segment.key} is not a valid event log segment: {error}"
                     if not skips_corrupt:
                         raise CorruptDataError(message) from error
                     print_message(f"warning: {message}")
+                    messages.append(f"events are missing: {message}")
+    if messages and last_time is not None:
+        yield [Problem(message, time=last_time) for message in messages]
 
 
 def _list_segments(store: Store, prefix: str) -> Iterator[Segment]:
@@ -185,13 +193,17 @@ def _list_segments(store: Store, prefix: str) -> Iterator[Segment]:
             offsets[segment.stream] = segment.end
 
 
-def _read_segment(store: Store, segment: Segment) -> bytes:
-    """Return the bytes of `segment`, from the segments that overlap it if it does not exist."""
+def _read_segment(store: Store, segment: Segment) -> bytes | None:
+    """Return the bytes of `segment`, from the segments that overlap it if it does not exist.
+
+    Return None if an object is shorter than the range in its key.
+    """
     if (data := store.get(segment.key)) is not None:
-        return data
-    stream, start, end = segment
-    return b"".join(
-        _read_segment(store, other)[max(0, start - other.start) : end - other.start]
-        for other in _list_segments(store, stream.rpartition("/")[0])
-        if other != segment and other.stream == stream and other.start < end and start < other.end
-    )
+        return data if len(data) >= segment.byte_count else None
+    (stream, start, end), parts = segment, []
+    for other in _list_segments(store, stream.rpartition("/")[0]):
+        if other != segment and other.stream == stream and other.start < end and start < other.end:
+            if (data := _read_segment(store, other)) is None:
+                return None
+            parts.append(data[max(0, start - other.start) : end - other.start])
+    return b"".join(parts)

@@ -156,6 +156,7 @@ class RankLogReader:
         self._widely_listed_at = 0.0
         self._read_names: set[str] = set()
         self._heap: list[tuple[float, int, LogRecord]] = []
+        self._errors: list[str] = []
         self._serials = itertools.count()
 
     def read_new_records(self, *, is_last: bool = False) -> Iterator[LogRecord]:
@@ -182,6 +183,11 @@ class RankLogReader:
         if is_wide:
             self._widely_listed_at = now
 
+    def check_batches(self) -> None:
+        """Raise `CorruptDataError` if a marker has replaced an invalid batch."""
+        if self._errors:
+            raise CorruptDataError(f"{self._errors[0]} (invalid batches: {len(self._errors)})")
+
     def _list_keys(self, now: float, *, is_wide: bool) -> list[str]:
         if self._listed_at is None and not self._start_time:
             return self._store.list_keys(self._prefix)
@@ -207,7 +213,10 @@ class RankLogReader:
         try:
             records = _decoder.decode(data) if data is not None else []
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise CorruptDataError(f"{key} is not a valid log batch: {error}") from error
+            self._errors.append(f"{key} is not a valid log batch: {error}")
+            batch_time = int(key.rpartition("/")[2].partition("-")[0]) / 1000
+            text = f"lines are missing: {self._errors[-1]}"
+            records = [Marker(max(batch_time, self._start_time), text)]
         latest_time = 0.0
         for record in records:
             latest_time = max(latest_time, record.time)  # A clock that steps back reorders nothing.

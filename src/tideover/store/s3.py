@@ -14,7 +14,7 @@ import obstore
 from obstore import exceptions
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store.base import Bytes, RejectedRequestError, Store
+from tideover.store.base import Bytes, RejectedRequestError, Store, StoreFullError
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -213,6 +213,8 @@ class S3Store(Store):
 
     def _create_error(self, message: str, status: int, code: str | None) -> StoreError:
         """Add what the user must correct, unless the failure may pass by itself."""
+        if status == 507 or (code or "").endswith("QuotaExceeded"):
+            return StoreFullError(message)
         if status in (401, 403) or code in _DENIAL_CODES:
             return RejectedRequestError(f"{message}; {self._settings.access_denied_hint}")
         if status == 301 or code == "AuthorizationHeaderMalformed":

@@ -13,7 +13,7 @@ from typing import Self
 import xxhash
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, RejectedRequestError
+from tideover.store.base import Bytes, RejectedRequestError, StoreFullError
 from tideover.store.keys import STAGING_DIRECTORY_NAME
 
 DIRECTORY_MODE = 0o700
@@ -31,6 +31,8 @@ def translate_os_errors(action: str, path: Path) -> Iterator[None]:
         yield
     except OSError as error:
         error_type = RejectedRequestError if error.errno in _REJECTION_ERRNOS else StoreError
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            error_type = StoreFullError
         raise error_type(f"cannot {action} {path}: {error.strerror or error}") from error
 
 

@@ -19,6 +19,8 @@ from tideover.rank.compiled.settings import IMAGE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.store.heartbeats import STATUS_KEY, read_status
+from tideover.store.keys import InvalidKeyError
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 
 # What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
 _LEFTOVER_KEY = re.compile(
@@ -68,6 +70,7 @@ def register_job(
     job = log.read_job()
     if job is None:
         list_leftover_keys(store)
+        check_output_directory(store)
         store.check_access()
         job = log.append(Record(index=0, kind="job", job=proposed)).job
     else:
@@ -145,6 +148,14 @@ def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> Non
         + "".join(f"  {difference}\n" for difference in differences)
         + advice
     )
+
+
+def check_output_directory(store: Store) -> None:
+    """Raise `ConfigurationError` if it is a link, whose files no job can replace or delete."""
+    try:
+        store.get_size(OUTPUT_DIRECTORY_NAME)
+    except InvalidKeyError as error:
+        raise ConfigurationError(f"{error}; nothing was changed. Remove the link.") from error
 
 
 def list_leftover_keys(store: Store) -> list[str]:

@@ -20,16 +20,14 @@ def check_store_identity(client: JobClient, location: str) -> None:
     store = client.store
     if not (nodes := list_known_nodes(store, client.read_tail())[:MAX_ASKED_NODE_COUNT]):
         return
-    has_long_timeouts, store.has_long_timeouts = store.has_long_timeouts, False
     nonce, is_found = secrets.token_hex(16), None
     # A store that is merely full must not keep a replacement from its takeover.
-    with contextlib.suppress(StoreError):
+    with contextlib.suppress(StoreError), store.use_short_timeouts():
         store.put_hint(key := _get_nonce_key(client.job.job_id, nonce), b"")
         try:
             is_found = asyncio.run(_ask_nodes(client, nodes, nonce))
         finally:
             store.delete(key)
-    store.has_long_timeouts = has_long_timeouts
     if is_found is False:
         raise ConfigurationError(
             f"--store {location} is a copy of the store that the job's running nodes use. Give "

@@ -1,7 +1,7 @@
 """Builds the values of a state from its header, reusing the objects that have its labels."""
 
 import importlib
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from typing import Any
 
 import numpy as np
@@ -149,6 +149,13 @@ class StateDecoder:
                 value[:] = self._decode_children(range(len(node.items)), node.items)
             case form.Dict():
                 keys = [self.decode_value(key) for key in node.keys]
+                if not self._loads_objects and len(counts := Counter(keys)) < len(keys):
+                    keys = [
+                        key
+                        if counts[key] == 1
+                        else decode_constant(item, self._dtypes, qualifies_enums=True)
+                        for key, item in zip(keys, node.keys, strict=True)
+                    ]
                 values = self._decode_children(keys, node.values)
                 value = existing
                 value.clear()
@@ -233,8 +240,13 @@ class StateDecoder:
                 self._origins.bases.set_label(entry.base, record.base_label)
 
 
-def decode_constant(node: Value, dtypes: list[np.dtype[Any]]) -> Any:
-    """Decode a value that is allowed as a dict key."""
+def decode_constant(
+    node: Value, dtypes: list[np.dtype[Any]], *, qualifies_enums: bool = False
+) -> Any:
+    """Decode a value that is allowed as a dict key.
+
+    With `qualifies_enums`, the text of an enum member has its class's module and qualified name.
+    """
     match node:
         case form.BigInteger():
             return int.from_bytes(node.data, "little", signed=True)
@@ -250,9 +262,17 @@ def decode_constant(node: Value, dtypes: list[np.dtype[Any]]) -> Any:
             text = decode_constant(node.value, dtypes)
             return np.str_(text) if isinstance(text, str) else np.bytes_(text)
         case form.Tuple():
-            return tuple(decode_constant(item, dtypes) for item in node.items)
+            return tuple(
+                decode_constant(item, dtypes, qualifies_enums=qualifies_enums)
+                for item in node.items
+            )
         case form.Composite():
-            values = [decode_constant(item, dtypes) for item in node.values]
+            values = [
+                decode_constant(item, dtypes, qualifies_enums=qualifies_enums)
+                for item in node.values
+            ]
+            if qualifies_enums and node.kind == "enum":
+                return ".".join(map(str, values))
             parts, converter = dict(zip(node.names, values, strict=True)), get_converter(node.kind)
             return converter.read(parts) if converter.read else converter.build(parts, None)
     return node

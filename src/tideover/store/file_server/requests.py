@@ -22,6 +22,7 @@ from xml.sax.saxutils import escape
 from aiohttp import web
 
 from tideover.errors import ConfigurationError, StoreError
+from tideover.store.base import StoreFullError
 from tideover.store.commit_log import LOG_PREFIX
 from tideover.store.directory import MissingRootError
 from tideover.store.file_server.replies import Reply, ReplyLog
@@ -117,7 +118,10 @@ class RequestHandler:
             failure = RequestError(400, "IncompleteBody", "the transfer was interrupted")
         except (StoreError, OSError) as error:
             _logger.warning("%s %s failed: %s", request.method, request.raw_path, error)
-            failure = RequestError(500, "InternalError", str(error))
+            if isinstance(error, StoreFullError):
+                failure = RequestError(507, "InsufficientStorage", str(error))
+            else:
+                failure = RequestError(500, "InternalError", str(error))
         if self._streamed_response is not None:
             # The status has been sent, so only a reset can tell the client.
             if request.transport is not None:

@@ -1,0 +1,83 @@
+"""`until` at the checkpoint of `--restart-from`."""
+
+import pytest
+
+from tests.sandbox.harness import TIDEOVER, read_files
+from tests.sandbox.jobs import require_step, require_success
+
+PROGRAM = """\
+import os, sys, time
+import numpy as np
+import tideover
+
+job, limit = tideover.init(), float(sys.argv[1])
+state, previous, history = dict(u=np.zeros(1)), np.full(1, -1.0), []
+
+def advance(state, step):
+    time.sleep(0.1 * os.path.exists("slow"))
+    state["u"] += 1 / (step + 1)
+
+def until(state):
+    {body}
+
+job.run(advance, state, until=until)
+(job.output_directory / f"final_{{job.comm.rank}}").write_text(repr((state, history)))
+"""
+COUNT_CALLS = 'history.append(float(state["u"][0])); return len(history) > limit'
+LOG_CALLS = """with open(job.output_directory / f"log_{job.comm.rank}", "a") as log:
+        print(state["u"], file=log)
+    return state["u"][0] > np.log(limit)"""
+COMPARE_WITH_PREVIOUS = """change = state["u"][0] - previous[0]
+    np.copyto(previous, state["u"])
+    return change < 1 / limit"""
+
+
+def write_program(sandbox, body):
+    (sandbox.current_directory / "model.py").write_text(PROGRAM.format(body=body))
+
+
+def start_job(sandbox, name, limit, *options):
+    options = ("--store", sandbox.store, "--job", name, "--spares", 0, *options)
+    return sandbox.start_command(TIDEOVER, "run", *options, "model.py", limit)
+
+
+def assert_equals_single_run(sandbox, limit):
+    require_success(start_job(sandbox, "single", limit), "the single run finishes")
+    launcher = start_job(sandbox, "next", limit, "--restart-from", "job")
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    actual, expected = (read_files(sandbox.store / name / "output") for name in ("next", "single"))
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    "body", [COUNT_CALLS, LOG_CALLS, COMPARE_WITH_PREVIOUS], ids=["count", "log", "comparison"]
+)
+def test_import_of_a_stopped_job_repeats_no_effect_of_until(sandbox, body):
+    write_program(sandbox, body)
+    (sandbox.current_directory / "slow").touch()
+    sandbox.step_seconds = limit = 3000  # It is the program's argument.
+    launcher = sandbox.start_launcher("--spares", 0)
+    require_step(sandbox, 5)
+    require_success(sandbox.run_tideover("stop"), "the source stops")
+    launcher.wait_for_exit()
+    (sandbox.current_directory / "slow").unlink()
+    assert_equals_single_run(sandbox, limit)
+
+
+@pytest.mark.parametrize(
+    ("body", "limit"),
+    [(COUNT_CALLS, 40), (LOG_CALLS, 40), ('return state["u"][0] > np.log(limit)', 20)],
+    ids=["count", "log", "no further step"],
+)
+def test_extension_of_a_finished_job_repeats_no_effect_of_until(sandbox, body, limit):
+    write_program(sandbox, body)
+    require_success(start_job(sandbox, "job", 20), "the source finishes")
+    assert_equals_single_run(sandbox, limit)
+
+
+def test_extension_does_not_end_on_a_comparison_with_the_same_step(sandbox):
+    write_program(sandbox, COMPARE_WITH_PREVIOUS)
+    require_success(start_job(sandbox, "job", 20), "the source finishes")
+    launcher = start_job(sandbox, "next", 40, "--restart-from", "job")
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "until has side effects" in launcher.stderr_path.read_text()
