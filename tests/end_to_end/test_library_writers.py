@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sandbox.fault_runs import assert_survives_reclaim
+from tests.sandbox.fault_runs import assert_finishes_without_faults, assert_survives_reclaim
 
 OPEN_FILE = "file = open(output_directory / f'data_{comm.rank}', '%s')\n"
 DISKLESS = (
@@ -24,6 +24,19 @@ STATEFUL_WRITERS = {
     "native container": (
         "descriptor = os.open(output_directory / f'data_{comm.rank}', os.O_WRONLY | os.O_CREAT)",
         "os.write(descriptor, b'PAR1\\x15')",
+    ),
+    "NetCDF in memory": (
+        DISKLESS.replace("diskless=True, persist=True", "memory=100"),
+        "dataset['u'][step] = step",
+    ),
+    "HDF5 in memory": (
+        "import h5py; file = h5py.File(output_directory / f'data_{comm.rank}', 'w', driver='core')",
+        "file[str(step)] = step",
+    ),
+    "movie": (
+        "from matplotlib import animation, figure; writer = animation.PillowWriter()\n"
+        "writer.setup(figure.Figure((1, 1)), output_directory / f'data_{comm.rank}.gif')",
+        "writer.grab_frame()",
     ),
     "diskless": (DISKLESS, "dataset['u'][step] = step"),
     "later diskless": (
@@ -52,3 +65,18 @@ def test_writers_without_state_stay_open(sandbox):
         step="writer.writerow({'step': step}); logging.info('step %d', step)",
     )
     assert_survives_reclaim(sandbox)
+
+
+def test_library_may_refer_to_the_globals_and_a_movie_may_end_within_a_step(sandbox):
+    sandbox.write_program(
+        setup=OPEN_FILE % "w"
+        + "import numba; double = numba.njit(lambda values: 2 * values)\n"
+        + "from matplotlib import animation, figure; writer = animation.PillowWriter()",
+        step="""
+        print(double(state["u"]), file=file)
+        with writer.saving(figure.Figure((1, 1)), output_directory / f"{step}_{comm.rank}.gif", 9):
+            writer.grab_frame()
+        """,
+        step_count=5,
+    )
+    assert_finishes_without_faults(sandbox)
