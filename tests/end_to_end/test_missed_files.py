@@ -32,6 +32,25 @@ MISSES = {
         "if step == 3: subprocess.run(f'echo line >> {output_directory}/log', shell=True)",
         "'log' is written by rank 0 and rank 1",
     ),
+    "of a listing that all ranks read": (
+        "",
+        f"{TILE}comm.Barrier()\n"
+        "for path in sorted(output_directory.iterdir()):\n"
+        "    if path.suffix == '.npy': np.load(path)",
+        "for 'tile_[0-9]*.npy'",
+    ),
+    "set-up after a call on another communicator": (
+        f"grid = comm.Create_cart([2]); {TILE}grid.allreduce(0)\n"
+        "(output_directory / 'tile_1.npy').exists()",
+        "",
+        "set-up of rank 0 searched",
+    ),
+    "set-up's selection of a neighbour's file": (
+        f"{TILE}comm.Barrier()\n"
+        "[path for path in output_directory.glob('tile_*') if int(path.stem[5:]) >= comm.rank]",
+        "",
+        "set-up of rank 0 searched",
+    ),
     "set-up after a gather": (
         f"{TILE}comm.gather(0); (output_directory / 'tile_1.npy').exists()",
         "",
@@ -65,7 +84,6 @@ def test_missed_file_stops_the_job(sandbox, name):
     assert message in launcher.stderr_path.read_text()
 
 
-@pytest.mark.xfail(reason="K7: a listing on all ranks is taken to select own files", strict=True)
 def test_merge_of_a_listing_on_all_ranks_stops_the_job(sandbox):
     step = f"{TILE}comm.Barrier(); names = os.listdir(output_directory); comm.Barrier()\n"
     step += "state['u'] += sum('tile' in name for name in names)"
@@ -74,7 +92,43 @@ def test_merge_of_a_listing_on_all_ranks_stops_the_job(sandbox):
     sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
 
 
-@pytest.mark.xfail(reason="PY-5: only collective calls order set-up's files", strict=True)
+@pytest.mark.xfail(reason="K7: a listing that is passed to a function is not followed", strict=True)
+def test_merge_of_a_listing_in_another_function_stops_the_job(sandbox):
+    step = f"{TILE}comm.Barrier(); state['u'] += count(os.listdir(output_directory))\n"
+    step += "comm.Barrier()"
+    sandbox.write_program(setup="def count(names): return len(names)", step=step, step_count=5)
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
+
+
+def test_ranks_may_select_their_own_files_from_a_search(sandbox):
+    sandbox.write_program(
+        setup=f"""
+        import glob
+        comm.sendrecv(0, 1 - comm.rank)
+        earlier_tiles = list(output_directory.glob("tile_*"))
+        comm.sendrecv(0, 1 - comm.rank)
+        {TILE}
+        comm.sendrecv(0, 1 - comm.rank)
+        comm.Barrier()
+        paths = sorted(output_directory.glob("tile_*.npy"))
+        state["u"] += np.load(next(path for path in paths if path.stem == f"tile_{{comm.rank}}"))
+        """,
+        step="""
+        for name in glob.glob(f"{output_directory}/tile_*.npy"):
+            if int(name.rpartition("_")[2][:-4]) != comm.Get_rank():
+                continue
+            state["u"] += np.load(name)
+        names = os.listdir(output_directory)
+        state["u"] += sum(name.endswith(f"_{comm.rank}.npy") for name in names)
+        print(len([name for name in names if "tile" in name]))
+        """,
+        step_count=5,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
 def test_search_of_setup_after_a_message_stops_the_job(sandbox):
     setup = f"{TILE}comm.send(0, 0) if comm.rank else comm.recv(source=1)\n"
     setup += "state['u'] += (output_directory / 'tile_1.npy').exists()"

@@ -292,6 +292,8 @@ class PointToPoint:
             else:
                 signature = create_signature("Send", dest, len(payload))
             endpoint.log.transfer_buffers(signature, self._context, tag)
+            if endpoint.note_call is not None:
+                endpoint.note_call("send", (endpoint.rank, self._members[dest]))
             if endpoint.is_replaying:
                 return None
         destination = self._members[dest]
@@ -333,6 +335,8 @@ class PointToPoint:
             endpoint.finish_receive(receive)
         if endpoint.log is not None:
             endpoint.log.transfer_message(receive)
+            if endpoint.note_call is not None:
+                endpoint.note_call("receive", (receive.source, endpoint.rank))
         if status is not None:
             status.update(self._members.index(receive.source), receive.tag, receive.size)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from tideover.output.search_patterns import (
+    INFERRED_PREFIX,
     LITERAL_PREFIX,
     REMOVED_PREFIX,
     SEARCH_EVENTS,
@@ -21,6 +22,7 @@ from tideover.rank.audit_hooks import add_audit_handler
 from tideover.rank.listing_filters import find_listing_filter
 from tideover.rank.messages import OutputSearched
 from tideover.rank.output_lookups import wrap_lookups
+from tideover.rank.search_uses import classify_search
 from tideover.transport.endpoint import Endpoint
 from tideover.transport.messages import SETUP_STEP
 
@@ -87,7 +89,7 @@ class OutputSearches(ReportedSearches):
         if event not in _WATCHED_EVENTS or self._endpoint.step == SETUP_STEP:
             return
         if event in SEARCH_EVENTS:
-            if pattern := describe_search(event, arguments, self._directory):
+            if pattern := describe_search(event, arguments, self._directory, self._endpoint):
                 self._add_search(pattern)
         elif event == "open":
             if not arguments[2] & os.O_CREAT:
@@ -104,7 +106,7 @@ class OutputSearches(ReportedSearches):
             elif os.path.lexists(self._directory / path):
                 self._renamed_paths.add(path)
 
-    def _add_search(self, pattern: Path) -> None:
+    def _add_search(self, pattern: Path | str) -> None:
         if os.getpid() == self._pid:
             self.add_pattern(os.fsencode(pattern))
 
@@ -123,14 +125,19 @@ class OutputSearches(ReportedSearches):
         self._missed_paths, self._removed_paths, self._renamed_paths = set(), {}, set()
 
 
-def describe_search(event: str, arguments: tuple[Any, ...], directory: Path) -> Path | None:
+def describe_search(
+    event: str, arguments: tuple[Any, ...], directory: Path, endpoint: Endpoint
+) -> str | None:
     """Return the pattern, relative to `directory`, of an audit event in `SEARCH_EVENTS`."""
     pattern = extract_pattern(event, arguments)
     if not (pattern and directory in pattern.parents):
         return None
     if event == "os.listdir":
         pattern = pattern.with_name(find_listing_filter() or pattern.name)
-    return pattern.relative_to(directory)
+    use = classify_search(pattern, endpoint.rank, endpoint.size)
+    if pattern.name == "*":
+        return str(pattern.with_name(use.merged_names or "*").relative_to(directory))
+    return INFERRED_PREFIX * use.selects_own_files + str(pattern.relative_to(directory))
 
 
 def watch_failed_lookups(note_lookup: Callable[[Any], None]) -> None:

@@ -121,6 +121,8 @@ class Collectives:
         """Number the call within its step. Return whether it runs live instead of from a log."""
         self._signature = signature
         self._header = bindings.number_call(self.communicator, signature)
+        if self._endpoint.note_call is not None:
+            self._endpoint.note_call("collective", (self._context, self._members[0], 0))
         return not self._endpoint.is_replaying
 
     def continue_call(self, signature: bytes) -> bool:

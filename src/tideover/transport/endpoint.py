@@ -59,6 +59,7 @@ class Endpoint:
         open_operations: Those that the program has not yet completed with a wait or a test.
         communicators: The state of each context that is in use, which all its users share.
         step_objects: Are kept until the next step.
+        note_call: If set, it gets the kind and the channel of each call; see `SetupOrder`.
     """
 
     def __init__(self, rank: int, size: int, group_size: int, host: Host) -> None:
@@ -72,6 +73,7 @@ class Endpoint:
         self.open_operations: set[Receive | PendingCall] = set()
         self.communicators: WeakValueDictionary[int, Any] = WeakValueDictionary()
         self.step_objects: list[object] = []
+        self.note_call: Callable[[str, tuple[int, ...]], None] | None = None
         self._host = host
         self._epoll = select.epoll()
         self._channels: GroupChannels | None = None
