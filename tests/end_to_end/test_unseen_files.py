@@ -168,7 +168,30 @@ def test_k11_daemon_thread_that_was_busy_for_30_seconds(sandbox):
     sandbox.assert_output_or_error(launcher, expected, "failed: .*thread")
 
 
-@pytest.mark.xfail(reason="K11: a daemon that polls with sleep is taken for a timer", strict=False)
+@pytest.mark.xfail(reason="K11: a daemon that polls a variable is taken for a timer", strict=False)
+def test_k11_daemon_thread_that_polls_a_counter(sandbox):
+    sandbox.write_program(
+        setup="""
+        import ctypes, threading
+        libc, counts = ctypes.CDLL(None), {"requested": 0, "taken": 0}
+
+        def poll():
+            while True:
+                steps = range(counts["taken"], counts["requested"])
+                counts["taken"] = steps.stop
+                time.sleep(25 * float(sys.argv[1]))
+                for step in steps:
+                    path = output_directory / f"mark_{step}_{comm.rank}"
+                    libc.close(libc.creat(bytes(path), 0o644))
+
+        threading.Thread(target=poll, daemon=True).start()
+        """,
+        step='counts["requested"] = step + 1',
+        end="time.sleep(100 * float(sys.argv[1]))",
+    )
+    assert_survives_reclaim(sandbox, error_pattern="thread")
+
+
 def test_k11_polling_daemon_thread_that_writes_natively(sandbox):
     sandbox.write_program(
         setup="""
@@ -186,7 +209,7 @@ def test_k11_polling_daemon_thread_that_writes_natively(sandbox):
         threading.Thread(target=poll, daemon=True).start()
         """,
         step="pending_steps.append(step)",
-        end="time.sleep(100 * float(sys.argv[1]))",
+        end="while not (output_directory / f'mark_199_{comm.rank}').exists(): time.sleep(0.1)",
     )
     assert_survives_reclaim(sandbox, error_pattern="thread")
 

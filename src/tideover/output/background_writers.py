@@ -20,6 +20,7 @@ import psutil
 
 from tideover.console import print_message
 from tideover.errors import ProgramError
+from tideover.output.polling_threads import wait_for_polling_threads
 from tideover.output.worker_activity import (
     Activity,
     get_activity,
@@ -139,6 +140,7 @@ def wait_for_background_writers(
 
     `rank_pids` are not examined, since each file that this opens waits for the file monitor.
     """
+    wait_for_polling_threads()
     wait_for_writers(
         lambda: (
             daemon_workers.describe_worker()

@@ -24,6 +24,9 @@ _IDLE_FUNCTIONS = {
 # The kernel functions in which a thread waits for input.
 _INPUT_CHANNELS = re.compile("pipe_(read|wait)|poll|select|unix_|accept|sk_wait|sig|pause")
 _QUEUE_METHODS = frozenset(("get", "get_nowait", "pop", "popleft", "recv"))
+_POLLING_NAMES = frozenset(
+    ("Empty", "clear", "empty", "get_nowait", "pop", "popitem", "popleft", "qsize")
+)
 # A library's thread may write output if its running code uses a name with one of these prefixes.
 _WRITER_PREFIXES = ("write", "save", "dump", "to_", "tofile", "Dataset", "File", "task_done")
 
@@ -91,6 +94,13 @@ def is_in_endless_loop(thread: threading.Thread) -> bool:
     )
 
 
+def polls_for_items(thread: threading.Thread) -> bool:
+    """Return whether the thread runs the program's code, and takes items without blocking."""
+    names = (name for frame in _list_examined_frames(thread) for name in _list_names(frame.f_code))
+    is_other = thread is not threading.current_thread()
+    return is_other and not _POLLING_NAMES.isdisjoint(names) and runs_own_code(thread)
+
+
 def has_writing_code(thread: threading.Thread) -> bool:
     """Return whether a function on the thread's stack calls something like `write`."""
     names = (name for frame in _list_examined_frames(thread) for name in frame.f_code.co_names)
@@ -114,6 +124,12 @@ def _waits_for_item(thread: threading.Thread, frame: types.FrameType) -> bool:
         arguments = Path(f"/proc/self/task/{thread.native_id}/syscall").read_text().split()
         return arguments[4:5] == ["0x0"] and "get" in frame.f_code.co_names
     return False
+
+
+def _list_names(code: types.CodeType) -> list[str]:
+    """Include those of comprehensions."""
+    children = (item for item in code.co_consts if isinstance(item, types.CodeType))
+    return [*code.co_names, *(name for child in children for name in _list_names(child))]
 
 
 def _get_frame(thread: threading.Thread) -> types.FrameType | None:

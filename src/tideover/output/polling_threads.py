@@ -1,0 +1,49 @@
+"""Lets the daemon threads that poll for work with `sleep` finish what the steps have given them."""
+
+import contextlib
+import threading
+import time
+import weakref
+from pathlib import Path
+
+import psutil
+
+from tideover.output.worker_activity import Activity, get_activity, polls_for_items
+
+# The second sleep may follow the removal of an item, and precede its write.
+_IDLE_SLEEP_COUNT = 3
+_TIMEOUT_SECONDS = 10.0
+_POLL_SECONDS = 0.001
+
+# They sleep for longer than the timeout, or write in every iteration, like a progress report.
+_timers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+
+
+def wait_for_polling_threads() -> None:
+    """Wait until each such thread has completed an iteration after the last step, and is idle."""
+    threads = (item for item in threading.enumerate() if item.daemon and item not in _timers)
+    sleeps: dict[threading.Thread, set[tuple[int, int]]] = {
+        thread: set() for thread in threads if polls_for_items(thread)
+    }
+    deadline = time.monotonic() + _TIMEOUT_SECONDS
+    while sleeps and time.monotonic() < deadline:
+        for thread, earlier_sleeps in list(sleeps.items()):
+            if sleep := _identify_sleep(thread):
+                sleeps[thread] = {sleep, *(item for item in earlier_sleeps if item[1] == sleep[1])}
+            is_active = get_activity(thread) in (Activity.BUSY, Activity.SLEEPING)
+            if not is_active or len(sleeps[thread]) >= _IDLE_SLEEP_COUNT:
+                del sleeps[thread]
+        time.sleep(_POLL_SECONDS)
+    _timers.update(sleeps)
+
+
+def _identify_sleep(thread: threading.Thread) -> tuple[int, int] | None:
+    """Return the counts of context switches and of writes, if `thread` sleeps."""
+    with contextlib.suppress(OSError, psutil.Error):
+        process = psutil.Process(thread.native_id)
+        switch_count = process.num_ctx_switches().voluntary
+        fields = Path(f"/proc/self/task/{thread.native_id}/io").read_bytes().split()
+        is_sleeping = get_activity(thread) is Activity.SLEEPING
+        if is_sleeping and process.num_ctx_switches().voluntary == switch_count:
+            return switch_count, int(fields[fields.index(b"syscw:") + 1])
+    return None
