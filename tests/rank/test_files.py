@@ -160,6 +160,7 @@ def test_optional_input_may_not_appear_or_vanish(setup):
         "glob.glob('forcing/*/wind')",
         "list(os.scandir('forcing'))",
         "list(os.walk('forcing'))",
+        "os.path.isdir('forcing/2')",
     ],
 )
 def test_directory_may_not_appear_or_vanish(setup):

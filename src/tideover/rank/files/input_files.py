@@ -4,6 +4,7 @@ import contextlib
 import functools
 import glob
 import os
+import re
 import time
 from collections.abc import Collection, Container, Iterable
 from datetime import datetime
@@ -266,6 +267,11 @@ class InputFiles:
                 event = "has lost a match" if glob.has_magic(pattern) else "has been removed"
                 raise self._create_error(pattern, event)
             earlier_paths = [path for key, path in matches.items() if key in expected]
+            if matches and not glob.has_magic(pattern) and os.path.isdir(pattern):
+                paths = iter(_list_series(pattern))
+                earlier_paths = [
+                    item for item in paths if read_birth_time(item) < original.setup_end_ns
+                ]
             for key, path in matches.items():
                 is_new = not os.path.isdir(path) or (
                     original.setup_end_ns < read_birth_time(path) < self._start_ns
@@ -292,9 +298,9 @@ class InputFiles:
                 (os.path.isfile(path) and self._scope.includes(path))
                 or (
                     has_directories
-                    and glob.has_magic(pattern)
                     and os.path.isdir(path)
                     and self._scope.includes(path + b"/_")
+                    and (glob.has_magic(pattern) or _list_series(path))
                 )
             )
         }
@@ -342,6 +348,13 @@ class InputFiles:
             f"{self._scope.describe(path)}, which {reader} reads, {event} since the job "
             f"started{note}. {_ADVICE}{self._scope.describe_exemption(path)}"
         )
+
+
+def _list_series(path: bytes) -> list[bytes]:
+    """Return the other paths in its directory that differ from `path` only in their numbers."""
+    parent, name = os.path.split(path)
+    pattern = os.path.join(glob.escape(parent), re.sub(rb"[0-9]+", b"[0-9]*", glob.escape(name)))
+    return [item for item in glob.iglob(pattern) if item != path]
 
 
 def _hash_match(pattern: bytes, path: bytes, *, is_nested: bool) -> int:

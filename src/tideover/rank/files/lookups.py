@@ -29,9 +29,9 @@ class LookupRecorder:
 
     def start(self) -> None:
         """Wrap the functions."""
-        for name in ("exists", "isfile"):
+        for name in ("exists", "isdir", "isfile"):
             self._wrap(os.path, name, _escape)
-        for name in ("exists", "is_file"):
+        for name in ("exists", "is_dir", "is_file"):
             self._wrap(Path, name, _escape)
         self._wrap(glob, "iglob", _get_glob_pattern)
         self._wrap(Path, "glob", _join_pattern)
