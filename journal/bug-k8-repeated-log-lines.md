@@ -6,6 +6,7 @@ Found in the project's own records.
 - **Cause.** Nothing flushed such a log, and every spare and every repeated step appended to it again.
 - **Fix.** A piece has each log's size after a flush. After a restore the monitor answers opens with a substitute file, and forwards only the lines that are not in the log beyond that size. A repeated set-up's appends are discarded.
 - **Regression.** At first a spare mapped the substitute of a file that it opened with `"a+b"`. A readable open now gets one only if the file is text.
+- **Later fixes.** Lines are compared without their timestamps and durations. Ignoring all numbers was rejected, since another rank's row could then replace one that was lost in a buffer. Repeated steps also rotated a log again (found by an independent tester (a language model)): a digest now finds the checkpoint's position in a rotated part, and `logging` does not rotate during the repetition.
 - **Rejected.** Truncation: ranks capture at different times, and other programs may append too, so it would destroy their lines.
 - **Cost.** Up to three more calls to the monitor per checkpoint for a rank with such a log. Forwarded lines can be one checkpoint late. Still repeated: the cases in [the manual](../docs/files.md#logs).
 - **Test.** `tests/rank/test_outside_logs.py` and `test_outside_logs_equal_those_of_mpiexec`.

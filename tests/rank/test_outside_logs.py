@@ -101,6 +101,56 @@ def test_line_that_differs_in_the_repeated_step_is_appended():
     assert Path("log").read_text() == "10:00\n10:05\n"
 
 
+@pytest.mark.parametrize(
+    "times",
+    [
+        ("2027-01-09 23:59:59,120", "2027-01-10 00:00:07,003"),
+        ("Sat Jan  9 23:59:59 2027", "Sun Jan 10 00:00:07 2027"),
+        ("1799999999.25", "1800000007.125"),
+        ("took  9.52 s", "took 10.10 s"),
+    ],
+)
+def test_line_that_differs_only_in_clock_text_is_not_repeated(times):
+    process = RankProcess("log = open('log', 'a', 1)")
+    piece = process.save()
+    first, second = ([f"{time} rank 0 step {step}" for step in range(3)] for time in times)
+    other_lines = [line.replace("rank 0", "rank 1") for line in first]
+    append_text("\n".join([*other_lines, ""]))
+    process.run_steps(*(f"print({line!r}, file=log)" for line in first[:2]))
+    process.restore(piece)
+    process.run_steps(*(f"print({line!r}, file=log)" for line in second))
+    process.save()
+    assert Path("log").read_text().splitlines() == other_lines + first[:2] + second[2:]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_repeated_steps_do_not_rotate_a_log_again(is_replaced, is_delayed):
+    setup = (
+        "import logging.handlers; logger = logging.Logger('model')\n"
+        f"handler = logging.handlers.RotatingFileHandler('log', 'a', 10, 9, delay={is_delayed})\n"
+        "logger.addHandler(handler)"
+    )
+    steps = [f"logger.error('{step:02}')" for step in range(14)]
+    process = RankProcess(setup, steps[0])
+    process.run_steps(steps[1])
+    piece = process.save()
+    process.run_steps(*steps[2:9])
+    for next_step in (2, 5):
+        process = RankProcess(setup, steps[0], process) if is_replaced else process
+        process.restore(piece)
+        process.run_steps(*steps[next_step : next_step + 3])
+        piece = process.save()
+    process.run_steps(*steps[8:])
+    process.return_and_run("")
+    parts = [
+        path.read_text().split()
+        for path in [*sorted(Path().glob("log.*"), reverse=True), Path("log")]
+    ]
+    lines = [f"{step:02}" for step in range(14)]
+    assert parts == [lines[index : index + 3] for index in range(0, 14, 3)]
+
+
 def test_file_that_is_opened_in_append_mode_for_a_mapping_is_not_substituted():
     setup = "import mmap; f = open('log', 'a+b'); f.truncate(8); data = mmap.mmap(f.fileno(), 8)"
     original = RankProcess(setup)

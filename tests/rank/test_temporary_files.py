@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -28,6 +29,41 @@ PROGRAMS = {
         "directory = tempfile.gettempdir()",
         "Path(directory, '{0}').write_text('{0}')",
         MERGE,
+    ),
+    "process id in the name": (
+        "os.mkdir(directory := f'{tempfile.gettempdir()}/model_{os.getpid()}')",
+        "Path(directory, '{0}').write_text('{0}')",
+        MERGE,
+    ),
+    "UUID below a fixed directory": (
+        "import uuid; os.makedirs(directory := f'{tempfile.gettempdir()}/0/{uuid.uuid4()}')",
+        "Path(directory, '{0}').write_text('{0}')",
+        MERGE,
+    ),
+    "process id in the file names": (
+        "directory = f'{tempfile.gettempdir()}/model_{os.getpid()}'",
+        "Path(directory + '_{0}').write_text('{0}')",
+        MERGE.replace("/*", "_*"),
+    ),
+    "spooled file": (
+        "file = tempfile.SpooledTemporaryFile(1000)",
+        "file.write(b'{0}')",
+        "file.seek(0); result = file.read()",
+    ),
+    "fixed directory": (
+        "os.makedirs(directory := f'{tempfile.gettempdir()}/model', exist_ok=True)",
+        "Path(directory, '{0}').write_text('{0}')",
+        MERGE,
+    ),
+    "hidden directory": (
+        "directory = tempfile.mkdtemp(prefix='.frames', dir='.')",
+        "Path(directory, '{0}').write_text('{0}')",
+        MERGE,
+    ),
+    "renamed directories": (
+        f"{DIRECTORY_SETUP}; new = Path(directory, 'new')",
+        "new.mkdir(); (new / 'a').write_text('{0}'); new.rename(Path(directory, '{0}'))",
+        MERGE.replace("/*", "/*/a"),
     ),
     "open file": (
         f"{DIRECTORY_SETUP}; file = open(f'{{directory}}/log', 'w')",
@@ -91,7 +127,13 @@ def test_other_log_may_not_be_moved_to_the_output_after_a_fault():
 
 
 @pytest.mark.parametrize(
-    "use", [MERGE, "read(f'{directory}/large')", "os.rename(directory, 'output/all')"]
+    "use",
+    [
+        MERGE,
+        "read(f'{directory}/large')",
+        "os.path.exists(path := f'{directory}/large') and read(path)",
+        "os.rename(directory, 'output/all')",
+    ],
 )
 def test_use_of_a_lost_large_file_is_an_error(use):
     process = RankProcess(DIRECTORY_SETUP)
@@ -160,13 +202,67 @@ def test_listing_that_lacks_the_file_of_another_rank_is_an_error(is_written_earl
         replacement.return_and_run(MERGE)
 
 
-def test_dataset_that_stays_open_may_not_be_moved_after_a_fault():
+def test_dataset_that_stays_open_is_an_error_after_a_fault():
     setup = f"{DIRECTORY_SETUP}; dataset = netCDF4.Dataset(f'{{directory}}/a.nc', 'w')"
     original = RankProcess(setup, "dataset.sync()")
     replacement = RankProcess(setup, "dataset.sync()", original)
     replacement.restore(original.save())
     with pytest.raises(ProgramError, match=r"a\.nc', which a fault has lost"):
-        replacement.return_and_run("dataset.close(); os.rename(f'{directory}/a.nc', 'output/a')")
+        replacement.return_and_run("")
+
+
+@pytest.mark.parametrize("has_same_disk", [False, True])
+def test_path_of_an_earlier_process_leads_to_the_same_file(has_same_disk):
+    original = RankProcess(DIRECTORY_SETUP)
+    path = f"{original.evaluate('directory')}/log"
+    step = f"write({path!r}, 'a')"
+    original.run_steps(step)
+    piece = original.save()
+    if not has_same_disk:
+        shutil.rmtree(original.evaluate("directory"))
+    replacement = RankProcess(DIRECTORY_SETUP, original=original)
+    replacement.restore(piece)
+    replacement.run_steps(step)
+    replacement.return_and_run(f"{MERGE}; assert result == b'datadata' == read({path!r})")
+
+
+def test_path_of_an_earlier_process_is_an_error_after_a_lost_write():
+    original = RankProcess(DIRECTORY_SETUP)
+    step = f"write('{original.evaluate('directory')}/log', 'a')"
+    original.run_steps(step)
+    piece = original.save()
+    original.run_steps(step)
+    replacement = RankProcess(DIRECTORY_SETUP, original=original)
+    replacement.restore(piece)
+    replacement.run_steps(step)
+    with pytest.raises(ProgramError, match="a fault has lost"):
+        replacement.return_and_run(MERGE)
+
+
+@pytest.mark.parametrize("has_same_disk", [False, True])
+def test_other_directory_with_a_process_id_is_complete_or_an_error(has_same_disk):
+    setup = "os.makedirs(directory := f'scratch/run_{os.getpid()}')"
+    original = RankProcess(setup)
+    original.run_steps("write(f'{directory}/a')")
+    piece = original.save()
+    if not has_same_disk:
+        shutil.rmtree("scratch")
+    replacement = RankProcess(setup, original=original)
+    replacement.restore(piece)
+    replacement.run_steps("write(f'{directory}/b')")
+    with nullcontext() if has_same_disk else pytest.raises(ProgramError, match="a fault has lost"):
+        replacement.return_and_run(f"{MERGE}; assert result == b'datadata'")
+
+
+def test_directory_in_shared_memory_is_saved():
+    setup = "directory = (owner := tempfile.TemporaryDirectory(dir='/dev/shm')).name"
+    original = RankProcess(setup)
+    original.run_steps("write(f'{directory}/a')")
+    replacement = RankProcess(setup, original=original)
+    replacement.restore(original.save())
+    original.run_steps("owner.cleanup()")
+    replacement.return_and_run(f"{MERGE}; owner.cleanup()")
+    assert replacement.evaluate("result") == b"data"
 
 
 def test_open_file_that_grows_beyond_the_limit_prevents_the_checkpoint():

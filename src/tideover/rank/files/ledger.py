@@ -119,7 +119,7 @@ class FileLedger:
                     return True
                 if path.endswith(b".pyc"):
                     path = path.replace(b"/__pycache__/", b"/")
-            if not self._scope.is_ignored(path):
+            if not self._scope.is_ignored(_get_scope_path(request, path)):
                 return False
         return True
 
@@ -144,23 +144,20 @@ class FileLedger:
             return
         self._expiry_times.clear()
         for index, path in reversed(list(enumerate(paths))):
-            if not self._scope.includes(path):
+            if not self._scope.includes(_get_scope_path(request, path)):
                 continue
             directory, name = os.path.split(path)
             real_path = os.path.join(os.path.realpath(directory), name)
             if self._scope.is_excluded(real_path):
                 continue
             if request.action == "create":
-                if request.mode == PRIVATE_DIRECTORY_MODE and not os.path.lexists(path):
-                    self._add_unique_path(real_path)
-                elif request.mode and not (self._scope.is_compiled or os.path.lexists(path)):
-                    self._writes.add_directory(real_path)
-                if self.temporary_files.is_private(real_path):
-                    self.temporary_files.observe_write(real_path, step, is_replaced=False)
+                self._observe_creation(request.mode, real_path)
                 continue
             if self._scope.is_hidden(path):
                 self._observe_hidden_write(path, real_path)
                 continue
+            if index:
+                self.temporary_files.observe_rename(real_path, resolve_path(paths[0]))
             if index and self._is_strict:
                 self._check_move(path, real_path, paths[0])
             elif self.temporary_files.diagnose_read(real_path) and not os.path.lexists(path):
@@ -257,6 +254,8 @@ class FileLedger:
     def finish_steps(self, step: int) -> None:
         """Note the return of `job.run` before `step`."""
         self._has_returned = True
+        if self._is_strict:
+            self.temporary_files.finish_steps()
         self._expiry_times.clear()
         if step != self._restored_step:  # Otherwise the code after `job.run` may be repeated.
             self.logs.end_repetitions()
@@ -297,6 +296,19 @@ class FileLedger:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
         self.temporary_files.restore(original.temporary_files if original else [])
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
+
+    def _observe_creation(self, mode: int, real_path: bytes) -> None:
+        """Only a directory has a `mode`."""
+        is_new = not os.path.lexists(real_path)
+        if mode == PRIVATE_DIRECTORY_MODE and is_new:
+            self._add_unique_path(real_path)
+        elif mode and not self._scope.is_compiled:
+            if is_new:
+                self._writes.add_directory(real_path)
+            if self._step <= 0 and not os.path.islink(real_path):
+                self.temporary_files.add_root(real_path, is_shared=True)
+        if self.temporary_files.includes(real_path):
+            self.temporary_files.observe_write(real_path, self._step, is_replaced=False)
 
     def _observe_directory(self, request: FileRequest, real_path: bytes) -> None:
         if not self._scope.includes(real_path):
@@ -421,7 +433,7 @@ class FileLedger:
 
     def _is_inexact_log(self, real_path: bytes) -> bool:
         is_restored_log = self._is_restored and self._writes.is_log(real_path)
-        return is_restored_log and not self.temporary_files.is_private(real_path)
+        return is_restored_log and not self.temporary_files.is_restored(real_path)
 
     def _describe_log_use(self, use: str, path: bytes) -> str:
         return (
@@ -437,6 +449,8 @@ class FileLedger:
     def _observe_hidden_write(self, path: bytes, real_path: bytes) -> None:
         """A library may update its cache at any time, so such a file is no input."""
         self._inputs.remove(path)
+        if self.temporary_files.is_private(real_path):
+            self.temporary_files.observe_write(real_path, self._step, is_replaced=True)
         if self._step > 0:
             self._writes.record.step_files[hash_path(real_path)] = self._step
 
@@ -508,6 +522,12 @@ def _normalise(path: bytes) -> bytes:
     if separator:
         path = os.path.join(os.path.realpath(directory + b"/.."), name.lstrip(b"/"))
     return os.path.normpath(b"/" + path.lstrip(b"/"))
+
+
+def _get_scope_path(request: FileRequest, path: bytes) -> bytes:
+    """A directory from `mkdtemp` is the user's if its files are, as in /dev/shm."""
+    is_unique = request.action == "create" and request.mode == PRIVATE_DIRECTORY_MODE
+    return path + b"/_" if is_unique else path
 
 
 def _read_command(thread_id: int) -> bytes:

@@ -137,7 +137,7 @@ class _Session:
                 registration.pid,
                 is_repeated=registration.is_setup_repeated,
             ),
-            TemporaryFiles(scope, registration.pid),
+            TemporaryFiles(scope, registration.rank, registration.pid),
             is_strict=registration.is_strict,
         )
         self._original_inputs = OriginalInputs(self._original, scope, fingerprints)

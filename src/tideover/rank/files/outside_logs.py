@@ -5,13 +5,15 @@ code appends to a substitute file, and only the lines that the log lacks are for
 """
 
 import contextlib
+import glob
 import os
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+import xxhash
 
 from tideover.output.background_writers import iterate_process_trees
 from tideover.system_calls import list_descriptor_paths, read_birth_time, read_descriptor_flags
@@ -20,13 +22,25 @@ _SUBSTITUTE_DIRECTORY_NAME = b"log-substitutes"
 _BLOCK_BYTES = 1 << 20
 _TEXT_SAMPLE_BYTES = 4096
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x06]")
+# What a repeated line may differ in: a time of day with its date, a Unix time, a duration, a rate.
+_CLOCK_TEXT = re.compile(
+    rb"(?:\d+[-/.]\w+[-/.]\d+[ T_,]+|(?:[A-Z][a-z]{2} +){1,2}\d+ )?\d+:\d\d:\d\d(?:[.,]\d+)?"
+    rb"|\b[12]\d{9}\.\d+"
+    rb"|\b\d+\.\d+(?:e-\d+)?(?= ?(?:[mun]?s|secs?|seconds|min|minutes|\w+/s)\b)"
+)
+_ROTATION_SUFFIX = re.compile(rb"\.([0-9]{1,5})|[.-][0-9_-]+")
 
 
 class LogRecord(msgspec.Struct):
-    """For each real path that the rank has appended to, its size at the time `saved_ns`."""
+    """For each real path that the rank has appended to, its size at the time `saved_ns`.
+
+    Attributes:
+        digests: The results of `_hash_prefix`, which identify a log after its rotation.
+    """
 
     sizes: dict[bytes, int] = {}
     saved_ns: int = 0
+    digests: dict[bytes, int] = {}
 
 
 def get_substitute_directory(output_directory: bytes) -> bytes:
@@ -53,6 +67,7 @@ class _Substitute:
         self._log_path = log_path
         self._tail, self._tail_offset = b"", 0
         self._start_offset = self._forwarded_offset = 0
+        self._part_sizes = {log_path: 0}  # The files that `_tail` is from, the oldest first.
         self._has_prefix = False
         os.makedirs(os.path.dirname(self.path), exist_ok=True)
 
@@ -66,15 +81,28 @@ class _Substitute:
         return len(self._tail) - self._tail_offset
 
     @property
-    def log_offset(self) -> int:
-        """The end of the repeated lines in the log."""
-        return self._start_offset + self._tail_offset
+    def log_position(self) -> tuple[bytes, int]:
+        """The file and the offset at which the repeated lines end."""
+        offset = self._start_offset + self._tail_offset
+        for path, size in list(self._part_sizes.items())[:-1]:
+            if offset <= size:
+                return path, offset
+            offset -= size
+        return self._log_path, offset
 
-    def begin(self, offset: int, *, is_discarded: bool = False) -> None:
-        """Start to repeat the log from `offset`."""
-        with open(self._log_path, "rb") as log, open(self.path, "wb") as substitute:
-            log.seek(offset)
-            self._tail, self._tail_offset = log.read(), 0
+    def begin(
+        self, offset: int, rotated_paths: Sequence[bytes], *, is_discarded: bool = False
+    ) -> None:
+        """Start to repeat `rotated_paths` and the log, from `offset` in the first of these."""
+        tails: list[bytes] = []
+        self._part_sizes = {}
+        for path in (*rotated_paths, self._log_path):
+            with open(path, "rb") as log:
+                log.seek(0 if tails else offset)
+                tails.append(log.read())
+                self._part_sizes[path] = log.tell()
+        self._tail, self._tail_offset = b"".join(tails), 0
+        with open(self.path, "wb") as substitute:
             substitute.truncate(offset)
         self._start_offset = self._forwarded_offset = offset
         self.is_discarded, self._has_prefix = is_discarded, False
@@ -115,16 +143,31 @@ class _Substitute:
         tail, byte_count = self._tail, 0
         while byte_count < len(data) and self.remaining_bytes:
             line = data[byte_count : data.find(b"\n", byte_count) + 1 or len(data)]
-            line = line[: self.remaining_bytes]  # A loss may have interrupted the last write.
-            if tail.startswith(line, self._tail_offset):
-                self._tail_offset += len(line)
-            elif (index := tail.find(b"\n" + line, self._tail_offset)) >= 0:
-                self._tail_offset = index + 1 + len(line)
-            else:
+            if (end := self._find_line(line)) is None:
+                # A loss may have interrupted the last write.
+                fragment = tail[max(self._tail_offset, tail.rfind(b"\n") + 1) :]
+                is_next = len(fragment) == self.remaining_bytes
                 self._tail_offset = len(tail)
-                break
+                return byte_count + (len(fragment) if is_next and line.startswith(fragment) else 0)
+            self._tail_offset = end
             byte_count += len(line)
         return byte_count
+
+    def _find_line(self, line: bytes) -> int | None:
+        """Return the end of the next line in the tail that equals `line`, except for clock text."""
+        tail, start = self._tail, self._tail_offset
+        if tail.startswith(line, start):
+            return start + len(line)
+        if len(parts := _split_clock_text(line)) == 1:
+            index = tail.find(b"\n" + line, start)
+            return None if index < 0 else index + 1 + len(line)
+        longest_part = max(parts, key=len)
+        while start < len(tail) and (index := tail.find(longest_part, start)) >= 0:
+            end = tail.find(b"\n", index) + 1 or len(tail)
+            if _split_clock_text(tail[max(start, tail.rfind(b"\n", 0, index) + 1) : end]) == parts:
+                return end
+            start = end
+        return None
 
 
 class OutsideLogs:
@@ -178,6 +221,7 @@ class OutsideLogs:
         if substitute := self._substitutes.get(path):
             substitute.end()
         self.record.sizes.pop(path, None)
+        self.record.digests.pop(path, None)
         self._initial_sizes.pop(path, None)
 
     def list_open_logs(self) -> dict[int, bytes]:
@@ -199,8 +243,10 @@ class OutsideLogs:
         for path in self._used_paths & self.record.sizes.keys():
             substitute = self._substitutes.get(path)
             is_repeated = substitute is not None and substitute.is_active
-            size = substitute.log_offset if substitute and is_repeated else _get_size(path)
-            self.record.sizes[path] = size
+            part, size = (
+                substitute.log_position if substitute and is_repeated else (path, _get_size(path))
+            )
+            self.record.sizes[path], self.record.digests[path] = size, _hash_prefix(part, size)
         self._used_paths = {
             path
             for process in iterate_process_trees([self._pid] if self._used_paths else [])
@@ -216,11 +262,13 @@ class OutsideLogs:
         self.record = LogRecord(
             {path: _get_size(path) for path in self.record.sizes} | sizes | original.sizes,
             original.saved_ns,
+            dict(original.digests),
         )
         self._restore_interval_ns = (original.saved_ns, original.saved_ns and time.time_ns())
         for path, size in self.record.sizes.items():
-            if may_repeat(path) and _get_size(path) > size:
-                self._begin_repetition(path, size)
+            rotated_paths = _list_rotated_paths(path, size, original.digests.get(path, 0))
+            if may_repeat(path) and (rotated_paths or _get_size(path) > size):
+                self._begin_repetition(path, size, rotated_paths)
 
     def end_repetitions(self) -> None:
         """Treat all further lines as new."""
@@ -228,10 +276,18 @@ class OutsideLogs:
         for substitute in self._substitutes.values():
             substitute.end()
 
-    def _begin_repetition(self, path: bytes, offset: int, *, is_discarded: bool = False) -> None:
+    def _begin_repetition(
+        self,
+        path: bytes,
+        offset: int,
+        rotated_paths: Sequence[bytes] = (),
+        *,
+        is_discarded: bool = False,
+    ) -> None:
         substitute = self._substitutes.get(path) or _Substitute(path, self._directory)
-        with contextlib.suppress(PermissionError):  # The program may be allowed only to write.
-            substitute.begin(offset, is_discarded=is_discarded)
+        # The program may be allowed only to write, and a loss may have interrupted a rotation.
+        with contextlib.suppress(PermissionError, FileNotFoundError):
+            substitute.begin(offset, rotated_paths, is_discarded=is_discarded)
             self._substitutes[path] = substitute
 
     def _is_from_lost_step(self, path: bytes) -> bool:
@@ -245,6 +301,33 @@ class OutsideLogs:
             flags = read_descriptor_flags(pid, descriptor) if path in self.record.sizes else 0
             if flags & os.O_APPEND:
                 yield descriptor, path, flags
+
+
+def _split_clock_text(line: bytes) -> list[bytes]:
+    return [part.rstrip(b" ") for part in _CLOCK_TEXT.split(line)]
+
+
+def _hash_prefix(path: bytes, size: int) -> int:
+    """Hash both ends of the first `size` bytes. Return 0 if there are none, or fewer."""
+    with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+        byte_count = min(size, _TEXT_SAMPLE_BYTES)
+        data = file.read(byte_count) + os.pread(file.fileno(), byte_count, size - byte_count)
+        return xxhash.xxh3_64_intdigest(data) if size and len(data) == 2 * byte_count else 0
+    return 0
+
+
+def _list_rotated_paths(path: bytes, size: int, digest: int) -> list[bytes]:
+    """Return the parts that were rotated since the log had `digest`, the oldest first."""
+    if not digest or _hash_prefix(path, size) == digest:
+        return []
+    parts = sorted(
+        (-int(match[1] or 0), part)
+        for part in glob.glob(glob.escape(path) + b"?*")
+        if (match := _ROTATION_SUFFIX.fullmatch(part, len(path)))
+    )
+    paths = [part for _, part in parts]
+    indices = [index for index, part in enumerate(paths) if _hash_prefix(part, size) == digest]
+    return paths[indices[-1] :] if indices else []
 
 
 def _ends_with_line(path: bytes) -> bool:

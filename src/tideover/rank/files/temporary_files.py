@@ -1,13 +1,18 @@
 """Saves and restores the temporary files that steps leave for the code after `job.run`.
 
-A root is a file or directory that `tempfile` has named, or another file in the temporary directory.
-Only the files that the rank itself has written are changed, since other ranks may use a root too.
+A root is a path that `tempfile` has named, or one in the temporary directory that the rank creates.
+So is any other directory of set-up whose name has a number, such as a process id, but a piece only
+names its files. Only the files that the rank itself has written are changed, since other ranks may
+use a root too.
 """
 
 import collections
 import contextlib
+import difflib
 import os
+import re
 import stat
+import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -21,6 +26,8 @@ from tideover.system_calls import list_descriptor_paths, read_descriptor_flags
 # Per rank. Larger files are usually scratch, and the use of one that a fault has lost is an error.
 MAX_SAVED_BYTES = 16 << 20
 _DELETED_SUFFIX = b" (deleted)"
+# A process id, a time or a UUID.
+_NUMBER = re.compile(rb"[0-9a-f-]*[0-9][0-9a-f-]*")
 
 
 class _SavedFile(msgspec.Struct, array_like=True):
@@ -46,6 +53,8 @@ class SavedRoot(msgspec.Struct):
         files: None for a file of set-up that has been removed.
         foreign_path: A file in the root that the rank has not written.
         earlier_paths: Those of the root in the rank's earlier processes.
+        pid: That of the process that saved it, unless it equals the rank.
+        inode: That of a root of set-up.
     """
 
     path: bytes
@@ -54,16 +63,24 @@ class SavedRoot(msgspec.Struct):
     files: dict[bytes, _SavedFile | None] = {}
     foreign_path: bytes = b""
     earlier_paths: list[bytes] = []
+    pid: int = 0
+    inode: int = 0
 
 
 @dataclass
 class _Root:
-    """`names` were written at any time, and `setup_files` existed after step 0."""
+    """`names` were written at any time, and `setup_files` existed after step 0.
+
+    Attributes:
+        aliases: For a name, the earlier process's path through which this one has written it.
+    """
 
     saved: SavedRoot
     names: set[bytes] = field(default_factory=lambda: {b""})
     setup_files: dict[bytes, _SavedFile] = field(default_factory=dict)
     lost_names: set[bytes] = field(default_factory=set)
+    aliases: dict[bytes, bytes] = field(default_factory=dict)
+    saves_contents: bool = True
     missing_path: bytes = b""  # A `foreign_path` that this process lacks.
     descriptor_target: bytes = b""  # For a file without a name.
 
@@ -71,9 +88,9 @@ class _Root:
 class TemporaryFiles:
     """Those of the process `pid` and its children. Paths are real paths."""
 
-    def __init__(self, scope: FileScope, pid: int) -> None:
+    def __init__(self, scope: FileScope, rank: int, pid: int) -> None:
         self.record: list[SavedRoot] = []
-        self._scope, self._pid = scope, pid
+        self._scope, self._rank, self._pid = scope, rank, pid
         self._roots: dict[bytes, _Root] = {}
         self._pending_roots: list[SavedRoot] = []
         self._unnamed_file_directories: set[bytes] = set()
@@ -89,15 +106,31 @@ class TemporaryFiles:
         """Whether `check_listing` is needed. Any thread may ask."""
         return self._is_restored and bool(self._roots)
 
+    def includes(self, path: bytes) -> bool:
+        """Return whether `path` is below a root."""
+        return self._find_root(path) is not None
+
     def is_private(self, path: bytes) -> bool:
         """Return whether `path` is below a root from `tempfile`, so that it rolls back."""
         root = self._find_root(path)
         return root is not None and not root.saved.is_shared
 
-    def add_root(self, path: bytes) -> None:
-        """Observe that `tempfile` is about to create `path`."""
-        if not self._scope.is_compiled and self._find_root(path) is None:
-            self._roots[path] = _Root(SavedRoot(path))
+    def is_restored(self, path: bytes) -> bool:
+        """Return whether `path` rolls back, or is an up-to-date earlier path of such a file."""
+        if self.includes(path) or not (aliased := self._find_earlier_root(path)):
+            return self.is_private(path)
+        return not (aliased[0].saved.is_shared or _is_stale(*aliased, path))
+
+    def add_root(self, path: bytes, *, is_shared: bool = False) -> None:
+        """Observe the creation of `path`. Without `is_shared`, `tempfile` has named it."""
+        saves_contents = not is_shared or self._scope.is_temporary(path)
+        is_root = saves_contents or _NUMBER.search(os.path.basename(path))
+        bases = (self._scope.working_prefix, os.path.realpath(tempfile.gettempdirb()) + b"/")
+        is_base = any(base.startswith(path + b"/") for base in bases)
+        is_known = self.is_private(path) or path in self._roots
+        if is_root and not (self._scope.is_compiled or is_base or is_known):
+            saved = SavedRoot(path, is_shared=is_shared)
+            self._roots[path] = _Root(saved, saves_contents=saves_contents)
 
     def add_unnamed_file(self, directory: bytes) -> None:
         """Observe an open with `O_TMPFILE`."""
@@ -107,16 +140,36 @@ class TemporaryFiles:
     def observe_write(self, path: bytes, step: int, *, is_replaced: bool) -> None:
         """Observe a change. With `is_replaced`, the earlier contents no longer matter."""
         if root := self._find_root(path):
+            _link_aliases(root)
             root.names.add(name := path.removeprefix(root.saved.path))
             root.lost_names -= {name} if is_replaced else set()
+        elif aliased := self._find_earlier_root(path):  # The program has kept an earlier path.
+            root, name = aliased
+            if is_replaced or not _is_stale(root, name, path):
+                root.lost_names.discard(name)
+                root.aliases[name] = path
+            else:
+                root.lost_names.add(name)
         elif step > 0 and self._scope.is_temporary(path) and not self._scope.is_compiled:
             self._roots[path] = _Root(SavedRoot(path, is_shared=True))
 
+    def observe_rename(self, source: bytes, target: bytes) -> None:
+        """Follow the files below the directory `source`."""
+        root = self._find_root(source)
+        for path in [root.saved.path + name for name in root.names] if root else ():
+            if path.startswith(source + b"/") and self.includes(target):
+                self.observe_write(target + path.removeprefix(source), 0, is_replaced=True)
+
     def diagnose_read(self, path: bytes) -> str | None:
         """Return an error message if a fault has lost the file `path`."""
-        root = self._find_root(path)
-        is_lost = root and path.removeprefix(root.saved.path) in root.lost_names
-        return self._describe_loss(path) if is_lost else None
+        is_lost = False
+        if root := self._find_root(path):
+            _link_aliases(root)
+            is_lost = path.removeprefix(root.saved.path) in root.lost_names
+        elif (aliased := self._find_earlier_root(path)) and aliased[1] not in aliased[0].aliases:
+            own, earlier = _read_status(aliased[0].saved.path + aliased[1]), _read_status(path)
+            is_lost = bool(own and earlier and own.modified_ns > earlier.modified_ns)
+        return self._describe_loss(path) if is_lost and not os.path.isdir(path) else None
 
     def check_listing(self, directory: bytes) -> None:
         """Raise `ProgramError` if a fault has lost a file below `directory`."""
@@ -124,9 +177,8 @@ class TemporaryFiles:
             if path.startswith(directory + b"/"):
                 raise ProgramError(self._describe_loss(path))
         if root := self._find_root(directory):
-            paths = (
-                _find_foreign_path(path, root, is_missing=True) for path in root.saved.earlier_paths
-            )
+            _link_aliases(root)
+            paths = (self._find_foreign_path(path, root) for path in root.saved.earlier_paths)
             if path := root.missing_path or next(filter(None, paths), b""):
                 raise ProgramError(
                     f"the program lists the temporary directory {self._scope.describe(directory)}, "
@@ -161,7 +213,9 @@ class TemporaryFiles:
         for path, root in self._roots.items():
             name_length = 0 if root.descriptor_target else len(os.path.basename(path))
             kind = f"{os.path.isdir(path)} {name_length}"
+            kind = "shared" if root.saved.is_shared else kind
             root.saved.key = f"{kind} {counts[kind]}"
+            root.saved.inode = os.stat(path).st_ino
             counts[kind] += 1
             root.setup_files = dict(_iterate_files(root))
         _read_contents(
@@ -169,6 +223,7 @@ class TemporaryFiles:
                 (path + name, file)
                 for path, root in self._roots.items()
                 for name, file in root.setup_files.items()
+                if root.saves_contents
             ]
         )
 
@@ -176,10 +231,23 @@ class TemporaryFiles:
         """Note that no other process runs this rank's steps any more."""
         self._has_started_steps = True
         pending_roots, self._pending_roots = self._pending_roots, []
+        own_paths = _replace_pids(pending_roots, self._pid)
         for saved in pending_roots:
-            root = self._roots.setdefault(saved.path, _Root(SavedRoot(saved.path)))
+            path = own_paths.get(saved.path, saved.path)
+            root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared
             _restore_root(root, saved)
+
+    def finish_steps(self) -> None:
+        """Raise `ProgramError` if a library has a lost file open. Make the others visible."""
+        open_paths = set(self.list_descriptors().values())
+        for root in self._roots.values():
+            _link_aliases(root)
+            for path in (root.saved.path + name for name in root.lost_names):
+                if path in open_paths and _has_library_format(path):
+                    raise ProgramError(self._describe_loss(path))
+                with contextlib.suppress(OSError):  # A merge may skip a file that does not exist.
+                    os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o600))
 
     def save(self) -> None:
         """Update `record`. Call when the process's buffers are flushed."""
@@ -191,12 +259,19 @@ class TemporaryFiles:
             changes = dict.fromkeys(root.setup_files.keys() - current.keys())
             for name, file in current.items():
                 if path + name in open_paths and _has_library_format(path + name):
+                    if file.matches(root.setup_files.get(name)) and _is_database(path + name):
+                        continue
                     changes[name] = _SavedFile(file.mode, -1, 0)
                 elif _has_changed(path + name, file, root.setup_files.get(name), open_paths):
                     changes[name] = file
-                    files.append((path + name, file))
+                    if name not in root.aliases and (
+                        root.saves_contents or stat.S_ISDIR(file.mode)
+                    ):
+                        files.append((path + name, file))
+            changes |= {name: _read_status(alias) for name, alias in root.aliases.items()}
             root.saved.files = changes | dict.fromkeys(root.lost_names, _SavedFile(0, -1, 0))
-            root.saved.foreign_path = root.missing_path or _find_foreign_path(path, root)
+            root.saved.foreign_path = root.missing_path or self._find_foreign_path(path, root)
+            root.saved.pid = 0 if self._pid == self._rank else self._pid
         _read_contents(files)
         for path, file in files:
             if file.content is None and path in open_paths:
@@ -207,14 +282,59 @@ class TemporaryFiles:
         """Return to a piece's `record`. Call when the process's buffers are flushed."""
         self._is_restored = True
         self._drop_removed_roots()
-        setup_roots = {root.saved.key: root for root in self._roots.values()}
+        setup_roots = self._match_roots([saved for saved in record if saved.key])
         # A shadow must not yet write at the paths that the rank's running process uses.
-        self._pending_roots = [saved for saved in record if not saved.key]
+        self._pending_roots = []
         for saved in record:
-            if saved.key and (root := setup_roots.get(saved.key)):
+            root = setup_roots.get(saved.path)
+            if root and (
+                not saved.is_shared or saved.earlier_paths or root.saved.path != saved.path
+            ):
                 _restore_root(root, saved)
+                if root.saves_contents:
+                    _link_earlier_paths(root.saved)
+            elif self._scope.is_temporary(saved.path) if saved.is_shared else not saved.key:
+                self._pending_roots.append(saved)
         if self._has_started_steps:
             self.start_steps()
+
+    def _match_roots(self, record: list[SavedRoot]) -> dict[bytes, _Root]:
+        """Return, by saved path, the root that this process's set-up has created in its place."""
+        roots = {path: root for path, root in self._roots.items() if root.saved.key}
+        matches = {saved.path: roots.pop(saved.path) for saved in record if saved.path in roots}
+        # Set-up does not create a directory with a fixed name again, so the order says little.
+        pairs = [
+            (difflib.SequenceMatcher(None, saved.path, path).ratio(), saved.path, path)
+            for saved in record
+            if not (saved.is_shared and self._has_fixed_name(saved))
+            for path, root in roots.items()
+            if _have_same_kind(saved, root.saved)
+        ]
+        has_same_order = len({pair[1] for pair in pairs} - set(matches)) == len(roots)
+        for _, saved_path, path in pairs if has_same_order else sorted(pairs, reverse=True):
+            if saved_path not in matches and path in roots:
+                matches[saved_path] = roots.pop(path)
+        return matches
+
+    def _has_fixed_name(self, saved: SavedRoot) -> bool:
+        """Return whether this set-up uses the directory, or another rank's has created it again."""
+        is_directory = os.path.isdir(saved.path) and not os.path.islink(saved.path)
+        is_recreated = is_directory and os.stat(saved.path).st_ino != saved.inode
+        return is_recreated or any(path.startswith(saved.path + b"/") for path in self._roots)
+
+    def _find_foreign_path(self, root_path: bytes, root: _Root) -> bytes:
+        """Below an earlier `root_path`, return only a file that `root` lacks."""
+        own_path = root.saved.path
+        for directory, directory_names, file_names in os.walk(root_path):
+            prefix = directory.removeprefix(root_path) + b"/"
+            directory_names[:] = [
+                name for name in directory_names if own_path + prefix + name not in self._roots
+            ]
+            for name in (prefix + name for name in file_names):
+                is_present = root_path != own_path and os.path.lexists(own_path + name)
+                if not (name in root.names or is_present):
+                    return root_path + name
+        return b""
 
     def _check_growth(self, path: bytes, size: int) -> None:
         """No check would see the program read such a file through its descriptor."""
@@ -246,13 +366,82 @@ class TemporaryFiles:
             path = path.rpartition(b"/")[0]
         return self._roots.get(path)
 
+    def _find_earlier_root(self, path: bytes) -> tuple[_Root, bytes] | None:
+        """Return the root, and the name of `path` below one of its earlier paths."""
+        for root in self._roots.values():
+            for earlier_path in root.saved.earlier_paths:
+                if (path + b"/").startswith(earlier_path + b"/"):
+                    return root, path.removeprefix(earlier_path)
+        return None
+
     def _describe_loss(self, path: bytes) -> str:
         return (
             f"the program uses the temporary file {self._scope.describe(path)}, which a fault has "
             f"lost: a checkpoint holds {MAX_SAVED_BYTES >> 20} MiB of such files, and none that a "
-            "library keeps open. Write it below job.output_directory"
-            + self._scope.describe_exemption(os.path.dirname(path))
+            "library keeps open or that steps use through an earlier process's path. Write it "
+            "below job.output_directory" + self._scope.describe_exemption(os.path.dirname(path))
         )
+
+
+def _have_same_kind(saved: SavedRoot, own: SavedRoot) -> bool:
+    if not (saved.is_shared and own.is_shared):
+        return saved.key == own.key
+    (parent, name), (own_parent, own_name) = os.path.split(saved.path), os.path.split(own.path)
+    return parent == own_parent or _NUMBER.sub(b"0", name) == _NUMBER.sub(b"0", own_name)
+
+
+def _replace_pids(record: list[SavedRoot], pid: int) -> dict[bytes, bytes]:
+    """Return this process's path for each saved path that has the id of the process that saved it.
+
+    A number is no process id if another path of the same series has a different one in its place.
+    """
+    series: dict[tuple[bytes, ...], list[list[bytes]]] = collections.defaultdict(list)
+    for saved in record:
+        if saved.is_shared and not saved.key and saved.pid:
+            parts = re.split(rb"([0-9]+)", saved.path)
+            series[tuple(parts[::2])].append(parts)
+    paths = {}
+    for rows in series.values():
+        are_pids = [set(column) == {b"%d" % record[0].pid} for column in zip(*rows, strict=True)]
+        for parts in rows:
+            items = zip(parts, are_pids, strict=True)
+            paths[b"".join(parts)] = b"".join(
+                b"%d" % pid if is_pid else part for part, is_pid in items
+            )
+    return paths
+
+
+def _is_stale(root: _Root, name: bytes, alias: bytes) -> bool:
+    """Return whether the file at the earlier path `alias` differs from the root's own."""
+    if name in root.aliases:
+        return False
+    own, earlier = _read_status(root.saved.path + name), _read_status(alias)
+    return name in root.lost_names or not (own.matches(earlier) if own else earlier is None)
+
+
+def _link_aliases(root: _Root) -> None:
+    """Show below the root what the program has written through its earlier paths."""
+    aliases, root.aliases = root.aliases, {}
+    root.names |= aliases.keys()
+    for name, alias in sorted(aliases.items(), reverse=True):
+        if not _link_file(alias, root.saved.path + name):
+            root.lost_names.add(name)
+
+
+def _link_file(source: bytes, path: bytes) -> bool:
+    """Make `path` a hard link to `source`, or remove it if that is missing. Return the success."""
+    try:
+        if os.path.isdir(source):
+            os.makedirs(path, exist_ok=True)
+            return True
+        if os.path.lexists(path):
+            (os.rmdir if os.path.isdir(path) else os.remove)(path)
+        if os.path.lexists(source):
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            os.link(source, path, follow_symlinks=False)
+    except OSError:
+        return False
+    return True
 
 
 def _read_status(path: bytes) -> _SavedFile | None:
@@ -289,33 +478,40 @@ def _has_changed(
     return not file.matches(initial) or (is_small and path in open_paths)
 
 
+def _is_database(path: bytes) -> bool:
+    """Each of SQLite's commits changes the file."""
+    with open(path, "rb") as stream:
+        return stream.read(6) == b"SQLite"
+
+
+def _link_earlier_paths(saved: SavedRoot) -> None:
+    """The program's variables may hold a path of an earlier process, which had another disk."""
+    for path in saved.earlier_paths:
+        if not path.startswith(b"/proc/"):
+            with contextlib.suppress(FileExistsError, FileNotFoundError, PermissionError):
+                os.symlink(saved.path, path)
+
+
 def _has_library_format(path: bytes) -> bool:
     """Such a writer keeps a part of the file in memory."""
     with open(path, "rb") as stream:
         return has_random_access_format(stream.fileno())
 
 
-def _find_foreign_path(root_path: bytes, root: _Root, *, is_missing: bool = False) -> bytes:
-    """With `is_missing`, return only a file that `root` lacks."""
-    for directory, _, file_names in os.walk(root_path):
-        for path in (os.path.join(directory, name) for name in file_names):
-            name = path.removeprefix(root_path)
-            if not (name in root.names or (is_missing and os.path.lexists(root.saved.path + name))):
-                return path
-    return b""
-
-
 def _restore_root(root: _Root, saved: SavedRoot) -> None:
     own, files = root.saved, root.setup_files | saved.files
     root.names |= files.keys()
-    root.lost_names = set()
+    root.lost_names, root.aliases = set(), {}
     own.earlier_paths = sorted({*saved.earlier_paths, saved.path} - {own.path})
     is_same_directory = saved.foreign_path.startswith(own.path) and os.path.lexists(own.path)
     is_present = os.path.lexists(own.path + saved.foreign_path.removeprefix(saved.path))
-    root.missing_path = b"" if is_same_directory or is_present else saved.foreign_path
-    if own.is_shared and os.path.lexists(own.path):
-        return
-    for name in sorted(root.names, reverse=True):
+    keeps_files = own.is_shared and not own.earlier_paths
+    root.missing_path = (
+        b"" if is_same_directory or is_present or keeps_files else saved.foreign_path
+    )
+    if keeps_files:
+        files = {name: file for name, file in files.items() if not os.path.lexists(own.path + name)}
+    for name in sorted(() if keeps_files else root.names, reverse=True):
         if files.get(name) is None:
             with contextlib.suppress(OSError):
                 (os.rmdir if os.path.isdir(own.path + name) else os.remove)(own.path + name)
@@ -323,8 +519,12 @@ def _restore_root(root: _Root, saved: SavedRoot) -> None:
         is_unchanged = file is None or file.matches(_read_status(own.path + name))
         if file and file.content is not None and (name in saved.files or not is_unchanged):
             _write_file(own.path + name, file, file.content)
-        elif not is_unchanged:
-            root.lost_names.add(name)
+        elif file and not is_unchanged:
+            # On the same disk the file may be intact. One of set-up may be open here.
+            paths = [path + name for path in own.earlier_paths if name not in root.setup_files]
+            source = next((path for path in paths if file.matches(_read_status(path))), None)
+            if not (source and _link_file(source, own.path + name)):
+                root.lost_names.add(name)
 
 
 def _write_file(path: bytes, file: _SavedFile, content: bytes) -> None:

@@ -23,10 +23,13 @@ from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import Access
 from tideover.rank.files.kept_files import FileKeeper
+from tideover.rank.files.log_rotation import suppress_repeated_rotations
 from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
 from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
+from tideover.rank.files.setup_directories import accept_existing_directories
 from tideover.rank.files.signal_restarts import restart_filtered_calls
+from tideover.rank.files.spooled_files import SpooledFiles
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.messages import RankSpecification
 from tideover.system_calls import create_memory_file
@@ -65,7 +68,7 @@ class FileWatch:
         self._record = b""
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
         self._has_local_files = False
-        self._logs = OpenLogs()
+        self._logs, self._spooled_files = OpenLogs(), SpooledFiles()
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
@@ -115,6 +118,10 @@ class FileWatch:
             obstacle = receive_message(self._channel, _decoder)[0].error
         os.close(descriptor)
         restart_filtered_calls()
+        self._spooled_files.start()
+        if specification.is_setup_repeated and not run_directories:
+            accept_existing_directories(lambda: self._words[STEP] <= 0)
+        suppress_repeated_rotations(self._reopen_logs)
         if may_filter and obstacle is None:
             try:
                 listener = install_filter(
@@ -147,11 +154,14 @@ class FileWatch:
 
     def end_step(self, step: int) -> None:
         """Check `step`, and attribute later calls to the next."""
+        if step == 0:
+            self._spooled_files.stop()
         self.raise_violation()
         self._words[STEP] = step + 1
 
     def check_open_files(self) -> None:
         """Check the files that set-up has left open for writing."""
+        self._spooled_files.roll_over()
         if patterns := self.lookups.stop():
             self._call(Command("add_lookups", patterns=patterns))
         if paths := self.lookups.list_archived_sources():
@@ -251,6 +261,10 @@ class FileWatch:
         if command.name == "restore":
             seek_to_end(files.temporary_descriptors)
         if files.log_paths and self.is_filtered:
+            self._reopen_logs()
+
+    def _reopen_logs(self) -> None:
+        if os.getpid() == self._pid:
             reopen_logs(self._request(Command("list_open_logs")).log_paths)
 
     def _call(self, command: Command, descriptors: Sequence[int] = ()) -> bytes:

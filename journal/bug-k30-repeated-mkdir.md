@@ -1,0 +1,10 @@
+# Set-up's `mkdir` failed in every later process
+
+Found in the project's own records.
+
+- **Symptom.** A program that named a directory with `random` or `os.urandom`, or omitted `exist_ok`, failed at its first replacement or resume.
+- **Cause.** Set-up runs again with the same random numbers, and finds its directory.
+- **Fix.** In a repeated set-up `os.mkdir` accepts an existing directory if no code on the stack handles the error. The first set-up ended normally, so that call succeeded there.
+- **Rejected.** Accepting it always: `mkdir` also serves as a lock, and to find a free name.
+- **Still open.** Before the first commit a relaunch cannot be told from a first launch, where the error protects an earlier run's results.
+- **Test.** `tests/end_to_end/test_setup_directories.py`.
