@@ -51,6 +51,30 @@ def test_hook_may_rename_and_change_a_restart_file(sandbox, is_rolling):
     )
 
 
+def run_with_renaming_hook(sandbox, removal):
+    hook = "mv r.{step}.{rank} INPUT/state.{rank}"
+    options = ("--restart-files", "r.{step}.{rank}", "--restart-hook", hook)
+    return run_model(sandbox, '"r.%d.%d", step, rank', *options, after_write=removal)
+
+
+@pytest.mark.parametrize(
+    "removal",
+    [
+        'sprintf(path, "r.%d.%d", step - 2, rank); if (step < 30) remove(path);',
+        "if (step < 30 && step != 12) remove(previous_path); strcpy(previous_path, path);",
+    ],
+    ids=["computed_name", "remembered_name"],
+)
+def test_permanent_restart_file_that_the_hook_renames_is_published(sandbox, removal):
+    sandbox.assert_output(*run_with_renaming_hook(sandbox, removal))
+
+
+@pytest.mark.xfail(reason="EXEC-37: nothing shows that the model would keep the file", strict=False)
+def test_permanent_restart_file_after_only_temporary_ones_is_published(sandbox):
+    removal = "if (step < 30) remove(previous_path); strcpy(previous_path, path);"
+    sandbox.assert_output(*run_with_renaming_hook(sandbox, removal))
+
+
 def test_restart_file_that_a_wrapper_renames_is_published(sandbox):
     launcher, expected = run_model(
         sandbox,

@@ -15,11 +15,13 @@ class CopyRecord(msgspec.Struct):
 
     Attributes:
         paths: The files that have been put back.
-        is_rolling: The model has removed a restart file that it wrote at an earlier marker.
+        has_leftovers: In a trial restart, the model has kept a copy that it otherwise removes.
+        has_permanent_files: It has removed a restart file, and kept one of an earlier marker.
     """
 
     paths: set[str] = set()
-    is_rolling: bool = False
+    has_leftovers: bool = False
+    has_permanent_files: bool = False
 
 
 class RestartCopies:
@@ -30,14 +32,14 @@ class RestartCopies:
         self._directory = directory
         # For each copy, the original's path and inode, and whether the next step reuses the path.
         self._originals: list[tuple[str, int, bool]] = []
-        self._written_paths: set[str] = set()
+        self._written_steps: dict[str, int] = {}  # For each restart file of this launch.
 
     def copy_files(self, root: Path, paths: Iterable[str], reused_paths: Collection[str]) -> None:
         """Call before the hook, with the regular restart files."""
         self._originals = [
             (path, (root / path).stat().st_ino, path in reused_paths) for path in paths
         ]
-        self._written_paths.clear()
+        self._written_steps.clear()
         self._directory.mkdir(parents=True, exist_ok=True)
         for index, (path, _, _) in enumerate(self._originals):
             shutil.copy2(root / path, self._directory / str(index))
@@ -56,15 +58,25 @@ class RestartCopies:
                 self.record.paths.add(path)
         shutil.rmtree(self._directory, ignore_errors=True)
 
-    def observe_marker(self, root: Path, paths: Iterable[str]) -> None:
+    def observe_marker(self, root: Path, step: int, paths: Iterable[str]) -> None:
         """Call with the restart files of each marker."""
-        if not self.record.is_rolling:
-            self.record.is_rolling = not all(
-                os.path.lexists(root / path) for path in self._written_paths
-            )
-            self._written_paths.update(paths)
+        if self.record.has_permanent_files:
+            return
+        steps = self._written_steps
+        kept_steps = {path: steps[path] for path in steps if os.path.lexists(root / path)}
+        removed_step = max((steps[path] for path in steps.keys() - kept_steps), default=-1)
+        self.record.has_permanent_files = min(kept_steps.values(), default=step) < removed_step
+        self._written_steps = kept_steps | dict.fromkeys(paths, step)
+
+    def observe_trial(self, root: Path, trial_root: Path, trial_copies: "RestartCopies") -> None:
+        """Call when a trial restart has reached the step of the job's own process."""
+        self.record.has_leftovers |= any(
+            (trial_root / path).exists() and not (root / path).exists()
+            for path in trial_copies.record.paths
+        )
 
     def remove_outdated_files(self, root: Path, last_paths: Collection[str]) -> None:
         """A rolling model may remove only the files of its own process. Call after the exit."""
-        for path in self.record.paths.difference(last_paths) if self.record.is_rolling else ():
-            (root / path).unlink(missing_ok=True)
+        if self.record.has_leftovers and not self.record.has_permanent_files:
+            for path in self.record.paths.difference(last_paths):
+                (root / path).unlink(missing_ok=True)

@@ -97,7 +97,7 @@ class RunDirectory:
         """Call at each marker."""
         if self._settings.restart_hook or self._settings.is_script:
             with contextlib.suppress(FileNotFoundError):  # Another process has removed a file.
-                self.copies.observe_marker(self.path, self.list_restart_paths(step))
+                self.copies.observe_marker(self.path, step, self.list_restart_paths(step))
 
     def prepare_restore(self) -> None:
         """Call after the model's process has ended, and before the files are restored."""

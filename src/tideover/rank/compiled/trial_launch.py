@@ -132,6 +132,9 @@ class SavedBoundary:
             link.deadline = math.inf
             model.kill()
         link.relaunch_count += 1
+        if state.run_directory and not failures:
+            own = runner.files.run_directory
+            own.copies.observe_trial(own.path, path, state.run_directory.copies)
         return failures.get("failure") or failures.get("timeout") or state
 
     def delete(self) -> None:

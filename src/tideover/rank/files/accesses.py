@@ -25,6 +25,9 @@ _EMPTY_READ_FLAGS = os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK | os.O_DSYNC
 _PLAIN_SHELL_COMMAND = re.compile(
     rb"(?:.*/)?(?:ba|da)?sh\0-c\0(?:--\0)?([\w\s./*?<>|&;=,:+%@\[\]!-]*)\0"
 )
+_FIND_COMMAND = re.compile(
+    rb"(?:[^\0]*/)?find\0(?!(?:.*\0)?(?:!|-not|-o|-or)\0)(?:.*\0)?-name\0([^\0/]*)\0"
+)
 
 
 class AccessTracker:
@@ -71,7 +74,9 @@ class AccessTracker:
     def _observe_listing(self, name: bytes, thread_id: int) -> None:
         patterns, is_tool = _list_search_patterns(thread_id), False
         with contextlib.suppress(psutil.Error):
-            is_tool = patterns is None and psutil.Process(thread_id).ppid() != self._driver_pid
+            process = psutil.Process(thread_id)
+            is_search = process.ppid() == self._driver_pid or process.name() in ("ls", "find")
+            is_tool = patterns is None and not is_search
         for pattern in [b"*"] if patterns is None else patterns:
             self._accesses.add(
                 (os.path.join(name, pattern), "tool listing" if is_tool else "listing")
@@ -95,11 +100,14 @@ def _classify_use(request: FileRequest, path: bytes) -> Use:
 
 
 def _list_search_patterns(thread_id: int) -> set[bytes] | None:
-    """A shell lists a directory only for the wildcards of its command. Otherwise return None."""
+    """Return the wildcards of a shell's command or of `find -name`, or None if they are unknown."""
     try:
-        match = _PLAIN_SHELL_COMMAND.fullmatch(Path(f"/proc/{thread_id}/cmdline").read_bytes())
+        command = Path(f"/proc/{thread_id}/cmdline").read_bytes()
     except OSError:
-        match = None
+        return None
+    if match := _FIND_COMMAND.match(command):
+        return {re.sub(rb"\[.*\]|\\.", b"*", match[1])}
+    match = _PLAIN_SHELL_COMMAND.fullmatch(command)
     words = re.split(rb"[\s<>|&;]", match[1]) if match else []
     if not words or {b".", b"source", b"eval"}.intersection(words):
         return None
