@@ -68,6 +68,8 @@ def test_log_that_differs_in_no_result_is_accepted(sandbox, statement):
         ("run.txt", "u 0.5 cpu time: 1.5", "u 0.5 cpu time: 0.5", True),
         ("run.txt", "NOW:01 u 0.5", "NOW:09 u 0.5", True),
         ("run.txt", "u 0.5 (3 s elapsed)", "u 0.5 (0 s elapsed)", True),
+        ("run.txt", "u 0.5 elapsed 3 s", "u 0.5 elapsed 0 s", True),
+        ("run.log", "t 2 s elapsed 0 s", "t 1 s elapsed 0 s", False),
         ("run.log", "cpu 1.5 u 0.5", "cpu 0.5 u 0.6", False),
         ("run.log", "3 s elapsed, u 0.5", "0 s elapsed, u 0.6", False),
         ("run.log", "time 2.0 s", "time 1.0 s", False),

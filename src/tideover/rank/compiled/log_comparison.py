@@ -7,14 +7,15 @@ import re
 import time
 from pathlib import Path
 
-MAX_LOG_BYTES = 16 << 20
+MAX_LOG_BYTES = 2 << 20
 _LOG_NAME = re.compile(r"(?<![a-z])(log|std(out|err))|log(?![a-z])", re.IGNORECASE)
 _START_WORD = re.compile(rb"start|resum|continu|launch|initiali|checkpoint", re.IGNORECASE)
 _FRACTION = re.compile(rb"\.[0-9]|0x")
-_NUMBER = re.compile(rb"\s*[-+]?(0x[0-9a-f.]+|[0-9.]*[0-9])([edp][-+]?[0-9]+)?", re.IGNORECASE)
+_NUMBER = re.compile(rb" ?[-+]?(0x[0-9a-f.]+|\.?[0-9][0-9.]*)([edp][-+]?[0-9]+)?", re.IGNORECASE)
 _TIMER = re.compile(
-    rb"(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)[^0-9\n]*[0-9][0-9.:]*"
-    rb"|(wall[ :=]*[0-9.]+ ?s|[ \t]*[0-9.]+ ?[a-z]* elapsed)",
+    rb"(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)[^0-9\n]{0,40}[0-9][0-9.:]*"
+    rb"|wall[ :=]*[0-9.]+ ?s"
+    rb"|(?<![0-9.])[0-9.]++ ?(m?s|sec[a-z]*|min[a-z]*) elapsed(?![a-z :=]*[0-9])",
     re.IGNORECASE,
 )
 
@@ -62,6 +63,7 @@ def _list_records(text: bytes, start_time: float) -> list[bytes]:
         for minute in minutes
         for convert in (time.localtime, time.gmtime)
     }
+    text = re.sub(rb"[ \t]+", b" ", text)  # A number's padding depends on its value.
     text = re.sub(rb"(%b)(:[0-9][0-9])?" % b"|".join(times), b"", _TIMER.sub(b"", text))
     lines = text.splitlines()
     return [line for line in lines if _FRACTION.search(line) or not _START_WORD.search(line)]
