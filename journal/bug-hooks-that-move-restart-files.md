@@ -7,7 +7,7 @@
 - **Cause:** The hook's link counted as the model's. The first fix for EXEC-27 covered only the hook, and kept a
   descriptor instead of a copy.
 - **Fix:** Such a link is temporary, and no input is created below a link. Restart files are copied before the hook and
-  put back in `MPI_Init`. If the model removes older restart files, those copies are removed at the exit; one that it
-  would have kept is then lost.
+  put back in `MPI_Init`. If the model removes older restart files, those copies are removed at the exit; EXEC-37
+  narrowed that rule.
 - **Cost:** With a hook or a script, one copy of the restart files at each launch.
 - **Tests:** `tests/compiled/test_restart_hooks.py`

@@ -7,6 +7,7 @@ import pytest
 from tests.compiled.test_inexact_restarts import assert_error, build_client_model
 from tests.compiled.test_working_directory import build_gated_model, run_with_resume
 from tests.sandbox.compiled_models import run_job, run_reference
+from tests.sandbox.harness import TIDEOVER
 from tideover.rank.compiled.log_comparison import has_equal_records
 
 
@@ -93,6 +94,18 @@ def test_difference_at_the_exit_fails_each_resume_until_it_is_accepted(sandbox):
     assert_error(run_job(sandbox), "differ at the exit", "--ignore-divergence")
     launcher = run_job(sandbox, "--ignore-divergence")
     assert launcher.returncode == 0, launcher.describe_result()
+    assert sandbox.run_tideover("check").returncode == 1
+
+
+def test_verify_refuses_an_outside_write_of_a_model_with_restart_files(sandbox):
+    (path := sandbox.current_directory / "history").write_text("earlier")
+    build_client_model(
+        sandbox, step=f'if ((file = fopen("{path}", "a"))) fputs("x", file), fclose(file);'
+    )
+    command = sandbox.start_command(TIDEOVER, "verify", "--exec", sandbox.root / "model")
+    assert command.wait_for_exit() != 0
+    assert "outside its working directory" in " ".join(command.stdout_path.read_text().split())
+    assert path.read_text() == "earlier"
 
 
 @pytest.mark.xfail(reason="K14: the omitted state shows in no compared interval", strict=True)

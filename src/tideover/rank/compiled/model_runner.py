@@ -1,5 +1,6 @@
 """Runs a rank's model from one step boundary to the next, and launches it when necessary."""
 
+import os
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -27,6 +28,7 @@ from tideover.rank.shared_words import (
     STEP,
 )
 from tideover.rank.standard_output import StepMarker
+from tideover.rank.verification import DIRECTORY_VARIABLE
 from tideover.removal_guard import RemovalGuard
 
 
@@ -82,6 +84,7 @@ class ModelRunner:
             may_filter=Check.FILES not in specification.ignored_checks,
             run_directories=self.files.list_directories(),
             tracks_listings=has_other_directories,
+            refuses_outside_writes=DIRECTORY_VARIABLE in os.environ,
         )
         watch.end_step(0)  # A model has no set-up that a second process repeats beside it.
 

@@ -27,6 +27,7 @@ class Register(msgspec.Struct, frozen=True):
         listed_directory: The directory for a `ListingTracker`, if the rank needs one.
         tracked_directories: Those for an `AccessTracker`, if the rank's model is protected by
             images. It then has an `OutsideWriteCheck` too.
+        refuses_outside_writes: It has one in any case, which then allows temporary files.
     """
 
     rank: int
@@ -41,6 +42,7 @@ class Register(msgspec.Struct, frozen=True):
     tracked_directories: tuple[bytes, ...] = ()
     ignored_patterns: tuple[str, ...] = ()
     is_setup_repeated: bool = False
+    refuses_outside_writes: bool = False
 
 
 class Command(msgspec.Struct, frozen=True):

@@ -147,7 +147,11 @@ class _Session:
         directories = registration.tracked_directories
         self._accesses = AccessTracker(directories, registration.pid) if directories else None
         self._former_paths = FormerPaths(directories, registration.pid) if directories else None
-        self._outside_writes = OutsideWriteCheck(scope, registration.pid) if directories else None
+        self._outside_writes = (
+            OutsideWriteCheck(scope, registration.pid, allows_temporary_files=not directories)
+            if directories or registration.refuses_outside_writes
+            else None
+        )
         self._output = OutputRequests(registration.rank, directory) if directory else None
         self._error: ProgramError | None = None
         self._open_logs = messages.Reply()

@@ -1,4 +1,4 @@
-"""Stops a model that is protected by images from changing a file outside its working directory.
+"""Stops a model under images or `verify` from changing a file outside its working directory.
 
 A rollback cannot undo such a change: a node that was declared lost may still write to the file.
 """
@@ -30,7 +30,8 @@ class OutsideWriteCheck:
         scratch_paths: The real paths that `mkstemp` and `mkdtemp` have created, in that order.
     """
 
-    def __init__(self, scope: FileScope, driver_pid: int) -> None:
+    def __init__(self, scope: FileScope, driver_pid: int, *, allows_temporary_files: bool) -> None:
+        self._allows_temporary_files = allows_temporary_files
         self.has_new_files = False
         self._scope = scope.include_system_directories()
         self._driver_pid = driver_pid
@@ -84,7 +85,7 @@ class OutsideWriteCheck:
             return "writes" if self._observe_open(path, request) else None
         if request.action == "replace":
             return "renames a file to or from" if os.path.lexists(request.paths[-1]) else None
-        is_temporary = self._scope.is_temporary(path) or path.startswith(_SHARED_MEMORY_PREFIX)
+        is_temporary = self._is_temporary(path)
         if request.action == "remove":  # An earlier process may have created a temporary file.
             return "removes" if os.path.lexists(path) and not is_temporary else None
         if request.mode == PRIVATE_DIRECTORY_MODE and is_temporary:
@@ -127,6 +128,8 @@ class OutsideWriteCheck:
         else:
             directory, base_name = os.path.split(name.rstrip(b"/"))
             path = os.path.join(resolve_path(directory or b"/"), base_name)
+        if self._allows_temporary_files and self._is_temporary(path):
+            return None
         if path.startswith(_SHARED_MEMORY_PREFIX):
             if self._scope.is_excluded(path) or path.startswith(_OPENMP_REGISTRATION_PREFIX):
                 return None
@@ -138,6 +141,9 @@ class OutsideWriteCheck:
     def _add_scratch_path(self, path: bytes) -> None:
         if not os.path.lexists(path):
             self.scratch_paths[path] = None
+
+    def _is_temporary(self, path: bytes) -> bool:
+        return self._scope.is_temporary(path) or path.startswith(_SHARED_MEMORY_PREFIX)
 
     def _is_scratch(self, path: bytes) -> bool:
         while path and path not in self.scratch_paths:

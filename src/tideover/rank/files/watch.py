@@ -80,6 +80,7 @@ class FileWatch:
         run_directories: Sequence[str] = (),
         tracks_listings: bool = False,
         tracked_directories: Sequence[str] = (),
+        refuses_outside_writes: bool = False,
     ) -> None:
         """Call before the program starts a thread.
 
@@ -89,6 +90,7 @@ class FileWatch:
             run_directories: Where a compiled model works. Only links out of them are observed.
             tracks_listings: Whether `take_searches` is used.
             tracked_directories: Those of the `AccessTracker`, if `take_accesses` is used.
+            refuses_outside_writes: See `Register`.
         """
         specification = self._specification
         self._channel, monitor_end = create_socket_pair()
@@ -111,6 +113,7 @@ class FileWatch:
             tracked_directories=tuple(map(os.fsencode, tracked_directories)),
             ignored_patterns=specification.ignored_files,
             is_setup_repeated=specification.is_setup_repeated,
+            refuses_outside_writes=refuses_outside_writes,
         )
         with _exit_with_monitor():
             with self._registry, monitor_end:
