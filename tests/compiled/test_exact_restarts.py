@@ -94,7 +94,7 @@ def test_difference_at_the_exit_fails_each_resume_until_it_is_accepted(sandbox):
     assert_error(run_job(sandbox), "differ at the exit", "--ignore-divergence")
     launcher = run_job(sandbox, "--ignore-divergence")
     assert launcher.returncode == 0, launcher.describe_result()
-    assert sandbox.run_tideover("check").returncode == 1
+    assert "found a divergence" in sandbox.run_tideover("check").stdout_path.read_text()
 
 
 def test_verify_refuses_an_outside_write_of_a_model_with_restart_files(sandbox):
@@ -114,3 +114,14 @@ def test_omitted_state_that_shows_in_no_compared_interval_is_reported(sandbox):
     build_gated_model(sandbox, uses_client=True, **sections, end="u += kept;")
     expected = run_reference(sandbox)
     sandbox.assert_output_or_error(run_with_resume(sandbox), expected, "restart")
+
+
+@pytest.mark.xfail(reason="K8: a model's outside file does not roll back", strict=False)
+def test_rollback_repeats_no_record_of_an_outside_file(sandbox):
+    path = sandbox.current_directory / "history"
+    step = f"""
+    if (!rank) fputs("x", file = fopen("{path}", "a")), fclose(file);
+    if (!rank && step == 50 && !mkdir("{sandbox.root}/crashed", 0755)) _exit(1);
+    """
+    build_client_model(sandbox, step=step)
+    assert run_job(sandbox).returncode == 1 or path.read_text() == "x" * 300

@@ -113,7 +113,7 @@ class InstanceState:
                 self._record(
                     history.InstanceEnded,
                     reason=event.failure.message,
-                    is_divergence=event.failure.kind == "divergence" or UNSET,
+                    is_divergence=event.failure.kind in ("divergence", "inexact") or UNSET,
                 )
 
     def stop(self) -> None:
