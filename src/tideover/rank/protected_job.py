@@ -23,6 +23,7 @@ from tideover.rank.job import Job, State
 from tideover.rank.output_exchange import OutputExchange
 from tideover.rank.output_lookups import share_output_directory
 from tideover.rank.pins import Pins
+from tideover.rank.recent_children import recent_children
 from tideover.rank.restore_checks import RestoreChecks
 from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import WAVE_COUNT
@@ -204,6 +205,7 @@ class ProtectedJob(Job):
         self._stepper.output.finish_setup(self._specification.job_id)
         self._bootstrap_log.close(self._stepper.files.finish_setup())
         piece = self._stepper.create_piece(self._specification.launch_id)
+        recent_children.forget_children()
         self._link.is_held = True
         piece_bytes = piece.byte_count + self._pins.padding_bytes
         self._link.send(messages.SetupComplete(self._stepper.step, step_count, piece_bytes))
@@ -263,6 +265,7 @@ class ProtectedJob(Job):
         if request.is_hold:
             self._forwarder.announce_cut(request.checkpoint_id)
         digests = piece.write_to(buffer)
+        recent_children.forget_children()
         seconds = time.monotonic() - start_time
         padding_bytes = 0 if placements else self._pins.padding_bytes
         link.report_capture(

@@ -17,7 +17,16 @@ def ignore_stop_signals() -> None:
 
 def is_signal_delivered(pid: int, signal_number: int) -> bool:
     """Return whether the process `pid` exists and does not ignore the signal."""
+    return _is_in_mask(pid, b"SigIgn", signal_number) is False
+
+
+def is_signal_pending(pid: int, signal_number: int) -> bool:
+    """Return whether the process `pid` exists, blocks the signal and has been sent it."""
+    return _is_in_mask(pid, b"ShdPnd", signal_number) is True
+
+
+def _is_in_mask(pid: int, field: bytes, signal_number: int) -> bool | None:
     with contextlib.suppress(*ENDED_PROCESS_ERRORS):
-        mask = Path(f"/proc/{pid}/status").read_bytes().partition(b"\nSigIgn:")[2].split()[0]
-        return not int(mask, 16) & 1 << (signal_number - 1)
-    return False
+        mask = Path(f"/proc/{pid}/status").read_bytes().partition(b"\n%b:" % field)[2].split()[0]
+        return bool(int(mask, 16) & 1 << (signal_number - 1))
+    return None

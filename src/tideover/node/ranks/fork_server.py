@@ -18,7 +18,11 @@ import msgspec
 from tideover.compiled.image.driver import ImageDriver
 from tideover.job_token import erase_environment_token
 from tideover.node.ranks.channel import AsyncChannel
-from tideover.node.ranks.rank_signals import discard_stop_signals
+from tideover.node.ranks.rank_signals import (
+    discard_stop_signals,
+    filter_own_handler,
+    record_node_signal,
+)
 from tideover.node.ranks.remaining_processes import RemainingProcesses
 from tideover.node.ranks.standard_error import ErrorPipe
 from tideover.node.startup.program import Program
@@ -149,6 +153,7 @@ def _serve(connection: socket.socket, file_monitor: socket.socket, program: Prog
     remaining: dict[int, RemainingProcesses] = {}
     exited_ids: set[int] = set()  # Ranks that exited with code 0, and are not reported yet.
     adopt_orphans()
+    record_node_signal()
 
     def report_exit(process_id: int, exit_code: int) -> None:
         exited_ids.discard(process_id)
@@ -204,6 +209,7 @@ def _serve(connection: socket.socket, file_monitor: socket.socket, program: Prog
                 driver_type(
                     message.specification, descriptors, file_monitor, command, program.model
                 ).run()
+            filter_own_handler()
             run_rank(
                 message.specification,
                 descriptors,

@@ -2,22 +2,70 @@
 
 An ignored signal stays ignored in every descendant. A handler that does nothing is reset by `exec`,
 and the fork hooks here reset it in a child that goes on without `exec`.
+
+A signal to all processes of a node also ends a rank's children, whose work is then missing. So a
+rank that may have had one does end, and rolls back.
 """
 
 import atexit
+import functools
 import os
 import signal
 import threading
+import time
 from typing import Any
 
-from tideover.rank.stop_signals import ignore_stop_signals
+from tideover.rank.recent_children import recent_children
+from tideover.rank.stop_signals import ignore_stop_signals, is_signal_pending
 
 _DEFAULT_HANDLERS: dict[int, Any] = {
     signal.SIGTERM: signal.SIG_DFL,
     signal.SIGINT: signal.default_int_handler,
 }
 
+# The longest time between the signals to two processes of a node.
+_DELIVERY_SECONDS = 0.5
+_POLL_SECONDS = 0.01
+
 _forking_thread = threading.local()
+
+
+def record_node_signal() -> None:
+    """Call in the ranks' parent. A SIGTERM to all processes then stays pending there."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+
+def filter_own_handler() -> None:
+    """Keep the node's SIGTERM from the program's handler, which might end the run early."""
+    rank_pid, set_handler, get_handler = os.getpid(), signal.signal, signal.getsignal
+
+    def filter_signal(handler: Any, signal_number: int, frame: object) -> None:
+        if os.getpid() == rank_pid and _wait_for_node_signal():
+            _discard_signal(signal_number, frame)
+        else:
+            handler(signal_number, frame)
+
+    def unwrap_handler(handler: Any) -> Any:
+        return handler.args[0] if getattr(handler, "func", None) is filter_signal else handler
+
+    @functools.wraps(set_handler)
+    def set_filtered_handler(signalnum: int, handler: Any) -> Any:
+        if signalnum == signal.SIGTERM and callable(handler) and handler is not _discard_signal:
+            handler = functools.partial(filter_signal, handler)
+        return unwrap_handler(set_handler(signalnum, handler))
+
+    signal.signal = set_filtered_handler
+    signal.getsignal = functools.wraps(get_handler)(
+        lambda signalnum: unwrap_handler(get_handler(signalnum))
+    )
+
+
+def _wait_for_node_signal() -> bool:
+    for _ in range(round(_DELIVERY_SECONDS / _POLL_SECONDS)):
+        if is_signal_pending(os.getppid(), signal.SIGTERM):
+            return True
+        time.sleep(_POLL_SECONDS)
+    return False
 
 
 def discard_stop_signals() -> None:
@@ -25,6 +73,7 @@ def discard_stop_signals() -> None:
     for signal_number in _DEFAULT_HANDLERS:
         signal.signal(signal_number, _discard_signal)
         signal.siginterrupt(signal_number, False)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
     # Finalisation resets handlers to the default action, but leaves an ignored signal alone.
     atexit.register(ignore_stop_signals)
     os.register_at_fork(
@@ -32,8 +81,14 @@ def discard_stop_signals() -> None:
     )
 
 
-def _discard_signal(*_: object) -> None:
-    pass
+def _discard_signal(signal_number: int, _frame: object) -> None:
+    if (
+        signal_number == signal.SIGTERM
+        and recent_children.has_children()
+        and _wait_for_node_signal()
+    ):
+        signal.signal(signal_number, signal.SIG_DFL)
+        signal.raise_signal(signal_number)
 
 
 def _block_signals() -> None:

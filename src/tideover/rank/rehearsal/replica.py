@@ -25,6 +25,7 @@ from tideover.rank.files.messages import REPLICA_NAME
 from tideover.rank.global_generators import restore_global_generators
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
+from tideover.rank.recent_children import recent_children
 from tideover.rank.rehearsal import isolation, threads
 from tideover.rank.rehearsal.output_overlay import OpenFile, OutputOverlay
 from tideover.rank.shown_warnings import ignore_warnings
@@ -109,7 +110,7 @@ class Replica:
                         _serve(endpoint, stepper, variables, connection, descriptor, role, workers)
                 finally:
                     os._exit(0)
-        with contextlib.suppress(ChildProcessError):
+        with contextlib.suppress(ChildProcessError), recent_children.exclude_children():
             os.waitpid(pid, 0)
         # The copy then shares no offset and no large array any more.
         self._pid = int.from_bytes(self._receive(_PID_BYTES, socket.MSG_WAITALL))

@@ -1,0 +1,8 @@
+# OPS-24: SIGTERM to all processes of a node changed a Python program's output
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** The file of a step's `os.system` was missing, with exit code 0. A program's own handler ran, and changed the state or ended the run.
+- **Cause:** The rank discarded the signal and went on, although its child had died of it.
+- **Fix:** The ranks' parent blocks SIGTERM, so a pending one shows that the whole node got it. The program's handler is then skipped. A rank that has a child, or has reaped one since its last piece, ends and rolls back.
+- **Cost:** Such a notice repeats the steps since the last commit. A SIGTERM that the program sends to itself reaches its handler 0.5 s later. A handler of native code or of `asyncio` still gets the node's signal.
+- **Test:** `tests/end_to_end/test_node_signals.py`

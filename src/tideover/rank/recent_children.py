@@ -1,0 +1,38 @@
+"""Tells whether the program has had a child process since the rank's last piece."""
+
+import contextlib
+import os
+import resource
+from collections.abc import Iterator
+
+
+class RecentChildren:
+    """Counts the page faults of reaped children, which include those of native code."""
+
+    def __init__(self) -> None:
+        self._forgotten_fault_count = 0
+
+    def forget_children(self) -> None:
+        """Call once a piece has the work of the children that have ended."""
+        self._forgotten_fault_count = _count_faults()
+
+    @contextlib.contextmanager
+    def exclude_children(self) -> Iterator[None]:
+        """Enclose the wait for a child of the runtime."""
+        fault_count = _count_faults()
+        yield
+        self._forgotten_fault_count += _count_faults() - fault_count
+
+    def has_children(self) -> bool:
+        """Return whether a child exists, or was reaped since `forget_children`."""
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            return True
+        return _count_faults() != self._forgotten_fault_count
+
+
+def _count_faults() -> int:
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+
+
+recent_children = RecentChildren()
