@@ -7,6 +7,12 @@ import pytest
 from tests.sandbox.harness import require_precondition, send_signal, wait_until
 from tests.sandbox.jobs import require_step
 
+WAIT_FOR_GATE = """
+if step == 10:
+    print("gated", file=sys.stderr)
+    while os.path.exists("gate"):
+        time.sleep(0.05)
+"""
 HANDLER_SETUP = """
 import signal
 numbers = []
@@ -42,13 +48,7 @@ def test_child_that_ends_by_sigterm_to_its_node_is_started_again(sandbox, functi
 def test_own_handler_does_not_get_the_signal_of_the_node(sandbox):
     sandbox.write_program(
         setup=HANDLER_SETUP + 'os.system("true")',
-        step="""
-        if step == 10:
-            print("gated", file=sys.stderr)
-            while os.path.exists("gate"):
-                time.sleep(0.05)
-        state["u"] += len(numbers)
-        """,
+        step=WAIT_FOR_GATE + 'state["u"] += len(numbers)',
     )
     assert_survives_node_signal(sandbox)
     assert sandbox.read_summary()["rollback_count"] == 0
@@ -59,3 +59,17 @@ def test_own_handler_gets_the_signal_of_the_program(sandbox):
     sandbox.write_program(setup=HANDLER_SETUP, step=step, step_count=10)
     expected = sandbox.run_reference()
     sandbox.assert_output(sandbox.start_launcher(), expected)
+
+
+@pytest.mark.xfail(reason="OPS-24: only handlers from signal.signal are filtered", strict=False)
+def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
+    sandbox.write_program(
+        setup="""
+        import ctypes, signal
+        libc = ctypes.CDLL(None)
+        libc.signal(signal.SIGTERM, libc.srand)
+        """,
+        step=WAIT_FOR_GATE + 'state["u"] += libc.rand()',
+        step_count=40,
+    )
+    assert_survives_node_signal(sandbox)
