@@ -208,3 +208,11 @@ def test_exiting_child_without_a_directory_is_no_writer(tmp_path, monkeypatch):
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE):
         wait_for_background_writers(tmp_path)
     psutil.Process.cwd.assert_called()
+
+
+def test_idle_pool_that_inherited_an_output_file_is_accepted(tmp_path):
+    context = multiprocessing.get_context("fork")
+    with open(tmp_path / "log", "w"), context.Pool(1) as pool:
+        result = pool.apply_async(write_after_delay, [tmp_path / "file"])
+        wait_for_background_writers(tmp_path)
+        assert result.ready() and (tmp_path / "file").read_text() == "data"

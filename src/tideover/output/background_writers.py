@@ -164,7 +164,14 @@ def may_write_to(process: psutil.Process, directory: Path, *, counts_logs: bool 
     ignored_modes = ("r",) if counts_logs else ("r", "a")
     files = (file for file in process.open_files() if file.mode not in ignored_modes)
     is_named = any(str(directory) in argument for argument in process.cmdline())
-    return is_named or any(file.path.startswith(prefix) for file in files)
+    descriptors = {(file.fd, file.path) for file in files if file.path.startswith(prefix)}
+    if descriptors and not counts_logs and _is_idle_fork(process.pid):
+        descriptors -= {(file.fd, file.path) for file in psutil.Process().open_files()}
+    return is_named or bool(descriptors)
+
+
+def _is_idle_fork(pid: int) -> bool:
+    return not _has_own_program(pid) and get_process_activity(pid) is Activity.AWAITING_ITEM
 
 
 def iterate_process_trees(pids: Iterable[int]) -> Iterator[psutil.Process]:
