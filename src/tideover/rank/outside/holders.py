@@ -10,6 +10,7 @@ import logging
 import operator
 import queue
 import random
+import sys
 import types
 from collections import deque
 from collections.abc import Callable, Container, Iterable
@@ -21,8 +22,12 @@ from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.cached_results import get_cache_entries, put_cache_entries
 from tideover.rank.outside.library_contents import (
     find_content_access,
+    get_handler_settings,
     get_logging_setup,
+    get_netcdf_settings,
+    put_handler_settings,
     put_logging_setup,
+    put_netcdf_settings,
 )
 from tideover.rank.outside.pandas_views import are_same_blocks, get_blocks, put_blocks
 from tideover.rank.state.converters import get_converter
@@ -36,6 +41,8 @@ from tideover.rank.state.value_digests import compute_array_digest
 UNBOUND: Final = type("Unbound", (), {})()
 # The key of a holder that is saved as a whole.
 WHOLE: Final = ""
+# The key of an instance's class, which a program may assign.
+CLASS_KEY: Final = "__class__"
 
 _EQUATABLE_TYPES = (int, str, bytes)
 
@@ -161,7 +168,7 @@ class Namespace(Holder):
         super().__init__(name, identifier, owner)
         self._is_tracked = is_tracked
         kind: Any = type(owner)
-        self._slots = _find_slots(kind)
+        self._initial_class, self._slots = kind, _find_slots(kind)
         self._initial = dict(self._read_all())
         self._key_count = len(self._initial)
 
@@ -175,6 +182,13 @@ class Namespace(Holder):
         self._initial = {key: weaken(value) for key, value in self.list_items()}
 
     def list_changed_keys(self) -> Iterable[str]:
+        keys, kind = self._list_changed_attributes(), type(self.owner)
+        # A lazy module changes its class when it loads, which each process does itself.
+        if kind is self._initial_class or self.library_name or issubclass(kind, types.ModuleType):
+            return keys
+        return [*keys, CLASS_KEY]
+
+    def _list_changed_attributes(self) -> Iterable[str]:
         current, initial = self._read_all(), self._initial
         values = map(current.get, initial, itertools.repeat(UNBOUND))
         if len(current) == self._key_count and all(map(operator.is_, values, initial.values())):
@@ -187,19 +201,21 @@ class Namespace(Holder):
         ]
 
     def read(self, key: str) -> Any:
-        return self._read_all().get(key, UNBOUND)
+        return type(self.owner) if key == CLASS_KEY else self._read_all().get(key, UNBOUND)
 
     def write(self, key: str, value: Any) -> None:
         kind = type if isinstance(self.owner, type) else object
         if value is UNBOUND:
             if self.read(key) is not UNBOUND:
                 kind.__delattr__(self.owner, key)
-        elif kind is type or key in self._slots:
+        elif kind is type or key in self._slots or key == CLASS_KEY:
             kind.__setattr__(self.owner, key, value)
         else:
             self._read_dictionary()[key] = value
 
     def get_initial(self, key: str) -> Any:
+        if key == CLASS_KEY:
+            return self._initial_class
         return resolve_value(self._initial.get(key, UNBOUND))
 
     def record_initial(self, key: str, weaken: Callable[[Any], Any]) -> None:
@@ -371,6 +387,10 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, _get_bits, _put_seed_sequence, operator.eq)
     if kind is logging.Manager:
         return Content(*arguments, get_logging_setup, put_logging_setup, _are_identical_lists)
+    if issubclass(kind, logging.StreamHandler) and not _is_console_handler(value):
+        return Content(*arguments, get_handler_settings, put_handler_settings, _are_identical_lists)
+    if kind.__module__ == "netCDF4._netCDF4" and kind.__name__ in ("Dataset", "Group", "Variable"):
+        return Content(*arguments, get_netcdf_settings, put_netcdf_settings, operator.eq)
     if kind is itertools.count and "." not in repr(value) and "," not in repr(value):
         return Content(*arguments, _get_count, _put_count, operator.eq)
     if is_iterator(value):
@@ -407,6 +427,10 @@ def is_same_value(first: Any, second: Any) -> bool:
     if kind is WeakValue:
         return first is resolve_value(second)
     return kind is type(first) and kind in _EQUATABLE_TYPES and bool(first == second)
+
+
+def _is_console_handler(handler: logging.Handler) -> bool:
+    return vars(handler).get("stream", sys.stderr) in (sys.stdout, sys.stderr)
 
 
 def _are_identical_lists(first: list[Any], second: list[Any]) -> bool:

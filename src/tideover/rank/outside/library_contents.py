@@ -4,6 +4,7 @@ import contextlib
 import copy
 import logging
 import operator
+import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 from xml.etree.ElementTree import Element
@@ -11,6 +12,8 @@ from xml.etree.ElementTree import Element
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.outside.pandas_views import are_same_tables, put_table
+from tideover.rank.outside.plots import get_plot_data, has_plot_data, put_plot_data
 from tideover.rank.state.value_digests import compute_value_digest
 
 # A read or a write of a lazy xarray variable replaces the `array` of these.
@@ -28,10 +31,14 @@ class ContentAccess(NamedTuple):
 
 def find_content_access(value: Any) -> ContentAccess | None:
     """Return None for a type that has no entry here. This imports no library."""
-    kind = type(value)
+    kind: Any = type(value)
     package, name = str(kind.__module__).partition(".")[0], kind.__name__
     if package == "pandas" and name in ("DataFrame", "Series"):
-        return ContentAccess(kind.copy, kind.__init__, kind.equals)
+        return ContentAccess(kind.copy, put_table, are_same_tables)
+    if has_plot_data(kind):
+        return ContentAccess(get_plot_data, put_plot_data, _have_same_digest)
+    if package == "PIL" and hasattr(kind, "putpixel") and vars(value).get("fp") is None:
+        return ContentAccess(_get_pixels, _put_pixels, operator.eq)
     if package == "xarray" and name in ("DataArray", "Dataset"):
         return ContentAccess(_copy_xarray, _put_xarray, _is_same_xarray)
     if kind.__module__ == "numba.experimental.jitclass.boxing":
@@ -155,6 +162,67 @@ def _put_typed_pairs(mapping: Any, content: dict[Any, Any]) -> None:
         mapping[key] = _copy_item(item)
 
 
+def _get_pixels(image: Any) -> tuple[Any, ...] | None:
+    """Return None if `image` is a view of other memory, and () if it is closed."""
+    if image.readonly:
+        return None
+    try:
+        data = image.tobytes()
+    except ValueError:
+        return ()
+    palette = image.palette and (image.palette.mode, bytes(image.palette.palette))
+    return image.mode, image.size, data, palette
+
+
+def _put_pixels(image: Any, content: tuple[Any, ...] | None) -> None:
+    """Write in place, since an `ImageDraw` refers to the image's memory and palette."""
+    if content is None or (content and _get_pixels(image) == ()):
+        raise RelaunchRequiredError("a step has closed or changed an image since the checkpoint")
+    if not content:
+        image.close()
+        return
+    mode, size, data, palette = content
+    if image.readonly or (image.mode, image.size) != (mode, size):
+        blank = sys.modules["PIL.Image"].new(mode, size)
+        vars(image).update(vars(blank), info=image.info)
+    image.frombytes(data)
+    if palette:
+        shared_palette = image.palette
+        image.putpalette(palette[1], palette[0])
+        if shared_palette:
+            vars(shared_palette).update(vars(image.palette))
+            image.palette = shared_palette
+
+
+def get_netcdf_settings(owner: Any) -> dict[str, tuple[bool, ...]]:
+    """Return how each variable of a netCDF4 dataset, group or variable converts its data."""
+    return {
+        name: (item.always_mask, item.chartostring, item.mask, item.scale)
+        for name, item in _list_netcdf_variables(owner).items()
+    }
+
+
+def put_netcdf_settings(owner: Any, settings: dict[str, tuple[bool, ...]]) -> None:
+    """Invert `get_netcdf_settings`."""
+    for name, variable in _list_netcdf_variables(owner).items():
+        if name in settings:
+            always_mask, chartostring, mask, scale = settings[name]
+            variable.set_always_mask(always_mask)
+            variable.set_auto_chartostring(chartostring)
+            variable.set_auto_mask(mask)
+            variable.set_auto_scale(scale)
+
+
+def _list_netcdf_variables(owner: Any) -> dict[str, Any]:
+    if type(owner).__name__ == "Variable":
+        return {"": owner}
+    return dict(owner.variables) | {
+        f"{group_name}/{name}": variable
+        for group_name, group in owner.groups.items()
+        for name, variable in _list_netcdf_variables(group).items()
+    }
+
+
 def get_xml_parts(element: Element) -> list[Any]:
     """Return the tag, the attributes, the text, the tail and then the children."""
     return [element.tag, tuple(element.items()), element.text, element.tail, *element]
@@ -234,6 +302,16 @@ def put_logging_setup(manager: logging.Manager, items: list[Any]) -> None:
             logger.addHandler(item)
             if item.stream is None:
                 item.mode = "a"
+
+
+def get_handler_settings(handler: logging.Handler) -> list[Any]:
+    """Return the level, the formatter and then the filters."""
+    return [handler.level, handler.formatter, *handler.filters]
+
+
+def put_handler_settings(handler: logging.Handler, items: list[Any]) -> None:
+    """Invert `get_handler_settings`."""
+    handler.level, handler.formatter, *handler.filters = items
 
 
 def list_loggers(manager: logging.Manager) -> dict[str, logging.Logger]:

@@ -23,7 +23,12 @@ import numpy as np
 from tideover.errors import CorruptDataError
 from tideover.output.open_files import list_writable_files
 from tideover.rank.outside.factorizations import build_factors, split_factors
-from tideover.rank.outside.library_contents import build_xml_element, get_xml_parts
+from tideover.rank.outside.library_contents import (
+    build_xml_element,
+    get_netcdf_settings,
+    get_xml_parts,
+    put_netcdf_settings,
+)
 from tideover.rank.outside.pandas_views import build_view
 from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
 from tideover.rank.outside.recreated_values import RECREATING_BUILDERS, split_recreated_value
@@ -44,7 +49,6 @@ _PURE_FUNCTIONS: dict[str, Any] = {
 }
 _PURE_FUNCTION_NAMES = {id(item): name for name, item in _PURE_FUNCTIONS.items()}
 _XARRAY_OPENERS = ("h5netcdf.File", "netCDF4.Dataset")
-_NETCDF_SETTINGS = ("always_mask", "chartostring", "mask", "scale")
 
 
 def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
@@ -59,11 +63,7 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         symbols = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
         return "formatter", (value._fmt, value.datefmt, symbols.get(type(value._style), "%"))
     if name == "netCDF4.Dataset" and value.isopen() and _is_input(value.filepath()):
-        variables = {
-            key: tuple(getattr(variable, setting) for setting in _NETCDF_SETTINGS)
-            for key, variable in value.variables.items()
-        }
-        return "netcdf_file", (value.filepath(), variables)
+        return "netcdf_file", (value.filepath(), get_netcdf_settings(value))
     if name == "netCDF4.Variable" and value.group().isopen():
         return "item", (value.group(), value.name)
     if name == "h5py.File" and value and value.mode == "r" and _is_input(value.filename):
@@ -152,12 +152,7 @@ def _build_handler(
 
 def _open_netcdf_file(path: str, settings: dict[str, tuple[bool, ...]]) -> Any:
     dataset = importlib.import_module("netCDF4").Dataset(path)
-    for name, (always_mask, chartostring, mask, scale) in settings.items():
-        variable = dataset.variables[name]
-        variable.set_always_mask(always_mask)
-        variable.set_auto_chartostring(chartostring)
-        variable.set_auto_mask(mask)
-        variable.set_auto_scale(scale)
+    put_netcdf_settings(dataset, settings)
     return dataset
 
 

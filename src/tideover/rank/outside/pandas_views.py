@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from tideover.rank.state.memory import find_base
+from tideover.rank.state.value_digests import compute_value_digest
 
 
 def is_view_of(value: Any, base_ids: Container[int]) -> bool:
@@ -25,6 +26,22 @@ def is_view_of(value: Any, base_ids: Container[int]) -> bool:
 def has_pandas_sibling(value: Any) -> bool:
     """Return whether a write copies a block first, because another pandas object has it."""
     return any(block.refs.has_reference() for block in value._mgr.blocks)
+
+
+def are_same_tables(first: Any, second: Any) -> bool:
+    """Compare two frames or series. `equals` ignores their names and `attrs`."""
+    digests = {
+        compute_value_digest([item.attrs, item.ndim == 1 and item.name, [*item.index.names]])
+        + compute_value_digest([*item.axes[-1].names])
+        for item in (first, second)
+    }
+    return len(digests) == 1 and first.equals(second)
+
+
+def put_table(value: Any, content: Any) -> None:
+    """Make the frame or series `value` a copy of `content`."""
+    type(value).__init__(value, duplicate := content.copy())
+    value.attrs = duplicate.attrs
 
 
 def get_blocks(base_ids: Container[int], value: Any) -> list[Any]:
@@ -50,7 +67,7 @@ def are_same_blocks(held_ids: Container[int], first: list[Any], second: list[Any
     return (
         layouts[0] == layouts[1]
         and all(id(find_base(array)[0]) in held_ids for array, _ in first[2:])
-        and first[0].equals(second[0])
+        and are_same_tables(first[0], second[0])
         and (first[1] is second[1] or np.array_equal(first[1], second[1]))
     )
 
@@ -67,10 +84,11 @@ def build_view(class_name: str, *content: Any) -> Any:
 def put_blocks(value: Any, content: list[Any]) -> None:
     """Invert `get_blocks`. A block that stays keeps pandas' record of who shares it."""
     remainder, labels, *arrays = content
-    value.attrs = remainder.attrs
     if value.ndim == 1 and not arrays:
-        type(value).__init__(value, remainder)
+        put_table(value, remainder)
         return
+    remainder = remainder.copy()
+    value.attrs = remainder.attrs
     internals = importlib.import_module("pandas.core.internals.blocks")
     blocks, current = [], [x for x in value._mgr.blocks if type(x.values) is np.ndarray]
     for array, positions in arrays:
@@ -84,7 +102,7 @@ def put_blocks(value: Any, content: list[Any]) -> None:
         value._mgr, value.name = type(value._mgr)(blocks[0], remainder.index), labels
         return
     other_positions = _list_other_positions(len(labels), arrays)
-    for block in remainder.copy()._mgr.blocks:
+    for block in remainder._mgr.blocks:
         placement = internals.BlockPlacement(other_positions[block.mgr_locs.as_array])
         blocks.append(internals.new_block(block.values, placement, ndim=2))
     value._mgr = type(value._mgr)(tuple(blocks), [labels, remainder.index])

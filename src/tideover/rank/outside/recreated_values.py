@@ -3,6 +3,7 @@
 import importlib
 import re
 import struct
+import types
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -18,6 +19,8 @@ def split_recreated_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
     kind = type(value)
     if kind is re.Pattern:
         return "pattern", (value.pattern, value.flags)
+    if kind is types.MethodType:
+        return "bound_function", (value.__func__, value.__self__)
     if kind is struct.Struct:
         return "struct", (value.format,)
     if kind is ThreadPoolExecutor and value._initializer is None:
@@ -49,6 +52,7 @@ def _create_closed_netcdf_file() -> Any:
 
 
 RECREATING_BUILDERS: dict[str, Any] = {
+    "bound_function": types.MethodType,
     "closed_netcdf_file": _create_closed_netcdf_file,
     "pattern": re.compile,
     "persistent_request": _create_persistent_request,

@@ -44,6 +44,7 @@ from tideover.rank.outside.library_contents import (
     list_xarray_variables,
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
+from tideover.rank.outside.plots import list_plot_parts
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
@@ -450,6 +451,8 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):
         for key, owner in {None: value, **list_xarray_variables(value)}.items():
             yield from list_members(f"{name}[{key!r}].attrs", owner.attrs)
+    else:
+        yield from list_plot_parts(name, value)
 
 
 def _is_own_instance(value: Any) -> bool:

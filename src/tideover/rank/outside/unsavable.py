@@ -18,7 +18,7 @@ import xxhash
 
 from tideover.mpi.communicator import Comm
 from tideover.rank.outside.caches import Guard, StepCode
-from tideover.rank.outside.holders import UNBOUND, WHOLE, Namespace, Variable, WeakValue
+from tideover.rank.outside.holders import CLASS_KEY, UNBOUND, WHOLE, Namespace, Variable, WeakValue
 from tideover.rank.outside.own_instances import (
     compute_attribute_digest,
     is_numeric,
@@ -114,6 +114,8 @@ class Substitution:
                 "a step has added a file handler to a logger, and no checkpoint can hold a value "
                 f"of the type {type_name}. Add the handler before job.run"
             )
+        elif variable.key == CLASS_KEY:
+            self._refuse(f"a step has assigned a new class to {location}. Define it in set-up")
         elif is_saved_elsewhere(obstacle) or not (
             holder.library_name or self._may_affect_results(location)
         ):

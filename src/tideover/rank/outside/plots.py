@@ -1,0 +1,110 @@
+"""Reads and writes the data, limits and text of matplotlib's objects from set-up.
+
+Only inputs of the drawing are listed, since a cache's key must not be restored without its value.
+They are private attributes, because the public getters have effects, such as pending autoscaling.
+"""
+
+import copy
+import functools
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from tideover.errors import ProgramError
+from tideover.rank.state.codec import encode_state
+from tideover.rank.state.value_digests import compute_value_digest
+
+# The attributes of each class, which its subclasses have too.
+_DATA_ATTRIBUTES = {
+    "Annotation": "xy",
+    "Artist": "_alpha _visible zorder",
+    "Axes3D": "azim elev roll",
+    "Axis": "_autoscale_on",
+    "Bbox": "_ignore _minpos _points",
+    "Collection": "_A _edgecolors _facecolors _offsets _offsets3d _original_edgecolor "
+    "_original_facecolor _sizes",
+    "Ellipse": "_angle _center _height _width",
+    "Line2D": "_color _linewidth _markersize _verts3d _xorig _yorig",
+    "Normalize": "_vcenter _vmax _vmin",
+    "Patch": "_edgecolor _facecolor _original_edgecolor _original_facecolor",
+    "Quiver": "U Umask V scale",
+    "Rectangle": "_height _width _x0 _y0 angle",
+    "Text": "_color _text _x _y",
+    "_AxesBase": "_stale_viewlims ignore_existing_data_limits",
+    "_ImageBase": "_A _extent",
+}
+# These hold another of matplotlib's objects, or a list of them.
+_PART_ATTRIBUTES = {
+    "Artist": "_axes _colorizer _norm _parent_figure",
+    "Axis": "label",
+    "Colorbar": "ax mappable",
+    "Colorizer": "_norm",
+    "FigureBase": "_localaxes images lines subfigs texts",
+    "ScalarMappable": "_norm",
+    "_AxesBase": "_children _left_title _right_title _viewLim dataLim title xaxis yaxis",
+    "_ScalarMappable": "_colorizer",
+}
+_SCALAR_TYPES = (type(None), bool, int, float, str)
+_PACKAGE_PREFIXES = ("matplotlib.", "mpl_toolkits.")
+
+
+def has_plot_data(kind: type) -> bool:
+    """Return whether `get_plot_data` applies to the instances of `kind`."""
+    return not _DATA_ATTRIBUTES.keys().isdisjoint(_list_class_names(kind))
+
+
+def list_plot_parts(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Yield an expression and the value of each part of `value`, whose expression is `name`."""
+    for key, part in _iterate_attributes(value, _PART_ATTRIBUTES):
+        if type(part) is list:
+            yield from ((f"{name}.{key}[{index}]", item) for index, item in enumerate(part))
+        else:
+            yield f"{name}.{key}", part
+
+
+def get_plot_data(value: Any) -> dict[str, Any]:
+    """Return copies of the attributes that a checkpoint can hold."""
+    items = _iterate_attributes(value, _DATA_ATTRIBUTES)
+    return {key: _copy_data(item) for key, item in items if _is_savable(item)}
+
+
+def put_plot_data(value: Any, data: dict[str, Any]) -> None:
+    """Invert `get_plot_data`, and invalidate what matplotlib has derived from the old data."""
+    if compute_value_digest(get_plot_data(value)) == compute_value_digest(data):
+        return
+    vars(value).update({key: _copy_data(item) for key, item in data.items()})
+    kind: type = type(value)
+    class_names = _list_class_names(kind)
+    if "Line2D" in class_names:
+        value._invalidx = value._invalidy = True
+    elif "_ImageBase" in class_names:
+        value._imcache = None
+    elif "Bbox" in class_names:
+        value.invalidate()
+    elif "Normalize" in class_names:
+        value._changed()  # Updates a colorbar.
+
+
+@functools.lru_cache(maxsize=1024)
+def _list_class_names(kind: type) -> list[str]:
+    return [x.__name__ for x in kind.__mro__ if str(x.__module__).startswith(_PACKAGE_PREFIXES)]
+
+
+def _iterate_attributes(value: Any, table: dict[str, str]) -> Iterator[tuple[str, Any]]:
+    kind: type = type(value)
+    for class_name in _list_class_names(kind):
+        for key in table.get(class_name, "").split():
+            if key in vars(value):
+                yield key, vars(value)[key]
+
+
+def _copy_data(item: Any) -> Any:
+    return item.copy(order="K") if isinstance(item, np.ndarray) else copy.copy(item)
+
+
+def _is_savable(item: Any) -> bool:
+    try:
+        return type(item) in _SCALAR_TYPES or encode_state({"value": item}) is not None
+    except ProgramError:
+        return False

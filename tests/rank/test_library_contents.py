@@ -1,0 +1,213 @@
+"""What steps change in the libraries' objects from set-up survives a restore."""
+
+import textwrap
+
+import pytest
+
+from tests.rank.test_outside_variables import start_process  # noqa: F401
+from tests.sandbox.fault_runs import assert_survives_reclaim
+from tideover.rank.failures import DivergenceError
+
+FIGURE_SETUP = """
+import zlib
+from matplotlib import colors
+from matplotlib.figure import Figure
+figure = Figure(figsize=(2, 2), dpi=40)
+axes = figure.subplots()
+def summarize():
+    figure.savefig(stream := io.BytesIO(), format="raw")
+    return zlib.crc32(stream.getvalue())
+"""
+IMAGE_SETUP = """
+import zlib
+from PIL import Image, ImageDraw
+def summarize():
+    return zlib.crc32(canvas.convert("RGB").tobytes())
+"""
+PHASE_SETUP = """
+class SpinUp:
+    rate = 0
+class Production:
+    rate = 1
+"""
+# Set-up code and the body of a step.
+PROGRAMS = {
+    "line that grows": (
+        FIGURE_SETUP + "line, = axes.plot([], [])",
+        """
+        line.set_data(np.append(line.get_xdata(), step), np.append(line.get_ydata(), step % 3))
+        if step == 11:
+            axes.relim()
+        """,
+    ),
+    "color limits with a colorbar": (
+        FIGURE_SETUP + "image = axes.imshow(np.eye(2))\nfigure.colorbar(image)",
+        """
+        if step == 3:
+            image.set_clim(-5, 20)
+        image.set_data(np.eye(2) * step)
+        state["u"] += step % 4 == 0 and summarize()
+        """,
+    ),
+    "limits and title": (
+        FIGURE_SETUP + "axes.plot([0, 1])",
+        """
+        axes.set_ylim(0, max(axes.get_ylim()[1], step % 5 + (step == 3) * 9))
+        if step == 2:
+            axes.set_title("production")
+        """,
+    ),
+    "norm that scales itself": (
+        FIGURE_SETUP + "norm = colors.Normalize()",
+        'state["u"] += step and norm(state["u"] * step).data',
+    ),
+    "arrows that scale themselves": (
+        FIGURE_SETUP + "arrows = axes.quiver(np.eye(2), np.eye(2))",
+        """
+        arrows.set_UVC(np.eye(2) * step, np.eye(2))
+        state["u"] += step % 4 == 3 and summarize()
+        """,
+    ),
+    "mesh, points and bars": (
+        FIGURE_SETUP
+        + "mesh, points, bars = axes.pcolormesh(np.eye(2)), axes.scatter(0, 0), axes.bar(0, 1)",
+        """
+        mesh.set_array(mesh.get_array() * 0.9)
+        points.set_offsets(points.get_offsets() + 0.1)
+        bars[0].set_height(bars[0].get_height() + 0.05)
+        """,
+    ),
+    "axes that each frame clears": (
+        FIGURE_SETUP,
+        """
+        if step % 4 == 3:
+            axes.clear()
+            axes.semilogy([1, step])
+            axes.set_title(str(step))
+            state["u"] += summarize()
+        """,
+    ),
+    "figure that each frame clears": (
+        FIGURE_SETUP,
+        """
+        if step % 4 == 0:
+            figure.clf()
+            figure.colorbar(figure.subplots().imshow(np.eye(2) * step))
+            state["u"] += summarize()
+        """,
+    ),
+    **{
+        f"drawing in mode {mode}": (
+            IMAGE_SETUP + f"canvas = Image.new('{mode}', (12, 4))\ndraw = ImageDraw.Draw(canvas)",
+            "draw.point((step, step % 4), (step % 7 * 30, 9, 0))",
+        )
+        for mode in ("RGB", "P")
+    },
+    "names and attrs of pandas": (
+        """
+        import pandas
+        table, series = pandas.DataFrame({"x": [1.0]}), pandas.Series([1.0])
+        view = pandas.Series(state["u"], copy=False)
+        def summarize():
+            return table.attrs, table.index.name, table.columns.name, series.name, view.attrs
+        """,
+        """
+        if step == 3:
+            table.index.name, table.columns.name, series.name = "station", "field", "depth"
+            table.attrs["step"] = view.attrs["step"] = step
+        """,
+    ),
+    "masking of netCDF4": (
+        """
+        import netCDF4
+        with netCDF4.Dataset(output / "wind.nc", "w") as file:
+            file.createVariable("wind", "f8", fill_value=7.0)
+        forcing = netCDF4.Dataset(output / "wind.nc")
+        """,
+        """
+        if step == 3:
+            forcing.set_auto_mask(False)
+        state["u"] += np.ma.filled(forcing["wind"][...], 0)
+        """,
+    ),
+    "settings of a log handler": (
+        """
+        import logging
+        logger, handler = logging.Logger("ocean"), logging.StreamHandler(text := io.StringIO())
+        logger.addHandler(handler)
+        summarize = text.getvalue
+        """,
+        """
+        if step == 3:
+            handler.setLevel(logging.INFO)
+            handler.setFormatter(logging.Formatter("production %(message)s"))
+        logger.handlers[0].level or text.write("debug")
+        handler.handle(logging.makeLogRecord({"msg": step}))
+        """,
+    ),
+    **{
+        f"class of {target}": (
+            f"{PHASE_SETUP}phase = {target} = SpinUp()",
+            f"""
+            if step == 3:
+                {target}.__class__ = Production
+            state["u"] += phase.rate
+            """,
+        )
+        for target in ("phase", "state['phase']")
+    },
+    "function bound to an instance": (
+        PHASE_SETUP + "model = Production()\ndef get_rate(self):\n    return self.rate",
+        """
+        if step == 3:
+            model.mix = types.MethodType(get_rate, model)
+        state["u"] += step > 3 and model.mix()
+        """,
+    ),
+}
+
+
+def build_source(setup, step):
+    body = textwrap.indent(textwrap.dedent(step), "    ")
+    names = "__all__ = ['advance', 'summarize', 'state']"
+    return f"{textwrap.dedent(setup)}\ndef advance(state, step):\n{body}\n{names}"
+
+
+@pytest.mark.parametrize("checkpoint_step", [2, 6])
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_changed_object_is_restored(start_process, name, checkpoint_step):  # noqa: F811
+    survivor = start_process(source := build_source(*PROGRAMS[name]))
+    survivor.run_until(checkpoint_step)
+    checkpoint = survivor.save()
+    expected = survivor.run_until(12)
+    for process in (start_process(source), survivor):
+        process.restore(checkpoint)
+        assert process.run_until(12) == expected
+
+
+def test_assigned_class_that_step_defines_is_refused(start_process):  # noqa: F811
+    step = "phase.__class__ = type('Late', (SpinUp,), {})"
+    process = start_process(build_source(PHASE_SETUP + "phase = SpinUp()", step))
+    process.run_until(3)
+    with pytest.raises(DivergenceError, match=r"phase\.__class__"):
+        process.save()
+
+
+def test_plot_and_drawing_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup=f"""{IMAGE_SETUP}{FIGURE_SETUP}
+line, = axes.plot([], [])
+canvas = Image.new("L", (200, 1))
+pixels = canvas.load()
+""",
+        step="""
+        line.set_data(np.arange(step + 1), np.append(line.get_ydata(), state["u"][0]))
+        pixels[step, 0] = step
+        """,
+        end="""
+        axes.relim()
+        figure.savefig(output_directory / f"plot_{comm.rank}.png")
+        canvas.save(output_directory / f"canvas_{comm.rank}.png")
+        """,
+    )
+    assert_survives_reclaim(sandbox)
