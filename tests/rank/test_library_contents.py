@@ -145,17 +145,80 @@ PROGRAMS = {
         handler.handle(logging.makeLogRecord({"msg": step}))
         """,
     ),
+    "class of an instance": (
+        PHASE_SETUP + "phase = SpinUp()",
+        """
+        if step == 3:
+            phase.__class__ = Production
+        state["u"] += phase.rate
+        """,
+    ),
+    "lines that each frame removes": (
+        FIGURE_SETUP + "axes.set(xlim=(0, 1), ylim=(0, 12))",
+        """
+        if step % 4 == 3:
+            for line in axes.lines:
+                line.remove()
+            axes.plot([1, step], "k")
+            state["u"] += summarize()
+        """,
+    ),
+    "arrays in typed containers": (
+        """
+        from numba.typed import Dict, List
+        heat, tracers = np.zeros(4), Dict()
+        sums, tracers["u"] = List([heat, np.zeros(4)]), state["u"]
+        """,
+        """
+        sums[0][:] += step
+        sums[1][:] += heat
+        tracers["u"][:] += sums[1]
+        """,
+    ),
     **{
-        f"class of {target}": (
-            f"{PHASE_SETUP}phase = {target} = SpinUp()",
+        f"fields of a jitclass that start as {array}": (
             f"""
-            if step == 3:
-                {target}.__class__ = Production
-            state["u"] += phase.rate
+            import numba
+            @numba.experimental.jitclass(dict(old=numba.float64[:], new=numba.float64[:]))
+            class Levels:
+                def __init__(self, argument):
+                    self.old = self.new = {array}
+                def push(self):
+                    self.old, self.new = self.new, self.new + 1
+            levels = Levels(np.zeros(4))
             """,
+            'step and levels.push()\nstate["u"] += levels.old',
         )
-        for target in ("phase", "state['phase']")
+        for array in ("argument", "np.zeros(4)")
     },
+    "variables that xarray's objects share": (
+        """
+        import xarray
+        dataset = xarray.Dataset({name: ("x", np.zeros(4)) for name in "hg"})
+        h, g, variable = dataset["h"], dataset["g"], xarray.Variable("x", np.zeros(4))
+        """,
+        """
+        h.values, variable.data = h.values + step, variable.data + 1
+        if step:
+            dataset["g"] = dataset["g"] + 1
+        state["u"] += dataset["h"].values + dataset["g"].values + g.values + variable.values
+        """,
+    ),
+    "handler of a stream that a step adds": (
+        """
+        import logging
+        logger, text = logging.getLogger("tests.late_stream"), io.StringIO()
+        logger.handlers.clear()
+        def summarize():
+            logger.handlers.clear()
+            return text.getvalue()
+        """,
+        """
+        if step == 3:
+            logger.addHandler(logging.StreamHandler(text))
+        logger.error(step)
+        """,
+    ),
     "function bound to an instance": (
         PHASE_SETUP + "model = Production()\ndef get_rate(self):\n    return self.rate",
         """
@@ -191,6 +254,30 @@ def test_assigned_class_that_step_defines_is_refused(start_process):  # noqa: F8
     process.run_until(3)
     with pytest.raises(DivergenceError, match=r"phase\.__class__"):
         process.save()
+
+
+def test_drawing_of_plot_with_lost_artists_is_refused(start_process):  # noqa: F811
+    original = start_process(source := build_source(FIGURE_SETUP, "axes.axvline(step)"))
+    original.run_until(3)
+    checkpoint = original.save()
+    (replacement := start_process(source)).restore(checkpoint)
+    with pytest.raises(DivergenceError, match="added a Line2D"):
+        replacement.run_until(4)
+
+
+def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811
+    step = "if step:\n    pyplot.figure(1)\n    pyplot.plot(state['u'])"
+    with pytest.raises(DivergenceError, match="add to the plot of `pyplot`"):
+        start_process(build_source("from matplotlib import pyplot", step)).save()
+
+
+def test_assigned_class_of_instance_in_state_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup=PHASE_SETUP + 'phase = state["phase"] = SpinUp()',
+        step="if step == 20: phase.__class__ = Production",
+        end='(output_directory / f"rate_{comm.rank}").write_text(str(phase.rate))',
+    )
+    assert_survives_reclaim(sandbox)
 
 
 def test_plot_and_drawing_survive_reclaim(sandbox):

@@ -23,6 +23,8 @@ MIN_ADDRESS = 1 << 32
 # A library's logs get descriptors from here on, which another process has free.
 FIRST_LOG_DESCRIPTOR = 960
 _AT_FDCWD, _F_DUPFD, _O_APPEND = -100, 0, 0o2000
+# After step 0, a larger block is not zeroed. It is likely an array that the library fills whole.
+_MAX_ZEROED_BYTES = 1 << 16
 _MALLOC_ALIGNMENT = 16
 _ENOMEM = 12
 
@@ -166,7 +168,7 @@ def forget_block(address: int) -> int:
 @native
 def allocate_block(alignment: int, size: int, is_zeroed: bool, is_own: int) -> int:
     """Old bytes could look like pointers. The low heap is finite, so its blocks are abandoned."""
-    is_zeroed = is_zeroed or get_allocations().is_zeroing
+    is_zeroed = is_zeroed or size <= _MAX_ZEROED_BYTES or get_allocations().is_zeroing
     address = 1
     while 0 < address < MIN_ADDRESS:
         if alignment > _MALLOC_ALIGNMENT:
@@ -229,7 +231,8 @@ def resize_block(address: int, size: int, is_own_caller: bool) -> int:
     if 0 < result < MIN_ADDRESS:
         block = allocate_block(0, size, False, 1)
         return memmove(block, result, size) if block else result
-    if result and get_allocations().is_zeroing and 0 <= old_size < size:
+    is_zeroed = size <= _MAX_ZEROED_BYTES or get_allocations().is_zeroing
+    if result and is_zeroed and 0 <= old_size < size:
         memset(result + old_size, 0, size - old_size)
     return record_block(result, size, 1)
 

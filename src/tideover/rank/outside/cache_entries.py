@@ -15,7 +15,10 @@ def select_cache_entries(variable: Variable, encoder: ValueEncoder, code: StepCo
     """Return the savable keys and results of the `CacheContent` of `variable`."""
     # A function without a result is called for its effect, which may be inside a library.
     guards = code.list_property_guards(variable.holder.owner.__name__)
-    is_setup = all(guard.is_repeatable for guard in guards)
+    is_setup = all(
+        guard.is_repeatable and guard.assigns_only_in_libraries and not guard.has_communication
+        for guard in guards
+    )
     entries, selected = variable.read(), list[Any]()
     for key, result in zip(entries[::2], entries[1::2], strict=True):
         if _find_obstacle(key, encoder) is not None:
@@ -25,11 +28,11 @@ def select_cache_entries(variable: Variable, encoder: ValueEncoder, code: StepCo
             selected += key, CurrentItem()  # For communicators, see `mpi.creations`.
         elif obstacle is None:
             selected += key, result
-        elif _is_evolving(result, encoder, code):
+        elif _is_evolving(result, encoder, code) or any(x.has_saved_effect for x in guards):
             message = (
-                f"steps change a result of {variable}, which is outside the state, and no "
-                f"checkpoint can hold a value of the type {type(obstacle).__qualname__}. Keep the "
-                "data, in supported types, in the state"
+                f"a restore cannot compute a result of {variable} again, since steps change it or "
+                "the function has another effect, and no checkpoint can hold a value of the type "
+                f"{type(obstacle).__qualname__}. Keep the data, in supported types, in the state"
             )
             selected += key, create_lost_value(result, message)
     return selected

@@ -9,6 +9,11 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
+from tideover.rank.outside.effects import (
+    changes_saved_value,
+    has_effect_besides_result,
+    is_communication,
+)
 from tideover.rank.outside.lazy_forms import LazyFormRewriter
 from tideover.rank.outside.syntax import get_identifier, get_key, is_report, list_identifiers
 
@@ -71,13 +76,49 @@ class Guard:
 
     @functools.cached_property
     def is_repeatable(self) -> bool:
-        """The block neither accumulates nor writes, and resets no sum."""
-        return not (self.assigned & self._code.accumulated - self.catching_up) and all(
+        """The block neither accumulates nor writes, and resets nothing that a restore has set."""
+        code = self._code
+        if self.assigned & code.accumulated - self.catching_up or self.has_saved_effect:
+            return False
+        refilled = _find_mutated(code.step_nodes.difference(self.nodes)) if code.mutated else set()
+        return refilled.isdisjoint(self._list_emptied_names()) and all(
             isinstance(call.func, ast.Attribute)
             and get_key(call.func.value) in self.assigned | self._local_names
             and not call.func.attr.startswith(("save", "to", "write"))
             for call in _list_mutating_calls(self.nodes)
         )
+
+    @functools.cached_property
+    def has_communication(self) -> bool:
+        """Other ranks would not repeat their part of the block."""
+        return any(isinstance(node, ast.Call) and is_communication(node) for node in self.nodes)
+
+    @functools.cached_property
+    def assigns_only_in_libraries(self) -> bool:
+        """Each assignment is to a local variable, or inside one or inside a library's object."""
+        names = self._code.list_library_names() | self._local_names - self.assigned
+        targets = (node for node in self.nodes if self._code.find_assigned([node]))
+        return not any(names.isdisjoint(list_identifiers(target)) for target in targets)
+
+    @functools.cached_property
+    def has_saved_effect(self) -> bool:
+        """A call in the block changes a file or a value that a restore has set."""
+        names = self._code.list_library_names() | self.assigned | self._local_names | {"super"}
+        for node in self.nodes:
+            match node:
+                case ast.Call() if has_effect_besides_result(node):
+                    return True
+                case ast.Expr(ast.Call() as call) if not is_report(call):
+                    is_own = get_identifier(call.func) in self._code.functions
+                    if not is_own and changes_saved_value(call, names):
+                        return True
+        return False
+
+    def _list_emptied_names(self) -> Iterator[str]:
+        for node in self.nodes:
+            match node:
+                case ast.Assign(targets, ast.List() | ast.Dict() | ast.Call(args=[], keywords=[])):
+                    yield from map(get_key, targets)
 
     @functools.cached_property
     def inputs(self) -> set[str]:
@@ -156,7 +197,8 @@ class Guard:
 class StepCode:
     """The code that the step function `advance` reaches, by the names of functions.
 
-    `trees` has the program's modules by path.
+    `trees` has the program's modules by path. `opaque_identifiers` is a view of the identifiers of
+    the libraries' objects that no checkpoint holds.
 
     Attributes:
         functions: The statements of all functions of each name.
@@ -171,7 +213,12 @@ class StepCode:
         carried: Those that every step reads, but that not every step assigns.
     """
 
-    def __init__(self, trees: Mapping[str, ast.Module], advance: object) -> None:
+    def __init__(
+        self,
+        trees: Mapping[str, ast.Module],
+        advance: object,
+        opaque_identifiers: Iterable[str] = (),
+    ) -> None:
         nodes = [x for tree in trees.values() for x in ast.walk(LazyFormRewriter().visit(tree))]
         self._definitions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
         self.functions: dict[str, list[ast.stmt]] = {}
@@ -183,6 +230,9 @@ class StepCode:
             if isinstance(node, ast.Global | ast.Nonlocal)
             for name in node.names
         }
+        self._opaque_identifiers = opaque_identifiers
+        aliases = (node for node in nodes if isinstance(node, ast.alias))
+        self._imported_names = {(item.asname or item.name).partition(".")[0] for item in aliases}
         self._summaries: dict[tuple[_Query, str], set[str]] = {}
         self._guards_by_name: dict[str, list[Guard]] = {}
         self.accumulated = self.find_accumulated(nodes)
@@ -198,18 +248,14 @@ class StepCode:
             for node in step_nodes
             if isinstance(node, ast.Subscript) and _is_variable(node) and self._is_lasting(node)
         }
-        self.mutated = {
-            get_key(call.func.value)
-            for call in _list_mutating_calls(step_nodes)
-            if isinstance(call.func, ast.Attribute)
-        }
+        self.mutated = _find_mutated(step_nodes)
         calls = [node for node in step_nodes if roots and isinstance(node, ast.Call)]
         self.advanced = {
             get_identifier(call.args[0])
             for call in calls
             if get_identifier(call.func) == "next" and call.args
         }
-        is_cleared = any(get_identifier(call.func) in _CLEARING_METHODS for call in calls)
+        is_cleared = any(map(_is_clearing, calls))
         self.drawn = {
             get_identifier(call.func.value)
             for call in (() if is_cleared else calls)
@@ -238,6 +284,10 @@ class StepCode:
             stored = (x for x in nodes if isinstance(x, ast.Subscript) and self._is_lasting(x))
             names |= tested.intersection(map(get_identifier, stored))
         return names
+
+    def list_library_names(self) -> set[str]:
+        """Return the imported names, and those of the objects that no checkpoint holds."""
+        return self._imported_names.union(self._opaque_identifiers)
 
     def list_guards(self, name: str) -> list[Guard]:
         """Return the blocks that may assign `name` or call through it, the smallest first."""
@@ -447,6 +497,19 @@ def _list_operands(nodes: list[ast.AST]) -> Iterator[ast.expr]:
                 operator, _EQUALITY_OPERATORS
             ) and ast.Constant not in (type(left), type(right)):
                 yield from (x for y in (left, right) for x in getattr(y, "elts", [y]))
+
+
+def _find_mutated(nodes: Iterable[ast.AST]) -> set[str]:
+    methods = (call.func for call in _list_mutating_calls(nodes))
+    return {get_key(item.value) for item in methods if isinstance(item, ast.Attribute)}
+
+
+def _is_clearing(call: ast.Call) -> bool:
+    """`figure` with a constant number or label returns the figure that an earlier step drew on."""
+    name, keywords = get_identifier(call.func), {item.arg: item.value for item in call.keywords}
+    number = call.args[0] if call.args else keywords.get("num")
+    is_reused = name == "figure" and isinstance(number, ast.Constant) and number.value is not None
+    return name in _CLEARING_METHODS and (not is_reused or "clear" in keywords)
 
 
 def _list_mutating_calls(nodes: Iterable[ast.AST]) -> Iterator[ast.Call]:

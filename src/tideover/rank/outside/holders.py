@@ -10,7 +10,6 @@ import logging
 import operator
 import queue
 import random
-import sys
 import types
 from collections import deque
 from collections.abc import Callable, Container, Iterable
@@ -25,6 +24,7 @@ from tideover.rank.outside.library_contents import (
     get_handler_settings,
     get_logging_setup,
     get_netcdf_settings,
+    is_console_handler,
     put_handler_settings,
     put_logging_setup,
     put_netcdf_settings,
@@ -387,7 +387,7 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, _get_bits, _put_seed_sequence, operator.eq)
     if kind is logging.Manager:
         return Content(*arguments, get_logging_setup, put_logging_setup, _are_identical_lists)
-    if issubclass(kind, logging.StreamHandler) and not _is_console_handler(value):
+    if issubclass(kind, logging.StreamHandler) and not is_console_handler(value):
         return Content(*arguments, get_handler_settings, put_handler_settings, _are_identical_lists)
     if kind.__module__ == "netCDF4._netCDF4" and kind.__name__ in ("Dataset", "Group", "Variable"):
         return Content(*arguments, get_netcdf_settings, put_netcdf_settings, operator.eq)
@@ -427,10 +427,6 @@ def is_same_value(first: Any, second: Any) -> bool:
     if kind is WeakValue:
         return first is resolve_value(second)
     return kind is type(first) and kind in _EQUATABLE_TYPES and bool(first == second)
-
-
-def _is_console_handler(handler: logging.Handler) -> bool:
-    return vars(handler).get("stream", sys.stderr) in (sys.stdout, sys.stderr)
 
 
 def _are_identical_lists(first: list[Any], second: list[Any]) -> bool:

@@ -12,13 +12,13 @@ from xml.etree.ElementTree import Element
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.outside import numba_contents as numba
 from tideover.rank.outside.pandas_views import are_same_tables, put_table
 from tideover.rank.outside.plots import get_plot_data, has_plot_data, put_plot_data
 from tideover.rank.state.value_digests import compute_value_digest
 
 # A read or a write of a lazy xarray variable replaces the `array` of these.
 _CACHING_WRAPPERS = ("CopyOnWriteArray", "MemoryCachedArray", "NumpyIndexingAdapter")
-_PLAIN_TYPES = (bool, int, float, complex, str, np.generic, np.ndarray, tuple)
 
 
 class ContentAccess(NamedTuple):
@@ -40,13 +40,15 @@ def find_content_access(value: Any) -> ContentAccess | None:
     if package == "PIL" and hasattr(kind, "putpixel") and vars(value).get("fp") is None:
         return ContentAccess(_get_pixels, _put_pixels, operator.eq)
     if package == "xarray" and name in ("DataArray", "Dataset"):
-        return ContentAccess(_copy_xarray, _put_xarray, _is_same_xarray)
+        return ContentAccess(_get_xarray, _put_xarray, _is_same_xarray)
+    if (package, name) == ("xarray", "Variable") and type(value._data) is np.ndarray:
+        return ContentAccess(_get_variable, _put_variable, _is_same_variable)
     if kind.__module__ == "numba.experimental.jitclass.boxing":
-        return ContentAccess(_get_fields, _put_fields, _have_same_digest)
+        return ContentAccess(numba.get_fields, numba.put_fields, numba.is_same_content)
     if kind.__module__ == "numba.typed.typedlist":
-        return ContentAccess(_get_typed_items, _put_typed_items, _have_same_digest)
+        return ContentAccess(numba.get_typed_items, numba.put_typed_items, numba.is_same_content)
     if kind.__module__ == "numba.typed.typeddict":
-        return ContentAccess(_get_typed_pairs, _put_typed_pairs, _have_same_digest)
+        return ContentAccess(numba.get_typed_pairs, numba.put_typed_pairs, numba.is_same_content)
     if kind is Element:
         return ContentAccess(get_xml_parts, _put_xml_parts, operator.eq)
     if (package, name) == ("sqlite3", "Connection") and _is_memory_database(value):
@@ -89,18 +91,48 @@ def _copy_wrappers(data: Any) -> Any:
     return data
 
 
+def list_loaded_variables(value: Any) -> dict[Any, Any]:
+    """Return the variables with a plain array. A dataset shares them with its data arrays."""
+    variables = list_xarray_variables(value).items()
+    return {key: item for key, item in variables if type(item._data) is np.ndarray}
+
+
+def _get_xarray(value: Any) -> tuple[Any, dict[Any, Any]]:
+    return _copy_xarray(value), list_loaded_variables(value)
+
+
 def _put_xarray(value: Any, content: Any) -> None:
-    duplicate = _copy_xarray(content)
+    source, variables = content if type(content) is tuple else (content, {})  # Format version 1.
+    duplicate = _copy_xarray(source)
     for name in {*type(value).__slots__} - {"__weakref__", "_cache"}:
         object.__setattr__(value, name, object.__getattribute__(duplicate, name))
+    if type(value).__name__ == "Dataset":
+        value._variables.update(variables)
+    else:
+        value._variable = variables.get("", value._variable)
+        value._coords.update(item for item in variables.items() if item[0] != "")
 
 
-def _is_same_xarray(first: Any, second: Any) -> bool:
-    """The arrays have holders of their own, so only their identities count."""
+def _get_variable(variable: Any) -> tuple[Any, ...]:
+    return variable._data, variable.dims, dict(variable.attrs), dict(variable.encoding)
+
+
+def _put_variable(variable: Any, content: tuple[Any, ...]) -> None:
+    variable._data, variable._dims, variable.attrs, variable.encoding = content
+
+
+def _is_same_variable(first: tuple[Any, ...], second: tuple[Any, ...]) -> bool:
+    return first[0] is second[0] and _have_same_digest(first[1:], second[1:])
+
+
+def _is_same_xarray(content: Any, other_content: Any) -> bool:
+    """The arrays and the variables have holders of their own, so only their identities count."""
+    (first, variables), (second, other_variables) = content, other_content
     data, other_data = list_xarray_data(first), list_xarray_data(second)
     return (
         list(data) == list(other_data)
         and all(map(operator.is_, data.values(), other_data.values()))
+        and all(map(operator.is_, variables.values(), other_variables.values()))
         and list(first.xindexes) == list(second.xindexes)
         and all(first.xindexes[key].equals(second.xindexes[key]) for key in first.xindexes)
         and _have_same_digest(_list_metadata(first), _list_metadata(second))
@@ -115,51 +147,6 @@ def _list_metadata(value: Any) -> list[Any]:
 
 def _have_same_digest(first: Any, second: Any) -> bool:
     return compute_value_digest(first) == compute_value_digest(second)
-
-
-def _copy_item(item: Any) -> Any:
-    return item.copy(order="K") if type(item) is np.ndarray else item
-
-
-def list_jitclass_fields(instance: Any) -> dict[str, Any]:
-    """Return the fields of an instance of a numba `jitclass`."""
-    return {name: getattr(instance, name) for name in instance._numba_type_.struct}
-
-
-def _get_fields(instance: Any) -> dict[str, Any]:
-    fields = list_jitclass_fields(instance).items()
-    return {name: _copy_item(item) for name, item in fields if isinstance(item, _PLAIN_TYPES)}
-
-
-def _put_fields(instance: Any, fields: dict[str, Any]) -> None:
-    for name, item in fields.items():
-        current = getattr(instance, name)
-        if type(current) is not np.ndarray or current.shape != np.shape(item):
-            setattr(instance, name, _copy_item(item))
-        elif current.flags.writeable:  # The program may have other references to it.
-            np.copyto(current, item, "no")
-
-
-def _get_typed_items(items: Any) -> tuple[Any, ...]:
-    return tuple(map(_copy_item, items))
-
-
-def _put_typed_items(items: Any, content: tuple[Any, ...]) -> None:
-    if len(items):
-        items.clear()
-    for item in content:
-        items.append(_copy_item(item))
-
-
-def _get_typed_pairs(mapping: Any) -> dict[Any, Any]:
-    return {key: _copy_item(mapping[key]) for key in mapping}
-
-
-def _put_typed_pairs(mapping: Any, content: dict[Any, Any]) -> None:
-    for key in list(mapping):
-        del mapping[key]
-    for key, item in content.items():
-        mapping[key] = _copy_item(item)
 
 
 def _get_pixels(image: Any) -> tuple[Any, ...] | None:
@@ -279,7 +266,7 @@ def get_logging_setup(manager: logging.Manager) -> list[Any]:
     """Return the name and the level of each logger that has a setting, and then its files."""
     items: list[Any] = []
     for name, logger in list_loggers(manager).items():
-        handlers = [item for item in logger.handlers if isinstance(item, logging.FileHandler)]
+        handlers = list(filter(_is_saved_handler, logger.handlers))
         if handlers or logger.level:
             items += (name, logger.level, *handlers)
     return items
@@ -288,9 +275,9 @@ def get_logging_setup(manager: logging.Manager) -> list[Any]:
 def put_logging_setup(manager: logging.Manager, items: list[Any]) -> None:
     """Invert `get_logging_setup`. A closed handler opens its file again at its next record."""
     for logger in list_loggers(manager).values():
-        for handler in [item for item in logger.handlers if isinstance(item, logging.FileHandler)]:
+        for handler in list(filter(_is_saved_handler, logger.handlers)):
             logger.removeHandler(handler)
-            if handler not in items:
+            if handler not in items and isinstance(handler, logging.FileHandler):
                 handler.close()
                 handler.mode = "a"
     for item in items:
@@ -302,6 +289,17 @@ def put_logging_setup(manager: logging.Manager, items: list[Any]) -> None:
             logger.addHandler(item)
             if item.stream is None:
                 item.mode = "a"
+
+
+def is_console_handler(handler: logging.Handler) -> bool:
+    """Return False if `handler` writes to a file or to another stream of the program."""
+    streams = (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__)
+    return vars(handler).get("stream", sys.stderr) in streams
+
+
+def _is_saved_handler(handler: logging.Handler) -> bool:
+    has_own_stream = type(handler) is logging.StreamHandler and not is_console_handler(handler)
+    return has_own_stream or isinstance(handler, logging.FileHandler)
 
 
 def get_handler_settings(handler: logging.Handler) -> list[Any]:

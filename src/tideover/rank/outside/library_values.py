@@ -13,7 +13,6 @@ import io
 import logging
 import logging.handlers
 import math
-import os
 import types
 from typing import Any
 from xml.etree.ElementTree import Element, ElementTree
@@ -21,12 +20,15 @@ from xml.etree.ElementTree import Element, ElementTree
 import numpy as np
 
 from tideover.errors import CorruptDataError
-from tideover.output.open_files import list_writable_files
 from tideover.rank.outside.factorizations import build_factors, split_factors
+from tideover.rank.outside.file_readers import READER_BUILDERS, is_input, split_reader
 from tideover.rank.outside.library_contents import (
     build_xml_element,
+    get_handler_settings,
     get_netcdf_settings,
     get_xml_parts,
+    is_console_handler,
+    put_handler_settings,
     put_netcdf_settings,
 )
 from tideover.rank.outside.pandas_views import build_view
@@ -59,21 +61,23 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         limits = (value.maxBytes, value.backupCount) if hasattr(value, "maxBytes") else ()
         settings = value.encoding, value.errors, value.level, value.formatter, value.filters
         return "handler", (value.baseFilename, limits, *settings)
+    if kind is logging.StreamHandler and not is_console_handler(value):
+        return "stream_handler", (value.stream, get_handler_settings(value))
     if kind is logging.Formatter:
         symbols = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
         return "formatter", (value._fmt, value.datefmt, symbols.get(type(value._style), "%"))
-    if name == "netCDF4.Dataset" and value.isopen() and _is_input(value.filepath()):
+    if name == "netCDF4.Dataset" and value.isopen() and is_input(value.filepath()):
         return "netcdf_file", (value.filepath(), get_netcdf_settings(value))
     if name == "netCDF4.Variable" and value.group().isopen():
         return "item", (value.group(), value.name)
-    if name == "h5py.File" and value and value.mode == "r" and _is_input(value.filename):
+    if name == "h5py.File" and value and value.mode == "r" and is_input(value.filename):
         return "hdf5_file", (value.filename,)
     if name in ("h5py.Dataset", "h5py.Group") and value:
         return "item", (value.file, value.name)
     if name == "xarray.CachingFileManager" and value._mode == "r":
         opener, (path, *rest) = value._opener, value._args
         opener_name = f"{opener.__module__.partition('.')[0]}.{opener.__name__}"
-        if opener_name in _XARRAY_OPENERS and not rest and _is_input(path):
+        if opener_name in _XARRAY_OPENERS and not rest and is_input(path):
             return "xarray_file", (opener_name, path, dict(value._kwargs))
     if id(value) in _PURE_FUNCTION_NAMES:
         return "pure_function", (_PURE_FUNCTION_NAMES[id(value)],)
@@ -96,16 +100,12 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
             function, arguments, state, *items = value.__reduce_ex__(2)
             if function is vars(copyreg)["__newobj__"] and arguments == (kind,) and not any(items):
                 return "instance", (kind, state)
-    return split_recreated_value(value) or split_process_value(value)
+    return split_reader(value) or split_recreated_value(value) or split_process_value(value)
 
 
 def build_library_value(builder_name: str, arguments: tuple[Any, ...]) -> Any:
     """Invert `split_library_value`, after the output files are restored."""
     return _BUILDERS[builder_name](*arguments)
-
-
-def _is_input(path: str) -> bool:
-    return os.path.isfile(path) and not list_writable_files(os.path.realpath(path))
 
 
 def _find_definition(module_name: str, qualified_name: str) -> Any:
@@ -150,6 +150,11 @@ def _build_handler(
     return handler
 
 
+def _build_stream_handler(stream: Any, settings: list[Any]) -> logging.Handler:
+    put_handler_settings(handler := logging.StreamHandler(stream), settings)
+    return handler
+
+
 def _open_netcdf_file(path: str, settings: dict[str, tuple[bool, ...]]) -> Any:
     dataset = importlib.import_module("netCDF4").Dataset(path)
     put_netcdf_settings(dataset, settings)
@@ -171,7 +176,9 @@ def _build_memory_stream(state: tuple[Any, ...]) -> Any:
 
 _BUILDERS: dict[str, Any] = {
     **PROCESS_BUILDERS,
+    **READER_BUILDERS,
     **RECREATING_BUILDERS,
+    "stream_handler": _build_stream_handler,
     "factors": build_factors,
     "pandas_view": build_view,
     "xml_element": build_xml_element,

@@ -6,15 +6,26 @@ They are private attributes, because the public getters have effects, such as pe
 
 import copy
 import functools
+import sys
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from tideover.errors import ProgramError
+from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.state.codec import encode_state
 from tideover.rank.state.value_digests import compute_value_digest
 
+# The key of the number of artists of each class, in the data of an `Axes`.
+ARTIST_COUNTS_KEY = "artist counts"
+_ARTIST_MODULES = {
+    "Collection": "collections",
+    "Line2D": "lines",
+    "Patch": "patches",
+    "Text": "text",
+}
 # The attributes of each class, which its subclasses have too.
 _DATA_ATTRIBUTES = {
     "Annotation": "xy",
@@ -66,14 +77,20 @@ def list_plot_parts(name: str, value: Any) -> Iterator[tuple[str, Any]]:
 def get_plot_data(value: Any) -> dict[str, Any]:
     """Return copies of the attributes that a checkpoint can hold."""
     items = _iterate_attributes(value, _DATA_ATTRIBUTES)
-    return {key: _copy_data(item) for key, item in items if _is_savable(item)}
+    data = {key: _copy_data(item) for key, item in items if _is_savable(item)}
+    counts = _count_artists(value)
+    return data | {ARTIST_COUNTS_KEY: counts} if counts else data
 
 
 def put_plot_data(value: Any, data: dict[str, Any]) -> None:
     """Invert `get_plot_data`, and invalidate what matplotlib has derived from the old data."""
     if compute_value_digest(get_plot_data(value)) == compute_value_digest(data):
         return
-    vars(value).update({key: _copy_data(item) for key, item in data.items()})
+    attributes = {key: _copy_data(item) for key, item in data.items()}
+    missing = Counter(attributes.pop(ARTIST_COUNTS_KEY, {})) - Counter(_count_artists(value))
+    for class_name in missing.elements():
+        _add_placeholder(value, class_name)
+    vars(value).update(attributes)
     kind: type = type(value)
     class_names = _list_class_names(kind)
     if "Line2D" in class_names:
@@ -84,6 +101,35 @@ def put_plot_data(value: Any, data: dict[str, Any]) -> None:
         value.invalidate()
     elif "Normalize" in class_names:
         value._changed()  # Updates a colorbar.
+
+
+def _count_artists(axes: Any) -> dict[str, int]:
+    """Omit images, meshes and filled contours, since each frame's covers the previous one."""
+    counts = Counter[str]()
+    for artist in vars(axes).get("_children", ()):
+        kind: type = type(artist)
+        if kind.__name__ != "QuadMesh" and vars(artist).get("filled") is not True:
+            counts.update(name for name in _list_class_names(kind) if name in _ARTIST_MODULES)
+    return dict(sorted(counts.items()))
+
+
+def _add_placeholder(axes: Any, class_name: str) -> None:
+    """Stand for an artist that a step has added. The program may remove it, but not draw it."""
+
+    def refuse_use(artist: Any, *_: object) -> None:
+        if artist.get_visible():
+            raise UnsavedVariableError(
+                f"steps have added a {class_name} to a plot from set-up, which no checkpoint can "
+                "hold. Keep the data in the state, and plot it after job.run or into a cleared "
+                "figure"
+            )
+
+    base = getattr(sys.modules[f"matplotlib.{_ARTIST_MODULES[class_name]}"], class_name)
+    methods = dict.fromkeys(
+        ("draw", "get_path") if class_name == "Patch" else ("draw",), refuse_use
+    )
+    kind = type("LostArtist", (base,), methods)
+    axes.add_artist(kind([], []) if class_name == "Line2D" else kind())
 
 
 @functools.lru_cache(maxsize=1024)

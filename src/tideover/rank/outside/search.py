@@ -38,12 +38,13 @@ from tideover.rank.outside.holders import (
     is_iterator,
 )
 from tideover.rank.outside.library_contents import (
-    list_jitclass_fields,
+    list_loaded_variables,
     list_loggers,
     list_xarray_data,
     list_xarray_variables,
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
+from tideover.rank.outside.numba_contents import list_jitclass_fields, list_shared_arrays
 from tideover.rank.outside.plots import list_plot_parts
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
@@ -133,7 +134,7 @@ class Search:
                 self.packages.update(_list_imported_packages(tree))
             self.usage, self.code = (
                 Usage(self._trees.values()),
-                StepCode(self._trees, self._advance),
+                StepCode(self._trees, self._advance, self.opaque_identifiers.values()),
             )
         return modules
 
@@ -243,6 +244,9 @@ class Search:
             yield from ((f"{name}.{key}", identifier, item) for key, item in namespace.list_items())
             return
         self._postpone((key, identifier, item) for key, item in _list_further_members(name, value))
+        if content is not None and str(kind.__module__).startswith("numba."):
+            arrays = enumerate(list_shared_arrays(content.get_initial(WHOLE)))
+            self._postpone((f"{name}[array #{index}]", identifier, item) for index, item in arrays)
         has_attributes = _has_own_attributes(value)
         if has_attributes:
             is_module = issubclass(kind, types.ModuleType)
@@ -451,6 +455,8 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):
         for key, owner in {None: value, **list_xarray_variables(value)}.items():
             yield from list_members(f"{name}[{key!r}].attrs", owner.attrs)
+        for key, variable in list_loaded_variables(value).items():
+            yield f"{name}[{key!r}].variable" if key else f"{name}.variable", variable
     else:
         yield from list_plot_parts(name, value)
 

@@ -153,6 +153,7 @@ class Substitution:
                     names
                     and guard.assigned <= names
                     and guard.only_calls(identifier)
+                    and not guard.has_communication
                     and not self._is_evolving(guard)
                     and self._are_repeatable(guard, names)
                 ):
@@ -209,6 +210,7 @@ class Substitution:
                 values
                 and all(_can_assign(*item) for item in values.items())
                 and self._are_repeatable(guard, stale_names)
+                and (isinstance(obstacle, Comm) or not guard.has_communication)
                 and (isinstance(obstacle, Comm) or self._verify_later(location, name, guard, keys))
             ):
                 return values

@@ -57,6 +57,7 @@ from tideover.rank.outside.placeholders import (
     TrueLostValue,
     enable_recomputation,
 )
+from tideover.rank.outside.plots import ARTIST_COUNTS_KEY, has_plot_data
 from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
 from tideover.rank.outside.search import (
@@ -652,6 +653,8 @@ class OutsideVariables:
         """Resolve each `CurrentItem`, and each `LostValue` if the user accepts outdated values."""
         if isinstance(variable.holder, CacheContent):
             return resolve_cache_entries(variable, value)
+        if not self._is_strict and not variable.key and has_plot_data(type(variable.holder.owner)):
+            value.pop(ARTIST_COUNTS_KEY, None)
         kinds = {CurrentItem} if self._is_strict else {CurrentItem, LostValue, TrueLostValue}
         if type(value) in kinds:
             return variable.read()

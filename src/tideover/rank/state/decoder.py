@@ -1,5 +1,6 @@
 """Builds the values of a state from its header, reusing the objects that have its labels."""
 
+import contextlib
 import importlib
 from collections import Counter, OrderedDict
 from typing import Any
@@ -90,6 +91,10 @@ class StateDecoder:
                     kind = converter.find_class(
                         dict(zip(content.names, content.values, strict=True))
                     )
+                    is_other = type(existing) not in (kind, type(None))
+                    if is_other and select_converter(existing) is converter:
+                        with contextlib.suppress(TypeError):  # A step has assigned `__class__`.
+                            object.__setattr__(existing, "__class__", kind)
         return existing if kind in (None, type(existing)) else kind.__new__(kind)
 
     def _decode_composite(self, node: form.Composite, existing: Any) -> Any:

@@ -1,0 +1,96 @@
+"""A restored program repeats no effect of the block that fills a cache."""
+
+import logging
+
+import numpy as np
+import pytest
+from scipy.io import netcdf_file
+
+from tests.rank.test_library_contents import build_source
+from tests.rank.test_outside_variables import start_process  # noqa: F401
+from tideover.rank.failures import DivergenceError
+
+SETUP = """
+import gc, logging, os
+from scipy.io import netcdf_file
+month, forcing, samples, comm = None, None, [], types.SimpleNamespace(bcast=abs)
+logger = logging.getLogger("tests.cache_effects")
+"""
+STEP = """
+global month, forcing, samples
+if step // 4 != month:
+    month = step // 4
+    forcing = {value}
+    {effect}
+samples.append(step)
+state["u"] += {use} + sum(samples)
+"""
+
+
+def assert_replacement_is_exact(start, source):
+    original = start(source)
+    original.run_until(6)
+    checkpoint = original.save()
+    expected = original.run_until(12)
+    (replacement := start(source)).restore(checkpoint)
+    replacement.restore(replacement.save())
+    assert replacement.run_until(12) == expected
+
+
+def build_unsavable_cache(effect):
+    step = STEP.format(value="create_unsavable(month)", effect=effect, use="forcing()")
+    return build_source(SETUP, step)
+
+
+@pytest.mark.parametrize(
+    ("value", "use"),
+    [
+        ("np.load('sst.npz')", "forcing['sst'][month]"),
+        ("np.load('sst.npy', mmap_mode='r')", "forcing[month]"),
+        ("np.load('sst.npy', mmap_mode='r')[month, ::-1]", "forcing"),
+        ("netcdf_file('sst.nc', mmap=False)", "forcing.scale"),
+    ],
+)
+def test_reader_is_saved_by_its_path(start_process, tmp_path, monkeypatch, value, use):  # noqa: F811
+    monkeypatch.chdir(tmp_path)
+    np.save("sst.npy", data := np.arange(12.0).reshape(3, 4))
+    np.savez("sst.npz", sst=data)
+    with netcdf_file("sst.nc", "w") as file:
+        file.scale = 2.0
+    step = STEP.format(value=value, effect="samples.clear()", use=use)
+    assert_replacement_is_exact(start_process, build_source(SETUP, step))
+
+
+@pytest.mark.parametrize(
+    "effect",
+    [
+        "samples.clear()",
+        "samples = []",
+        "np.random.seed(month)",
+        "with open(output / 'history', 'w'): pass",
+        "scale = comm.bcast(month)",
+        "logger.warning(month)",
+    ],
+)
+def test_cache_with_effect_is_refused(start_process, tmp_path, monkeypatch, effect):  # noqa: F811
+    handler = logging.FileHandler(tmp_path / "log", delay=True)
+    handler.setLevel(logging.ERROR)
+    monkeypatch.setattr(logging.getLogger("tests.cache_effects"), "handlers", [handler])
+    process = start_process(build_unsavable_cache(effect))
+    process.run_until(6)
+    with pytest.raises(DivergenceError, match=r"`model\.forcing`"):
+        process.save()
+
+
+@pytest.mark.parametrize(
+    "effect", ["gc.collect(0)", "os.makedirs(output, exist_ok=True)", "output.mkdir(exist_ok=True)"]
+)
+def test_cache_with_harmless_call_is_filled_again(start_process, effect):  # noqa: F811
+    assert_replacement_is_exact(start_process, build_unsavable_cache(effect))
+
+
+@pytest.mark.parametrize("effect", ["state['u'][3] = 1", "state['u'].fill(1)"])
+def test_cached_function_with_effect_runs_once(start_process, effect):  # noqa: F811
+    setup = f"@functools.cache\ndef release_dye():\n    {effect}"
+    step = "step > 2 and release_dye()\nstate['u'] *= 2"
+    assert_replacement_is_exact(start_process, build_source(setup, step))
