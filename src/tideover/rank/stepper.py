@@ -273,7 +273,9 @@ class Stepper:
             self._flow_control.barrier_step,
             process,
             self._end_condition.get_result(self.step),
-            self._origins.constants.describe_identities(encoded_state.records),
+            self._origins.constants.describe_identities(
+                encoded_state.records, encoded_state.immutables
+            ),
             self._late_imports.save() if self._late_imports else b"",
         )
 

@@ -48,6 +48,7 @@ class EncodedState:
     Attributes:
         arrays: The state's arrays. This reference keeps their addresses valid.
         records: The occurrences of frozen dataclasses and named tuples.
+        immutables: Those of other immutable values.
         byte_count: The number of bytes that `write_to` writes.
         unused_placements: Those that are no contiguous array of the state.
     """
@@ -55,6 +56,7 @@ class EncodedState:
     def __init__(self, encoder: StateEncoder, placements: Placements) -> None:
         header, addresses, data_byte_count = encoder.create_header(placements)
         self.arrays, self.records = encoder.arrays, encoder.records
+        self.immutables = encoder.immutables
         self._prefix, self._header_bytes = form.encode_header(header, data_byte_count)
         self.byte_count = form.DATA_START + data_byte_count + len(self._header_bytes)
         self.unused_placements = dict(placements)

@@ -10,7 +10,7 @@ import numpy as np
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank.state import format as form
 from tideover.rank.state.arrays import ArrayRestorer
-from tideover.rank.state.constants import RECORD_KINDS, Identities
+from tideover.rank.state.constants import RECORD_KINDS, Identities, is_immutable_node
 from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import Converter, Parts
 from tideover.rank.state.encoder import (
@@ -46,12 +46,27 @@ class StateDecoder:
         self._labels: list[int] = []
         self._identities = identities or Identities({}, {})
         self._records: list[Any] = []
+        self._immutables: list[Any] = []
+        self._sources = iter(self._identities.sources or ())
         self._path: list[Any] = []
         self._loaded_class_names: set[str] = set()
 
     def decode_value(self, node: Value) -> Any:
-        if type(node) is str:
-            return self._origins.constants.strings.get(node, node)
+        value = self._build_value(node)
+        if not is_immutable_node(node):
+            return value
+        constants, source = self._origins.constants, next(self._sources, None)
+        original = None
+        if source:
+            original = self._immutables[~source] if source < 0 else constants.immutables.get(source)
+        if _is_interchangeable(original, value):
+            value = original
+        elif source != 0 and type(node) is str:  # An older piece, or another program's.
+            value = constants.strings.get(node, node)
+        self._immutables.append(value)
+        return value
+
+    def _build_value(self, node: Value) -> Any:
         if not isinstance(node, form.Node):
             return node
         if isinstance(node, form.ArrayReference):
@@ -126,11 +141,7 @@ class StateDecoder:
         # A `cached_property` adds an attribute that is no field.
         names = ("__class__", *getattr(constant, "__dataclass_fields__", own_parts))
         own, saved = (
-            StateEncoder(
-                {name: items.get(name) for name in names},
-                StateOrigins(),
-                Mode.ASSIGN_LABELS_AND_SKIP_ERRORS,
-            ).compute_fingerprint()
+            _compute_fingerprint({name: items.get(name) for name in names})
             for items in (own_parts, parts)
         )
         return constant if own == saved else None
@@ -243,6 +254,22 @@ class StateDecoder:
             self._origins.values.set_label(entry.array, record.label)
             if record.region_index != form.NO_REGION:
                 self._origins.bases.set_label(entry.base, record.base_label)
+
+
+def _compute_fingerprint(values: dict[str, Any]) -> tuple[bytes, list[int]]:
+    mode = Mode.ASSIGN_LABELS_AND_SKIP_ERRORS
+    return StateEncoder(values, StateOrigins(), mode).compute_fingerprint()
+
+
+def _is_interchangeable(original: Any, value: Any) -> bool:
+    """Return whether the immutable `value` differs from `original` only in its identity."""
+    if original is value or type(original) is not type(value):
+        return original is value
+    if type(value) in (str, bytes, int):
+        return bool(original == value)
+    if type(value) is tuple:
+        return len(original) == len(value) and all(map(_is_interchangeable, original, value))
+    return _compute_fingerprint({"": original}) == _compute_fingerprint({"": value})
 
 
 def decode_constant(

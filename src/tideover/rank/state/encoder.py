@@ -14,7 +14,7 @@ import xxhash
 from tideover.errors import ProgramError
 from tideover.mpi.handles import Handle
 from tideover.rank.state import format as form
-from tideover.rank.state.constants import RECORD_KINDS
+from tideover.rank.state.constants import RECORD_KINDS, is_immutable_node
 from tideover.rank.state.converters import find_converter
 from tideover.rank.state.converters.base import Converter, Identity, UnsupportedValueError
 from tideover.rank.state.format import NO_LABEL, Array, Value
@@ -107,6 +107,7 @@ class StateEncoder:
         mutables: The values with an identity, other than arrays, in pre-order.
         arrays: The distinct arrays, in the order of their first occurrence.
         records: Each occurrence of a frozen dataclass or a named tuple, in pre-order.
+        immutables: Each occurrence of another immutable value, in post-order.
     """
 
     def __init__(
@@ -115,6 +116,7 @@ class StateEncoder:
         self.mutables: list[object] = []
         self.arrays: list[ArrayEntry] = []
         self.records: list[object] = []
+        self.immutables: list[object] = []
         self._origins = origins
         self._reads_files = reads_files
         self._assigns_labels = mode is not Mode.LOOK_UP_LABELS
@@ -167,7 +169,7 @@ class StateEncoder:
         return self._origins.values.get_label(value)
 
     def _encode_child(self, value: Any, key: Any, encoded_key: Value, parent_hash: int) -> Value:
-        if type(value) is float:
+        if type(value) is float and value == value:
             return value
         path_hash = 0
         if self._assigns_labels:
@@ -188,6 +190,14 @@ class StateEncoder:
         return [self._encode_child(item, i, i, path_hash) for i, item in enumerate(items)]
 
     def _encode_value(self, value: Any, path_hash: int) -> Value:
+        return self._note_immutable(value, self._create_node(value, path_hash))
+
+    def _note_immutable(self, value: object, node: Value) -> Value:
+        if is_immutable_node(node):
+            self.immutables.append(value)
+        return node
+
+    def _create_node(self, value: Any, path_hash: int) -> Value:
         kind = type(value)
         if kind is np.ndarray and value.dtype.kind != "O":
             return self._references.get(id(value)) or self._encode_array(value, path_hash)
@@ -264,7 +274,7 @@ class StateEncoder:
 
     def _encode_scalar(self, value: Any, path_hash: int) -> Value:
         if type(value) is np.str_:
-            return form.StringScalar(self._encode_value(str.__str__(value), path_hash))
+            return form.StringScalar(self._create_node(str.__str__(value), path_hash))
         if type(value) is np.bytes_:
             return form.StringScalar(form.Bytes(bytes.__getitem__(value, slice(None))))
         if value.dtype.names is not None:
@@ -292,10 +302,7 @@ class StateEncoder:
                 return form.ByteArray(label, bytes(value))
             if kind is list:
                 return form.List(label, self._encode_items(value, path_hash))
-            keys = [
-                key if type(key) is str and key.isascii() else self._encode_key(key)
-                for key in value
-            ]
+            keys = list(map(self._encode_key, value))
             values = [
                 self._encode_child(item, key, encoded_key, path_hash)
                 for (key, item), encoded_key in zip(value.items(), keys, strict=True)
@@ -326,15 +333,17 @@ class StateEncoder:
         )
 
     def _encode_key(self, key: Any) -> Value:
+        if type(key) is str and key.isascii():
+            return self._note_immutable(key, key)
         if type(key) is tuple:
-            return form.Tuple([self._encode_key(item) for item in key])
+            return self._note_immutable(key, form.Tuple([self._encode_key(item) for item in key]))
         converter = select_converter(key)
         is_scalar = isinstance(key, np.generic) and key.dtype.names is None
         if converter and converter.identity is Identity.NONE:
             mutable_count = len(self.mutables)
             node = self._encode_composite(key, converter, 0)
             if len(self.mutables) == mutable_count or self._skips_errors:
-                return node
+                return self._note_immutable(key, node)
         if not (is_scalar or key is None or type(key) in (bool, int, float, complex, str, bytes)):
             if self._skips_errors:
                 return None

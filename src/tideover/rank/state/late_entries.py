@@ -4,6 +4,9 @@ The program may go on using it through its own variable, so a restore must write
 """
 
 import itertools
+import math
+import sys
+import types
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from typing import Any
@@ -23,6 +26,8 @@ from tideover.rank.variables import MAX_ITEM_COUNT, iterate_variables, walk_own_
 
 # Each labelled object adds to the time of a capture.
 MAX_OBJECT_COUNT = 1000
+_MAX_CONSTANT_DEPTH, _MAX_CONSTANT_BYTES = 8, 65536
+_SCALAR_TYPES = (type(None), *(kind for kind in np.ScalarType if kind not in (memoryview, np.void)))
 _LABELLED_TYPES = (np.ndarray, list, dict, OrderedDict, np.random.Generator, np.random.RandomState)
 
 
@@ -37,7 +42,7 @@ class LateEntries:
         attributes = _list_members(origins.permanent_objects)
         member_ids = set(map(id, [*attributes, *_list_members(attributes)]))
         variables = list(walk_own_variables(advance, state))
-        _add_constants(variables, origins.constants)
+        _add_constants([("np.nan", np.nan), ("math.nan", math.nan), *variables], origins.constants)
         candidates = [
             (name, value)
             for name, value in variables
@@ -104,6 +109,7 @@ class LateEntries:
 def _add_constants(variables: Iterable[tuple[str, Any]], constants: Constants) -> None:
     for name, value in variables:
         kind: type = type(value)
+        _add_immutables(name, value.__code__ if kind is types.FunctionType else value, constants)
         if kind is str:
             constants.strings.setdefault(value, value)
         elif not name.startswith(("state[", "state.")):
@@ -113,6 +119,30 @@ def _add_constants(variables: Iterable[tuple[str, Any]], constants: Constants) -
                 if isinstance(value, tuple):  # The walk does not enter named tuples.
                     items = ((f"{name}[{index}]", item) for index, item in enumerate(value))
                     _add_constants(items, constants)
+
+
+def _add_immutables(name: str, value: Any, constants: Constants) -> bool:
+    """Return whether `value` is immutable throughout. No other is kept, since it may be large."""
+    kind: type = type(value)
+    if kind in (tuple, dict, types.CodeType):
+        items = (*value.co_consts, *value.co_names) if kind is types.CodeType else value
+        results = [
+            _add_immutables(f"{name}#{index}", item, constants)
+            for index, item in enumerate(itertools.islice(items, MAX_ITEM_COUNT))
+            if name.count("#") < _MAX_CONSTANT_DEPTH
+        ]
+        is_immutable = kind is tuple and sum(results) == len(value)
+    elif kind in _SCALAR_TYPES:
+        is_immutable = True
+    else:
+        converter = find_converter(kind) if kind.__module__ in sys.stdlib_module_names else None
+        is_immutable = bool(
+            converter and converter.identity is Identity.NONE and converter.name not in RECORD_KINDS
+        )
+    if is_immutable and sys.getsizeof(value) <= _MAX_CONSTANT_BYTES:
+        constants.add_immutable(name, value)
+        return True
+    return False
 
 
 def _has_converted_identity(value: object) -> bool:

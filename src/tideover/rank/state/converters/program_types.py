@@ -7,6 +7,7 @@ import enum
 import functools
 import importlib
 import operator
+import sys
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -68,7 +69,11 @@ def _set_attributes(kind: Any, attributes: Parts, existing: Any) -> Any:
             member.__set__(value, attributes[name])
     if kind.__dictoffset__:
         vars(value).clear()
-        vars(value).update(item for item in attributes.items() if item[0] not in slots)
+        vars(value).update(
+            (sys.intern(name) if type(name) is str else name, item)  # As an assignment does.
+            for name, item in attributes.items()
+            if name not in slots
+        )
     return value
 
 

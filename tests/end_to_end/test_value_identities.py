@@ -1,0 +1,35 @@
+"""`pickle`, `is` and `in` tell whether two equal immutable values are one object."""
+
+import pytest
+
+from tests.sandbox.fault_runs import assert_survives_reclaim
+
+SETUP = """
+import datetime, json, math, pickle
+class Sample:
+    def __init__(self, step):
+        self.step_index = step
+start, shape = datetime.date(2000, 1, 1), (4, comm.size)
+"""
+STEP = """
+if step % 5 == 0:
+    energy = state["u"].sum()
+    history.append(dict(step=step, phase="spin up", start=start, shape=shape, missing=np.nan))
+    history.append({"mean energy": energy, "peak": energy, "sample": Sample(step)})
+    history.append([json.loads('{"phase": "spin up"}'), math.nan, float("nan"), ("a b", 1)])
+"""
+END = """
+counts = [sum(row.count(math.nan) for row in history[2::3]), history[0]["missing"] is np.nan]
+(output_directory / f"history_{comm.rank}").write_bytes(pickle.dumps([history, counts]))
+"""
+
+
+def test_pickle_of_history_in_state_has_the_same_bytes(sandbox):
+    sandbox.write_program(setup=SETUP + 'history = state["history"] = []', step=STEP, end=END)
+    assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.xfail(reason="PY-40: outside the state, equal strings become separate objects")
+def test_pickle_of_history_outside_state_has_the_same_bytes(sandbox):
+    sandbox.write_program(setup=SETUP + "history = []", step=STEP, end=END)
+    assert_survives_reclaim(sandbox)
