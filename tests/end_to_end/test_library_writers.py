@@ -30,8 +30,9 @@ STATEFUL_WRITERS = {
         "dataset['u'][step] = step",
     ),
     "HDF5 in memory": (
-        "import h5py; file = h5py.File(output_directory / f'data_{comm.rank}', 'w', driver='core')",
-        "file[str(step)] = step",
+        "import h5py; file = h5py.File('data_', 'w', driver='core', backing_store=False)\n"
+        "records = file.create_dataset('u', 20, 'f8')",
+        "records[step] = step",
     ),
     "movie": (
         "from matplotlib import animation, figure; writer = animation.PillowWriter()\n"
@@ -53,6 +54,40 @@ def test_writer_with_state_in_memory_stops_the_job(sandbox, name):
     launcher = sandbox.start_launcher()
     assert launcher.wait_for_exit() == 1
     assert "'data_" in launcher.stderr_path.read_text() or "dataset" in launcher.describe_result()
+
+
+@pytest.mark.parametrize(
+    ("writer", "step"),
+    [
+        ("zipfile.ZipFile(io.BytesIO(), 'w')", "writer.writestr(str(step), 'a')"),
+        ("gzip.open(io.BytesIO(), 'wt')", "print(step, file=writer)"),
+    ],
+)
+def test_archive_in_memory_stops_the_job(sandbox, writer, step):
+    sandbox.write_program(f"import gzip, io, zipfile; writer = {writer}", step, step_count=5)
+    launcher = sandbox.start_launcher()
+    assert launcher.wait_for_exit() == 1
+    assert "File in memory" in launcher.stderr_path.read_text()
+
+
+def test_steps_may_read_files_in_memory(sandbox):
+    sandbox.write_program(
+        setup="""
+        import h5py, io, netCDF4, zipfile
+        file = h5py.File(io.BytesIO(), "w")
+        file["grid/u"], file["name"], file.attrs["unit"] = np.ones(5), "name", "m"
+        dataset = netCDF4.Dataset("grid", "w", memory=100)
+        dataset.createDimension("x", 9)
+        dataset.createVariable("/grid/u", "f8", "x")[:5] = 2
+        dataset.createVariable("names", str, "x")[0] = "name"
+        with zipfile.ZipFile(stream := io.BytesIO(), "w") as archive:
+            archive.writestr("u", "12345")
+        archive = zipfile.ZipFile(stream)
+        """,
+        step="state['u'] += file['grid/u'][step] + dataset['grid/u'][step] + archive.read('u')[0]",
+        step_count=5,
+    )
+    assert_finishes_without_faults(sandbox)
 
 
 def test_writers_without_state_stay_open(sandbox):

@@ -3,22 +3,24 @@
 No checkpoint holds that part, such as the page list of a PDF file, so a restore would lose it.
 """
 
-import ctypes
-import functools
 import gc
 import io
 import logging
-import os
 import sys
 import types
 from collections import deque
-from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from tideover.errors import ProgramError
 from tideover.live_objects import list_live_objects
 from tideover.output.open_files import BUFFERED_TYPES, get_descriptor, list_writable_files
+from tideover.rank.files.memory_writers import (
+    MODULE_NAMES,
+    Version,
+    iterate_diskless_paths,
+    iterate_versions,
+)
 from tideover.rank.outside.search import is_own_module
 
 # What these keep about a stream has no effect on its later bytes, or only on a progress display.
@@ -27,10 +29,6 @@ _STATELESS_PACKAGES = (sys.stdlib_module_names - {"_pickle", "pickle", "xml"}) |
     "tqdm",
 }
 _SCALAR_TYPES = (bool, bytes, int, str, type(None))
-# NC_WRITE and NC_DISKLESS in netcdf.h. Such a dataset is written when it is closed.
-_PERSISTENT_MODE = 0x1 | 0x8
-_MEMORY_MODES = 0x8 | 0x8000  # NC_DISKLESS or NC_INMEMORY.
-_MODULE_NAMES = {"h5py", "matplotlib.animation", "netCDF4"}
 
 
 class LibraryWriters:
@@ -39,15 +37,15 @@ class LibraryWriters:
     def __init__(self, output_directory: Path) -> None:
         self._prefix = f"{output_directory.resolve()}/"
         self._writers: list[tuple[object, Any, str, object]] = []
-        self._counters: list[tuple[Callable[[], object], str, object]] = []
+        self._versions: list[tuple[Version, str, object]] = []
 
     def finish_setup(self) -> None:
         """Call after step 0. Raise `ProgramError` for a writer whose state cannot be compared."""
         files = list_writable_files(self._prefix)
         paths = {file.descriptor: file.path for file in files if not file.is_append}
-        objects = list_live_objects() if paths or _MODULE_NAMES & sys.modules.keys() else []
-        self._counters = [(count, name, count()) for count, name in _iterate_counters(objects)]
-        for path in _iterate_diskless_paths(objects):
+        objects = list_live_objects() if paths or MODULE_NAMES & sys.modules.keys() else []
+        self._versions = [(get, name, get()) for get, name in iterate_versions(objects)]
+        for path in iterate_diskless_paths(objects):
             raise _create_error(path, "its library keeps all of it in memory")
         for stream in objects if paths else ():
             is_stream = issubclass(type(stream), (*BUFFERED_TYPES, io.FileIO))
@@ -59,9 +57,9 @@ class LibraryWriters:
 
     def check_writers(self) -> None:
         """Raise `ProgramError` if steps have changed a writer whose file is still open."""
-        for count, name, initial_count in self._counters:
-            if count() not in (None, initial_count):
-                raise _create_error(name, "steps add records to its writer in memory")
+        for get_version, name, initial_version in self._versions:
+            if get_version() not in (None, initial_version):
+                raise _create_error(name, "steps change its writer in memory")
         self._writers = [item for item in self._writers if not item[1].closed]
         for writer, _, path, description in self._writers:
             if _describe(vars(writer), set()) != description:
@@ -69,46 +67,7 @@ class LibraryWriters:
 
     def release_program(self) -> None:
         """Drop the references to the program's objects."""
-        self._writers, self._counters = [], []
-
-
-def _iterate_diskless_paths(objects: list[Any]) -> Iterator[str]:
-    for dataset, mode in _iterate_datasets(objects):
-        if mode & _PERSISTENT_MODE == _PERSISTENT_MODE:
-            yield os.path.basename(dataset.filepath())
-    file_type = getattr(sys.modules.get("h5py"), "File", None)
-    for item in objects if file_type else ():
-        is_writable = type(item) is file_type and item and item.mode != "r"
-        if is_writable and item.driver == "core" and item.id.get_access_plist().get_fapl_core()[1]:
-            yield os.path.basename(item.filename)
-
-
-def _iterate_counters(objects: list[Any]) -> Iterator[tuple[Callable[[], object], str]]:
-    """Yield the record count and name of each writer without a file. It is None once closed."""
-
-    def count_records(dataset: Any) -> object:
-        return list(map(len, dataset.dimensions.values())) if dataset.isopen() else None
-
-    for dataset, mode in _iterate_datasets(objects):
-        if mode & _MEMORY_MODES:
-            yield functools.partial(count_records, dataset), os.path.basename(dataset.filepath())
-    writer_type = getattr(sys.modules.get("matplotlib.animation"), "AbstractMovieWriter", None)
-    for item in objects if writer_type else ():
-        if writer_type in type(item).__mro__ and hasattr(item, "outfile"):
-            # Each movie has a new list of frames.
-            for frames in (value for value in vars(item).values() if type(value) is list):
-                yield frames.__len__, os.path.basename(str(item.outfile))
-
-
-def _iterate_datasets(objects: list[Any]) -> Iterator[tuple[Any, int]]:
-    """Yield each open NetCDF dataset and its mode."""
-    if (module := sys.modules.get("netCDF4._netCDF4")) is None:
-        return
-    library, model, mode = ctypes.CDLL(module.__file__), ctypes.c_int(), ctypes.c_int()
-    for item in objects:
-        if type(item) is module.Dataset and item.isopen():
-            library.nc_inq_format_extended(item._grpid, ctypes.byref(model), ctypes.byref(mode))
-            yield item, mode.value
+        self._writers, self._versions = [], []
 
 
 def _list_library_holders(stream: object) -> list[object]:
