@@ -8,5 +8,6 @@ Found in the project's own records.
 - **Regression.** At first a spare mapped the substitute of a file that it opened with `"a+b"`. A readable open now gets one only if the file is text.
 - **Later fixes.** Lines are compared without their timestamps and durations. Ignoring all numbers was rejected, since another rank's row could then replace one that was lost in a buffer. Repeated steps also rotated a log again (found by an independent tester (a language model)): a digest now finds the checkpoint's position in a rotated part, and `logging` does not rotate during the repetition.
 - **Rejected.** Truncation: ranks capture at different times, and other programs may append too, so it would destroy their lines.
+- **Not tried.** If a lost step was the first to append to an older log, no piece has its size. A search for the first repeated line could find an earlier run's, and would then drop all new lines.
 - **Cost.** Up to three more calls to the monitor per checkpoint for a rank with such a log. Forwarded lines can be one checkpoint late. Still repeated: the cases in [the manual](../docs/files.md#logs).
 - **Test.** `tests/rank/test_outside_logs.py` and `test_outside_logs_equal_those_of_mpiexec`.

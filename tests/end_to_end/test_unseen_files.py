@@ -90,7 +90,6 @@ def test_k9_existence_test_in_step(sandbox):
     run_with_input_change(sandbox, (sandbox.current_directory / "storm.flag").touch, "storm.flag")
 
 
-@pytest.mark.xfail(reason="K9", strict=False)
 def test_k9_edit_between_reads_of_two_ranks(sandbox):
     path = sandbox.current_directory / "rate.txt"
     path.write_text("1")

@@ -254,6 +254,21 @@ def test_other_directory_with_a_process_id_is_complete_or_an_error(has_same_disk
         replacement.return_and_run(f"{MERGE}; assert result == b'datadata'")
 
 
+@pytest.mark.parametrize("later_step", ["", "write('frames/b')"])
+@pytest.mark.parametrize("has_same_disk", [False, True])
+def test_merge_of_a_directory_on_another_disk_is_an_error(has_same_disk, later_step):
+    setup = "os.makedirs(directory := 'frames', exist_ok=True)"
+    original = RankProcess(setup)
+    original.run_steps("write('frames/a')")
+    piece = original.save()
+    os.rename("frames/a" if has_same_disk else "frames", "archive")
+    replacement = RankProcess(setup, original=original)
+    replacement.restore(piece)
+    replacement.run_steps(later_step, "os.listdir('frames')")
+    with nullcontext() if has_same_disk else pytest.raises(ProgramError, match="'frames/a' has"):
+        replacement.return_and_run(MERGE)
+
+
 def test_directory_in_shared_memory_is_saved():
     setup = "directory = (owner := tempfile.TemporaryDirectory(dir='/dev/shm')).name"
     original = RankProcess(setup)

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import operator
 import os
 import socket
 import time
@@ -25,6 +26,7 @@ from tideover.rank.output_lookups import share_output_directory
 from tideover.rank.pins import Pins
 from tideover.rank.recent_children import recent_children
 from tideover.rank.restore_checks import RestoreChecks
+from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import WAVE_COUNT
 from tideover.rank.state.format import Array
@@ -163,7 +165,7 @@ class ProtectedJob(Job):
                 has_ended = self._pass_boundary(is_ended, is_after_step=True)
                 if time.time() >= binding.due_time:
                     binding.update()
-            stepper.files.finish_steps()
+            versions = stepper.files.finish_steps()
         except BaseException as error:
             self.fail(error)
         self.has_returned = True
@@ -182,6 +184,15 @@ class ProtectedJob(Job):
             self._specification.rank, stepper.output.path, is_observed=stepper.files.is_filtered
         )
         self._link.endpoint.begin_step(stepper.step)
+        if self._may_filter_system_calls:
+            self._compare_inputs(versions)
+
+    def _compare_inputs(self, versions: dict[int, object]) -> None:
+        try:
+            versions = reduce_over_job(self._link.endpoint, "job.run", versions, operator.or_)
+            self._stepper.files.check_versions(versions)
+        except ProgramError as error:
+            self.fail(error)
 
     def _check_step_count(self, step_count: int | None) -> None:
         imported_step = self._specification.imported_step

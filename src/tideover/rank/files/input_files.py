@@ -206,6 +206,44 @@ class InputFiles:
             original.setup_paths, original.setup_end_ns = own.setup_paths, own.setup_end_ns
         self.record = original
 
+    def list_new_versions(self, written_paths: Container[bytes]) -> dict[int, Fingerprint]:
+        """Return, by `hash_path`, the inputs that were modified between set-up and their read."""
+        return {
+            hash_path(path): item
+            for path, item in self.record.fingerprints.items()
+            if item.modified_ns > self.record.setup_end_ns
+            and self._is_user_input(path, written_paths)
+        }
+
+    def check_versions(
+        self, versions: dict[int, Fingerprint], written_paths: Container[bytes]
+    ) -> None:
+        """Check that this rank has read no older content of other ranks' `list_new_versions`."""
+        for path, own in self.record.fingerprints.items():
+            other = versions.get(hash_path(path))
+            if other is None or own.modified_ns > self.record.setup_end_ns:
+                continue
+            is_equal = (own.size, own.sample_digest or own.digest) == (
+                other.size,
+                other.sample_digest or other.digest,
+            )
+            is_checked = (
+                not is_equal and self._is_user_input(path, written_paths) and os.path.exists(path)
+            )
+            if is_checked and not self._fingerprints.find_extension(path, own):
+                raise DivergenceError(
+                    f"{self._scope.describe(path)} has changed between its reads by rank "
+                    f"{self._rank} and by another rank. Discard the job with --fresh"
+                    + self._scope.describe_exemption(path)
+                )
+
+    def _is_user_input(self, path: bytes, written_paths: Container[bytes]) -> bool:
+        """Return whether the input is the user's, and no cache or file of the job."""
+        is_cache = path in self.record.generated_paths or self._scope.is_optional(path)
+        return self._scope.includes(path) and not (
+            is_cache or os.path.realpath(path) in written_paths
+        )
+
     def _accept_growth(self, path: bytes) -> bool:
         record = self.record
         if path in record.growing_paths and (

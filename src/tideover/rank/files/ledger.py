@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from tideover.errors import ProgramError
 from tideover.rank.failures import DivergenceError
+from tideover.rank.files.fingerprints import Fingerprint
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.kept_files import FileChange, WriteJournal
 from tideover.rank.files.messages import REPLICA_NAME
@@ -20,6 +21,7 @@ from tideover.rank.files.outside_logs import LogRecord, OutsideLogs
 from tideover.rank.files.outside_writes import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 from tideover.rank.files.record import FileRecord, hash_name_pattern, hash_path
 from tideover.rank.files.scope import FileScope
+from tideover.rank.files.step_directories import StepDirectories
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, FileRequest
 from tideover.rank.files.temporary_files import TemporaryFiles
 from tideover.rank.files.written_files import WrittenFiles
@@ -69,6 +71,8 @@ class FileLedger:
         self.temporary_files = temporary_files
         self._is_strict = is_strict
         self.journal = WriteJournal()
+        self.new_versions: dict[int, Fingerprint] = {}
+        self._directories = StepDirectories(scope)
         self._step = -1
         self._restored_step: int | None = None
         self._is_restored = self._has_returned = False
@@ -88,7 +92,13 @@ class FileLedger:
             self._writes.record,
             logs=self.logs.record,
             temporary_files=self.temporary_files.record,
+            directories=self._directories.record,
         )
+
+    @property
+    def checks_listings(self) -> bool:
+        """Whether `observe` needs the opens of directories. Any thread may ask."""
+        return self.temporary_files.may_be_incomplete or self._directories.has_missing_files
 
     @property
     def has_logs(self) -> bool:
@@ -129,6 +139,7 @@ class FileLedger:
             self._step, self._probe = step, (b"", 0)
             self._writes.begin_step(step)
             self._new_inputs.clear()
+            self._directories.begin_step()
         paths = [_normalise(path) for path in request.paths]
         if self._is_model_exiting:
             is_change = request.action != "open" or request.flags & WRITE_FLAGS
@@ -168,8 +179,10 @@ class FileLedger:
             if self._has_returned:
                 continue
             if request.action == "remove" or index:
+                self._directories.remove_path(real_path)
                 self._writes.remove(real_path, is_rename=index > 0)
             else:
+                self._observe_new_file(real_path)
                 self._check_input_write(path, real_path)
                 self._writes.overwrite(real_path, is_append=False, is_readable=False)
 
@@ -256,9 +269,14 @@ class FileLedger:
         self._has_returned = True
         if self._is_strict:
             self.temporary_files.finish_steps()
+            self.new_versions = self._inputs.list_new_versions(self._writes)
         self._expiry_times.clear()
         if step != self._restored_step:  # Otherwise the code after `job.run` may be repeated.
             self.logs.end_repetitions()
+
+    def check_versions(self, versions: dict[int, Fingerprint]) -> None:
+        """Compare the inputs with the `new_versions` of all ranks."""
+        self._inputs.check_versions(versions, self._writes)
 
     def forward_lines(self) -> None:
         """Complete the outside logs."""
@@ -292,6 +310,7 @@ class FileLedger:
         self._step = -1  # The next call begins a step, even if that is the interrupted one.
         if original is not None:
             self._writes.restore(original.writes)
+            self._directories.restore(original.directories)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
         self.temporary_files.restore(original.temporary_files if original else [])
@@ -310,6 +329,13 @@ class FileLedger:
         if self.temporary_files.includes(real_path):
             self.temporary_files.observe_write(real_path, self._step, is_replaced=False)
 
+    def _observe_new_file(self, real_path: bytes) -> None:
+        is_saved = self._scope.is_temporary(real_path) or self.temporary_files.is_private(real_path)
+        if self._step > 0 and not (
+            self._scope.is_compiled or is_saved or real_path in self._writes
+        ):
+            self._directories.add_file(real_path)
+
     def _observe_directory(self, request: FileRequest, real_path: bytes) -> None:
         if not self._scope.includes(real_path):
             return
@@ -318,6 +344,7 @@ class FileLedger:
         elif self._is_strict and _read_command(request.thread_id) != b"rm\n":
             # `shutil.rmtree` omits O_DIRECTORY.
             self.temporary_files.check_listing(real_path)
+            self._directories.observe_listing(real_path, has_returned=self._has_returned)
 
     def _observe_open(self, request: FileRequest, path: bytes, proceed: Proceed) -> None:
         flags, access_mode = request.flags, request.flags & os.O_ACCMODE
@@ -374,6 +401,7 @@ class FileLedger:
             self._expiry_times.clear()
             self._check_input_write(path, real_path)
             is_append &= not flags & os.O_TRUNC
+            self._observe_new_file(real_path)
             self._writes.overwrite(real_path, is_append=is_append, is_readable=is_readable)
             if is_append:
                 self.journal.append(real_path, 0, is_erased=False)
@@ -462,6 +490,8 @@ class FileLedger:
         if self._step < 0:
             self._read_counts[path] += 1
         is_written = real_path in self._writes
+        if self._writes.record.step_files.get(hash_path(real_path), self._step) != self._step:
+            self._directories.check_read(real_path)
         if self._has_returned and is_written:
             if self._is_inexact_log(real_path):
                 self._diagnoses[path] = self._describe_log_use("the code after job.run reads", path)

@@ -15,6 +15,7 @@ import xxhash
 MODULE_NAMES = frozenset(("h5py", "matplotlib.animation", "netCDF4"))
 # NC_WRITE, NC_DISKLESS and NC_INMEMORY in netcdf.h.
 _WRITE, _DISKLESS, _IN_MEMORY = 0x1, 0x8, 0x8000
+_PERMISSION_ERROR = -37  # NC_EPERM.
 # A module, its class, and the attributes with the stream and with the amount written.
 _ARCHIVES = (
     ("bz2", "BZ2File", "_fp", "_pos"),
@@ -75,14 +76,16 @@ def _iterate_archives() -> Iterator[tuple[Version, str]]:
 
 
 def _iterate_datasets(objects: list[Any]) -> Iterator[tuple[Any, int]]:
-    """Yield each open NetCDF dataset and its mode."""
+    """Yield each writable NetCDF dataset and its mode."""
     if (module := sys.modules.get("netCDF4._netCDF4")) is None:
         return
     library, model, mode = ctypes.CDLL(module.__file__), ctypes.c_int(), ctypes.c_int()
     for item in objects:
         if type(item) is module.Dataset and item.isopen():
             library.nc_inq_format_extended(item._grpid, ctypes.byref(model), ctypes.byref(mode))
-            yield item, mode.value
+            # The mode of a dataset in memory lacks NC_WRITE. The invalid argument changes nothing.
+            if library.nc_set_fill(item._grpid, -1, None) != _PERMISSION_ERROR:
+                yield item, mode.value
 
 
 def _iterate_hdf5_files(objects: list[Any]) -> Iterator[Any]:

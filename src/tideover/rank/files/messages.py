@@ -54,7 +54,7 @@ class Command(msgspec.Struct, frozen=True):
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
-    them by `patterns`.
+    them by `patterns`. "finish_steps" gets the ledger's `new_versions` as the `record`.
     """
 
     name: Literal[
@@ -81,6 +81,7 @@ class Command(msgspec.Struct, frozen=True):
         "check_inputs",
         "restore",
         "finish_steps",
+        "check_versions",
         "forward_lines",
     ]
     request: FileRequest | None = None

@@ -24,7 +24,7 @@ from tideover.rank.channel import receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import AccessTracker
-from tideover.rank.files.fingerprints import Fingerprints
+from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
 from tideover.rank.files.former_paths import FormerPaths
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.ledger import FileLedger
@@ -188,7 +188,7 @@ class _Session:
         is_write = self._outside_writes and self._outside_writes.is_candidate(request)
         if request.flags & (os.O_DIRECTORY | os.O_PATH):
             is_unnamed = request.flags & os.O_TMPFILE == os.O_TMPFILE
-            is_skipped = not (is_unnamed or self._ledger.temporary_files.may_be_incomplete)
+            is_skipped = not (is_unnamed or self._ledger.checks_listings)
         else:
             is_skipped = not is_write and self._ledger.can_skip(request)
         answer = partial(answer_request, self.listener, request, is_allowed=True)
@@ -268,6 +268,8 @@ class _Session:
             is_setup = command.name == "finish_setup"
             record = self._ledger.get_bootstrap_record() if is_setup else self._ledger.record
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
+        elif command.name == "finish_steps":
+            self._send(messages.Reply(record=msgspec.msgpack.encode(self._ledger.new_versions)))
         elif command.name == "list_open_logs":
             self._send(self._open_logs)
         elif command.name == "get_scratch_paths" and self._outside_writes:
@@ -307,6 +309,10 @@ class _Session:
             )
         elif command.name == "finish_steps":
             self._ledger.finish_steps(self._words[messages.STEP])
+        elif command.name == "check_versions":
+            self._ledger.check_versions(
+                msgspec.msgpack.decode(command.record, type=dict[int, Fingerprint])
+            )
         elif command.name == "restore":
             # An imported piece has no record.
             original, self._original = _decode_record(command.record) or self._original, None

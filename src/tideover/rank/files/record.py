@@ -7,6 +7,7 @@ import xxhash
 
 from tideover.rank.files.fingerprints import Fingerprint
 from tideover.rank.files.outside_logs import LogRecord
+from tideover.rank.files.step_directories import DirectoryRecord
 from tideover.rank.files.temporary_files import SavedRoot
 
 APPENDED = -1
@@ -63,6 +64,7 @@ class FileRecord(msgspec.Struct):
     contents: dict[bytes, bytes] = {}
     logs: LogRecord = msgspec.field(default_factory=LogRecord)
     temporary_files: list[SavedRoot] = []
+    directories: dict[bytes, DirectoryRecord] = {}
 
 
 def hash_path(path: bytes) -> int:

@@ -243,9 +243,15 @@ class FileWatch:
         self._call_with_logs(Command("restore", record=record, step=step))
         self._words[STEP] = step
 
-    def finish_steps(self) -> None:
-        """Call before `job.run` returns."""
-        self._call_with_logs(Command("finish_steps"))
+    def finish_steps(self) -> dict[int, Any]:
+        """Call before `job.run` returns. Return the ledger's `new_versions`."""
+        record = self._call_with_logs(Command("finish_steps"))
+        return msgspec.msgpack.decode(record, type=dict[int, Any])
+
+    def check_versions(self, versions: dict[int, Any]) -> None:
+        """Compare the inputs with the results of `finish_steps` on all ranks."""
+        if versions:
+            self._call(Command("check_versions", record=msgspec.msgpack.encode(versions)))
 
     def _hold_listener(self, listener: int) -> None:
         """Without a listener, calls fail with ENOSYS between the monitor's death and this rank's.
@@ -254,17 +260,17 @@ class FileWatch:
         """
         _listeners.append(io.FileIO(listener))
 
-    def _call_with_logs(self, command: Command, *, is_optional: bool = False) -> None:
+    def _call_with_logs(self, command: Command, *, is_optional: bool = False) -> bytes:
         """`command` needs flushed logs, and may begin or end the use of their substitutes."""
         has_logs = self._words[messages.HAS_LOGS] and os.getpid() == self._pid
         files = self._request(Command("list_open_logs")) if has_logs else messages.Reply()
         self._logs.flush_logs({*files.log_paths, *files.temporary_descriptors})
-        if has_logs or not is_optional:
-            self._call(command)
+        record = self._call(command) if has_logs or not is_optional else b""
         if command.name == "restore":
             seek_to_end(files.temporary_descriptors)
         if files.log_paths and self.is_filtered:
             self._reopen_logs()
+        return record
 
     def _reopen_logs(self) -> None:
         if os.getpid() == self._pid:
