@@ -86,7 +86,6 @@ def test_setup_merges_files_of_all_ranks(sandbox):
     sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "failed: .*grid_")
 
 
-@pytest.mark.xfail(reason="PY-22", strict=False)
 def test_delayed_file_handler_in_write_mode(sandbox):
     sandbox.write_program(
         setup="""

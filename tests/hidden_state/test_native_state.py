@@ -98,3 +98,25 @@ def test_python_objects_that_extension_module_holds_survive_reclaim(sandbox):
         end='(output_directory / f"results_{comm.rank}.txt").write_text(repr(results))',
     )
     assert_survives_reclaim(sandbox)
+
+
+def test_text_in_reused_block_is_not_taken_for_pointer(sandbox):
+    """The text replaces only the first byte of the address that the block held before."""
+    source = """
+    #include <stdlib.h>
+    static char *text;
+    static int target;
+    void set_text(int character) {
+        void **block = malloc(64);
+        block[4] = &target;
+        free(block);
+        text = malloc(64);
+        text[32] = character;
+    }
+    long get_word(void) { return ((long *)text)[4]; }
+    """
+    build_counter_library(sandbox, source)
+    step = "library.set_text(65); assert library.get_word() == 65"
+    sandbox.write_program(setup=COUNTER_SETUP, step=step, step_count=3)
+    launcher = sandbox.start_launcher()
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()

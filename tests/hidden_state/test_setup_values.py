@@ -1,5 +1,7 @@
 """Numbers that set-up takes from the clock or the process keep their first values."""
 
+from tests.sandbox.harness import read_files
+
 
 def test_k6_values_from_clock_and_process_id_survive_reclaim(sandbox):
     sandbox.write_program(
@@ -26,3 +28,25 @@ def test_k6_values_from_clock_and_process_id_survive_reclaim(sandbox):
     assert launcher.returncode == 0, launcher.describe_result()
     lines = sandbox.read_output()["0.log"].splitlines()
     assert len(lines) == 200 and len(set(lines)) == 1
+
+
+def test_text_and_date_from_clock_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        import datetime, uuid
+        created = datetime.datetime.now()
+        stamp, options = created.strftime("%H%M%S_%f"), {"run": uuid.uuid4().hex}
+        (directory := output_directory / f"run_{comm.rank}_{stamp}").mkdir()
+        api_token = own_token = f"private-{time.time()}"
+        """,
+        step="""
+        with open(directory / "history.log", "a") as log:
+            print(created, stamp, options, directory.name, file=log)
+        assert api_token == own_token
+        """,
+    )
+    launcher = sandbox.run_with_reclaim()
+    assert launcher.returncode == 0, launcher.describe_result()
+    logs = [data.splitlines() for name, data in sandbox.read_output().items() if "history" in name]
+    assert [(len(lines), len(set(lines))) for lines in logs] == [(200, 1)] * 2
+    assert not any(b"private-1" in data for data in read_files(sandbox.store).values())

@@ -18,6 +18,19 @@ def number_tasks():
 
 threading.Thread(target=number_tasks, daemon=True).start()
 """
+POLLING_THREAD_SETUP = """
+import queue, threading
+tasks, numbers = queue.Queue(), []
+
+def sum_tasks(total=0):
+    while True:
+        time.sleep(0.001)
+        if not tasks.empty():
+            numbers.append(total := total + tasks.get())
+            tasks.task_done()
+
+threading.Thread(target=sum_tasks, daemon=True).start()
+"""
 
 
 def test_library_global_that_reaches_only_output(sandbox):
@@ -101,22 +114,52 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
             COUNTER_SETUP,
             'os.system("true"); state["u"] += count_call()',
             "None",
-            marks=pytest.mark.xfail(reason="K2: a step that starts a process has no rehearsal"),
         ),
         pytest.param(
             "stamp, stamps = str(time.time_ns()), set()",
             "stamps.add(stamp)",
             "len(stamps)",
-            marks=pytest.mark.xfail(reason="K6: text from the clock changes at a replacement"),
         ),
         pytest.param(
             NUMBERING_THREAD_SETUP,
             "tasks.put(step); tasks.join()",
             "numbers[-1]",
-            marks=pytest.mark.xfail(reason="HID-10: the local variables of a thread are lost"),
+        ),
+        pytest.param(
+            COUNTER_SETUP,
+            'os.popen("true").close(); state["u"] += count_call()',
+            "None",
+            marks=pytest.mark.xfail(reason="K2: a step that uses Popen itself has no rehearsal"),
+        ),
+        pytest.param(
+            "stamp, stamps = str(time.time_ns()), set()\nos.mkdir(f'scratch_{stamp}')",
+            "stamps.add(stamp)",
+            "len(stamps)",
+            marks=pytest.mark.xfail(reason="K6: text that names an outside path changes"),
+        ),
+        pytest.param(
+            POLLING_THREAD_SETUP,
+            "tasks.put(step); tasks.join()",
+            "numbers[-1]",
+            marks=pytest.mark.xfail(reason="HID-10: the locals of a polling thread are lost"),
+        ),
+        pytest.param(
+            "import queue\nresults = queue.SimpleQueue()",
+            "results.put(step)",
+            "results.qsize()",
+            marks=pytest.mark.xfail(reason="HID-40: a native object of the standard library"),
         ),
     ],
-    ids=["final_output", "child_process", "text_from_clock", "thread_local_count"],
+    ids=[
+        "final_output",
+        "child_process",
+        "text_from_clock",
+        "thread_local_count",
+        "popen",
+        "text_in_outside_path",
+        "polling_thread",
+        "simple_queue",
+    ],
 )
 def test_remaining_hidden_state_is_exact_or_stops_job(sandbox, setup, step, result):
     end = f'(output_directory / f"result_{{comm.rank}}.txt").write_text(str({result}))'
@@ -124,7 +167,6 @@ def test_remaining_hidden_state_is_exact_or_stops_job(sandbox, setup, step, resu
     assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
 
 
-@pytest.mark.xfail(reason="K10: a variable that a child process reads is not compared")
 def test_changed_environment_variable_that_child_process_reads(sandbox):
     sandbox.write_program(
         step='if step == 199: state["u"] += int(os.popen("echo $MODEL_RATE").read())'
@@ -134,3 +176,67 @@ def test_changed_environment_variable_that_child_process_reads(sandbox):
     run_until_stopped(sandbox)
     sandbox.environment["MODEL_RATE"] = "2"
     sandbox.assert_output_or_error(sandbox.start_launcher(), expected, "MODEL_RATE")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import os\nprint(os.environ['MODEL_RATE'])",
+        pytest.param(
+            "import os\nname = 'model_rate'.upper()\nprint(os.environ[name])",
+            marks=pytest.mark.xfail(reason="K10: a child process computes the name", strict=True),
+        ),
+    ],
+    ids=["constant_name", "computed_name"],
+)
+def test_changed_environment_variable_that_script_reads(sandbox, source):
+    (sandbox.current_directory / "rate.py").write_text(source)
+    sandbox.write_program(
+        setup="import subprocess",
+        step="""
+        if step in (1, 199):
+            state["u"] += int(subprocess.check_output([sys.executable, "rate.py"]))
+        """,
+    )
+    sandbox.environment["MODEL_RATE"] = "1"
+    run_until_stopped(sandbox)
+    sandbox.environment["MODEL_RATE"] = "2"
+    launcher = sandbox.start_launcher()
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "MODEL_RATE has another value" in launcher.stderr_path.read_text()
+
+
+def test_local_variables_of_queue_worker_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        import queue, threading
+        tasks = queue.Queue()
+
+        def sum_fields():
+            count, total = 0, np.zeros(4)
+            while (field := tasks.get()) is not None:
+                count += 1
+                total += field
+            np.save(output_directory / f"mean_{comm.rank}.npy", total / count)
+
+        (worker := threading.Thread(target=sum_fields)).start()
+        """,
+        step='tasks.put(state["u"].copy())',
+        end="tasks.put(None); worker.join()",
+    )
+    assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.xfail(reason="K1: a saved flag guards a registration in a library", strict=True)
+def test_registration_in_general_package_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup="import csv\nis_registered = False",
+        step="""
+        global is_registered
+        if step and not is_registered:
+            csv.register_dialect("model", delimiter=";")
+            is_registered = True
+        """,
+        end='csv.get_dialect("model")',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")

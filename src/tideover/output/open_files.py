@@ -232,6 +232,10 @@ class OpenFileTracker:
             return None
         streams = self._list_streams(file)
         is_on_demand = file.is_append and not (streams and has_closed_setup_file)
+        is_on_demand |= any(
+            type(item) is logging.FileHandler and item.delay and item.stream in streams
+            for item in list_file_handlers()
+        )
         if is_on_demand or file.path in self._setup_paths or any(map(is_described, streams)):
             return None
         return "a replacement cannot open it again, since a library or native code holds it"

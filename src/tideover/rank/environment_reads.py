@@ -15,8 +15,11 @@ from typing import Any
 
 import msgspec
 
+from tideover.rank.audit_hooks import add_audit_handler
+from tideover.rank.child_variables import COMMAND_INDICES, ChildVariables, list_expanded_names
 from tideover.rank.failures import EnvironmentChangeError
 from tideover.rank.libraries.loader import LibraryLoader
+from tideover.rank.libraries.packages import find_package, is_system_path
 from tideover.rank.libraries.shared_objects import SharedObject
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.variables import is_installed, is_program_module
@@ -48,6 +51,7 @@ _NATIVE_READERS = rb"getenv|_gfortran_get_environment_variable_i[48]|for_get_env
 _NATIVE_NAME = re.compile(rb"(?<=[^ -~])[A-Za-z_]\w+(?=[^ -~]|%)")
 _URL_CREDENTIALS = re.compile(r"(?<=://)[^/@]*@")
 _ACCESSOR_MODULES = ("os", "collections.abc", "_collections_abc", "posixpath", __name__)
+_SHELL_FUNCTIONS = frozenset(("getoutput", "getstatusoutput", "popen", "system"))
 _UNSET = b""
 
 Digests = dict[str, bytes]
@@ -65,9 +69,10 @@ class EnvironmentReads:
         self._listed_names: set[str] = set()
         self._libraries: set[SharedObject] = set()
         self._examined_reads: set[tuple[str, CodeType, bool]] = set()
+        self._child_variables = ChildVariables(self._initial_values)
 
     def start(self) -> None:
-        """Observe `os.environ`, and with it `os.getenv`."""
+        """Observe `os.environ`, and with it `os.getenv`, and the commands of child processes."""
         reads, base = self, type(os.environ)
 
         class _Environ(base):  # type: ignore[misc, valid-type]
@@ -87,6 +92,8 @@ class EnvironmentReads:
                 return dict, (self.copy(),)
 
         os.environ.__class__ = _Environ
+        if LibraryLoader.current:  # Not in the driver of a compiled model.
+            add_audit_handler(self._record_child_reads)
 
     def exclude_node_variables(self, endpoint: Endpoint) -> None:
         """Find the variables whose values differ between ranks. All ranks call this in set-up."""
@@ -146,6 +153,17 @@ class EnvironmentReads:
             names.update(name for name in self._initial_values if name.startswith(prefixes))
             self._read_names.update(filter(self._is_comparable, names - self._assigned_names))
 
+    def _record_child_reads(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """`$NAME` in code that uses a shell counts at once, since the command may run late."""
+        if event in COMMAND_INDICES:
+            names = set(self._child_variables.list_command_names(arguments[COMMAND_INDICES[event]]))
+        elif event == "exec" and _is_program_code(arguments[0]):
+            text = " ".join(_iterate_shell_strings(arguments[0]))
+            names = set(list_expanded_names(text.encode(errors="replace")))
+        else:
+            return
+        self._read_names.update(filter(self._is_comparable, names - self._assigned_names))
+
     def _compute_digest(self, name: str) -> bytes:
         if (value := self._initial_values.get(name)) is None:
             return _UNSET
@@ -181,6 +199,11 @@ def _is_program_frame(frame: FrameType) -> bool:
     return is_program_module(name) and not is_installed(name)
 
 
+def _is_program_code(code: object) -> bool:
+    path = code.co_filename if isinstance(code, CodeType) else "<"
+    return not (path.startswith("<") or is_system_path(path) or find_package(path))
+
+
 def _is_named_by_caller(name: str, frame: FrameType | None) -> bool:
     """Return whether the program's running code has `name`, or a prefix such as "MODEL_"."""
     while frame is not None:
@@ -191,7 +214,28 @@ def _is_named_by_caller(name: str, frame: FrameType | None) -> bool:
 
 
 def _has_constant(value: object, name: str) -> bool:
-    if isinstance(value, str):
-        return value == name or (len(value) > 2 and value[-1] == "_" and name.startswith(value))
+    return any(
+        text == name or (len(text) > 2 and text[-1] == "_" and name.startswith(text))
+        for text in _iterate_strings(value)
+    )
+
+
+def _iterate_shell_strings(code: CodeType) -> Iterator[str]:
+    """The first constant is the docstring, which may show a command line."""
+    strings = list(
+        _iterate_strings(tuple(x for x in code.co_consts[1:] if type(x) is not CodeType))
+    )
+    if "shell" in strings or not _SHELL_FUNCTIONS.isdisjoint(code.co_names):
+        yield from strings
+    for item in code.co_consts:
+        if type(item) is CodeType:
+            yield from _iterate_shell_strings(item)
+
+
+def _iterate_strings(value: object) -> Iterator[str]:
     items = value.co_consts if isinstance(value, CodeType) else value
-    return isinstance(items, tuple | frozenset) and any(_has_constant(item, name) for item in items)
+    if isinstance(items, str):
+        yield items
+    elif isinstance(items, tuple | frozenset):
+        for item in items:
+            yield from _iterate_strings(item)

@@ -4,10 +4,12 @@ import atexit
 import builtins
 import ctypes
 import faulthandler
+import functools
 import os
 import runpy
 import socket
 import sys
+import threading
 import types
 from pathlib import Path
 from typing import NoReturn
@@ -25,6 +27,7 @@ from tideover.rank.job import set_current_job
 from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.messages import RankSpecification
 from tideover.rank.numba_cache import isolate_numba_cache
+from tideover.rank.outside.setup_paths import setup_paths
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import EXIT_BALANCE, HAS_EXIT_BALANCE, PROCESS_ID, SharedWords
 from tideover.rank.stack_dumps import install_stack_dumps
@@ -70,6 +73,8 @@ def run_rank(
     try:
         if not is_module or is_program_module(target):  # Not the driver of a compiled model.
             LibraryLoader(add_library_generators)
+            setup_paths.start(str(output.path))
+            _check_immediate_exit(job, link)
         isolate_numba_cache(output.path.parent / ".numba")
         stepper.environment.start()
         job.start_setup(log_descriptor)
@@ -158,6 +163,19 @@ def _keep_files(job: ProtectedJob, files: FileWatch) -> None:
         files.keep_files()
     except (OSError, ProgramError) as error:
         job.fail(error)
+
+
+def _check_immediate_exit(job: ProtectedJob, link: AgentLink) -> None:
+    """`os._exit` runs no exit handler."""
+    exit_process = os._exit
+
+    @functools.wraps(exit_process)
+    def exit_after_check(status: int) -> NoReturn:
+        if status == 0 and job.has_returned and threading.get_native_id() == link.words[PROCESS_ID]:
+            _end_last_step(job, link)
+        exit_process(status)
+
+    vars(os).update(_exit=exit_after_check)
 
 
 def _end_last_step(job: ProtectedJob, link: AgentLink) -> None:

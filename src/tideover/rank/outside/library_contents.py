@@ -303,13 +303,17 @@ def _is_saved_handler(handler: logging.Handler) -> bool:
 
 
 def get_handler_settings(handler: logging.Handler) -> list[Any]:
-    """Return the level, the formatter and then the filters."""
-    return [handler.level, handler.formatter, *handler.filters]
+    """Return whether a delayed file is continued, the level, the formatter and the filters."""
+    fields = vars(handler)
+    is_continued = bool(fields.get("delay") and (fields.get("stream") or fields.get("mode") == "a"))
+    return [is_continued, handler.level, handler.formatter, *handler.filters]
 
 
 def put_handler_settings(handler: logging.Handler, items: list[Any]) -> None:
     """Invert `get_handler_settings`."""
-    handler.level, handler.formatter, *handler.filters = items
+    is_continued, handler.level, handler.formatter, *handler.filters = items
+    if is_continued:
+        vars(handler)["mode"] = "a"
 
 
 def list_loggers(manager: logging.Manager) -> dict[str, logging.Logger]:

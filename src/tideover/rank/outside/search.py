@@ -49,6 +49,7 @@ from tideover.rank.outside.plots import list_plot_parts
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
+from tideover.rank.outside.worker_locals import create_worker_contents
 from tideover.rank.state.memory import find_base
 from tideover.rank.variables import is_installed, is_program_module
 
@@ -140,6 +141,15 @@ class Search:
 
     def analyze_setup(self) -> SetupValues:
         return SetupValues(self._trees.values())
+
+    def add_worker_locals(self) -> list[_Child]:
+        """Add holders for the local variables of waiting threads, and return those variables."""
+        children: list[_Child] = []
+        for holder, names in create_worker_contents(self._trees):
+            self.holders.append(holder)
+            items = zip(names, holder.get_initial(WHOLE), strict=False)
+            children += ((f"{holder.name}[{name!r}]", name, value) for name, value in items)
+        return children
 
     def walk(self, roots: list[_Child], state_ids: Set[int], known: Iterable[Any] = ()) -> None:
         """Visit what `roots` reach, other than through the objects in `known`.

@@ -1,18 +1,22 @@
-"""Finds the numbers that set-up derives from the clock, a process id or a child process.
+"""Finds the values that set-up derives from the clock, a process id or a child process.
 
 They differ in each process of a rank, so a checkpoint holds them although no step changes them.
 The analysis ignores the order of statements, and a false positive only costs bytes.
 """
 
 import ast
+import copy
 import datetime
 import numbers
 import os
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 from tideover.rank.outside.holders import WHOLE, Content, Holder, Namespace, Variable
+from tideover.rank.outside.setup_paths import setup_paths
 from tideover.rank.outside.syntax import get_identifier, get_key, list_identifiers
 
 _CLOCK_FUNCTIONS = frozenset(
@@ -22,6 +26,8 @@ _CLOCK_FUNCTIONS = frozenset(
 _PROCESS_FUNCTIONS = frozenset(
     "Pool ProcessPoolExecutor check_output getpid getppid token_bytes token_hex uuid1 uuid4".split()  # noqa: SIM905
 )
+_UUID_FUNCTIONS = frozenset(("uuid1", "uuid4"))
+_CREDENTIAL_NAME = re.compile("auth|credential|key|passw|secret|signature|token", re.IGNORECASE)
 _SEEDING_FUNCTIONS = frozenset(("Random", "RandomState", "SeedSequence", "default_rng", "seed"))
 
 # The function that has each local variable.
@@ -45,13 +51,19 @@ class SetupValues:
             self._note_definition(node)
         for node, scope, function in nodes:
             self._note_flow(node, scope, function)
-        sources = _CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS
-        pending: list[_Name] = [(f"{name}()", None) for name in sources]
+        self._identifiers = self._find_reached(_CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS)
+        self._identifiers -= self._start_times
+        self._local_texts = self._find_reached(_PROCESS_FUNCTIONS - _UUID_FUNCTIONS | {"getenv"})
+        self._local_texts |= self._find_reached(["environ"], suffix="")
+        setup_paths.stop()
+
+    def _find_reached(self, sources: Iterable[str], suffix: str = "()") -> set[str]:
+        pending: list[_Name] = [(name + suffix, None) for name in sources]
         reached = set(pending)
         for name in pending:  # The list grows.
             pending += self._targets[name] - reached
             reached |= self._targets[name]
-        self._identifiers = {identifier for identifier, _ in reached} - self._start_times
+        return {identifier for identifier, _ in reached}
 
     def list_variables(self, holders: Iterable[Holder]) -> Iterator[Variable]:
         """Yield the affected numbers, and the affected arrays, generators and containers."""
@@ -84,11 +96,15 @@ class SetupValues:
         return list(items), names, list(items.values())
 
     def _is_restored(self, identifier: str, value: Any) -> bool:
-        """Text may name this process's scratch files, and so may its id if it is no operand."""
+        """The process id may name this process's scratch files, if it is no operand."""
         if identifier not in self._identifiers:
             return False
         if type(value) is tuple:
             return bool(value) and all(self._is_restored(identifier, item) for item in value)
+        if type(value) is str or isinstance(value, Path):
+            is_local = identifier in self._local_texts or _CREDENTIAL_NAME.search(identifier)
+            has_digits = any(map(str.isdigit, text := str(value)))
+            return has_digits and not (is_local or "://" in text or setup_paths.is_named_by(text))
         if type(value) is int and value == os.getpid():
             return identifier in self._operands
         return issubclass(type(value), numbers.Number | datetime.date | datetime.timedelta)
@@ -174,6 +190,26 @@ class SetupValues:
         if isinstance(node, ast.Call):
             return get_identifier(node.func) in _CLOCK_FUNCTIONS
         return isinstance(node, ast.Name) and node.id in self._timestamps
+
+
+def copy_constant(value: Any) -> Any:
+    """Return an equal new object, since a checkpoint holds set-up's own objects only by name."""
+    if type(value) is tuple:
+        return tuple(map(copy_constant, value))
+    is_constant = isinstance(value, Path | datetime.date | datetime.timedelta)
+    return copy.copy(value) if is_constant else value
+
+
+def keep_current_text(variable: Variable, value: Any) -> Any:
+    """Return the saved `value` with this process's own text, which is right for a new job."""
+    if not variable.has_items:
+        is_text = any(
+            isinstance(x, str | Path) for x in (value if type(value) is tuple else [value])
+        )
+        return variable.read() if is_text and variable.key else value
+    current = variable.split_items(variable.read()).items()
+    texts = {key: item for key, item in current if isinstance(item, str | Path)}
+    return variable.join_items(variable.split_items(value) | texts)
 
 
 def _walk_scopes(tree: ast.Module) -> Iterator[tuple[ast.AST, _Scope, ast.FunctionDef | None]]:

@@ -67,6 +67,7 @@ from tideover.rank.outside.search import (
     is_own_module,
     is_own_native_code,
 )
+from tideover.rank.outside.setup_values import copy_constant, keep_current_text
 from tideover.rank.outside.unsavable import (
     CurrentItem,
     Location,
@@ -173,6 +174,9 @@ class OutsideVariables:
             self._holders += create_reference_holders(references)
             search.walk(list_targets(references), state_ids, list(objects.values()))
             self._packages = add_package_variables(search, state_ids)
+            if queues := [holder.owner for holder in self._list_queue_holders()]:
+                self._queue_threads.wait(queues)
+                search.walk(search.add_worker_locals(), state_ids, list(objects.values()))
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})
         values = (x for x in map(resolve_value, objects.values()) if type(x) not in (tuple, list))
@@ -269,7 +273,7 @@ class OutsideVariables:
 
     def wait_for_threads(self) -> None:
         """Call before a capture or a restore, since a thread may have taken an item of a queue."""
-        holders = [item for item in self._holders if issubclass(type(item.owner), queue.Queue)]
+        holders = self._list_queue_holders()
         for thread, source in self._queue_threads.wait([holder.owner for holder in holders]):
             for holder in holders:
                 if holder.owner is source and holder.list_changed_keys():
@@ -278,6 +282,9 @@ class OutsideVariables:
                         "and no checkpoint can hold its position. Have each step request the "
                         "next item, for example from a ThreadPoolExecutor"
                     )
+
+    def _list_queue_holders(self) -> list[Holder]:
+        return [item for item in self._holders if issubclass(type(item.owner), queue.Queue)]
 
     def end_step(self, step: int) -> None:
         """Call after each step. Raise `UnsavedVariableError` if it has missed an unsaved value."""
@@ -414,10 +421,11 @@ class OutsideVariables:
                 if Location(item) not in obstacles and item not in imported
             ]
             self._report_variables(notable, [x for x in obstacles if x in substitution.values])
-        nodes |= self._encode_setup_values(encoder, nodes.keys() | omitted)
+        nodes |= (setup_nodes := self._encode_setup_values(encoder, nodes.keys() | omitted))
         late_labels = {item.label for item in self.late_variables.list_variables()}
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
+            "setup": [variable.label for variable in setup_nodes],
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -456,6 +464,10 @@ class OutsideVariables:
             contents = _apply_items({Location(variable, (key,)): CurrentItem() for key in keys})
             with contextlib.suppress(UnsavableError):
                 content = contents.get(variable, variable.read())
+                if variable.key:
+                    content = copy_constant(content)
+                elif variable.has_items:
+                    content = list(map(copy_constant, content))
                 nodes[variable] = _encode_content(variable, content, encoder)
         return nodes
 
@@ -557,10 +569,14 @@ class OutsideVariables:
             reload_state()
         self.are_unchanged = False
         imported_labels = set(record.get("imported", ()))
+        setup_labels = set(record.get("setup", ()))
         weaken = functools.partial(self._weaken, set(), set())
         for variable, value in self._decode_values(record, is_import=is_import):
             variable.holder.write(variable.key, value)
-            if variable.label in imported_labels:
+            is_array = isinstance(variable.holder, ArrayContent)
+            if variable.label in imported_labels or (
+                variable.label in setup_labels and not is_array
+            ):
                 variable.holder.record_initial(variable.key, weaken)
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
@@ -642,6 +658,8 @@ class OutsideVariables:
                 value = decoder.decode(node)
                 if is_import and (constants := record.get("constants", {}).get(label)) is not None:
                     value = merge_constants(variable, value, constants)
+                if is_import and label in record.get("setup", ()):
+                    value = keep_current_text(variable, value)
                 values.append((variable, self._keep_current_items(variable, value)))
         for parts in () if is_import else record.get("recomputations", ()):
             with self._report_missing_objects():

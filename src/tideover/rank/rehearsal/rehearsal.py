@@ -23,6 +23,7 @@ from tideover.rank.outside.holders import format_name, format_names
 from tideover.rank.outside.variables import (
     OutsideVariables,
 )
+from tideover.rank.rehearsal.child_results import record_child_results
 from tideover.rank.rehearsal.output_overlay import list_open_files
 from tideover.rank.rehearsal.replica import (
     CALLS_KEY,
@@ -280,7 +281,10 @@ class Rehearsal:
     ) -> Generator[ReceiveLog, bool, tuple[Report, bool]]:
         expected, start_time, sizes = Report(), time.monotonic(), recording.log_sizes
         is_final = False
-        with open(descriptor, "ab", closefd=False) as file:
+        with (
+            open(descriptor, "ab", closefd=False) as file,
+            record_child_results(recording.child_results),
+        ):
             while not is_final and (
                 len(sizes) < MIN_RECORDED_STEPS
                 or (

@@ -27,6 +27,7 @@ from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.rank.recent_children import recent_children
 from tideover.rank.rehearsal import isolation, threads
+from tideover.rank.rehearsal.child_results import replay_child_results
 from tideover.rank.rehearsal.output_overlay import OpenFile, OutputOverlay
 from tideover.rank.shown_warnings import ignore_warnings
 from tideover.rank.state.format import Array
@@ -60,6 +61,7 @@ class Recording(msgspec.Struct):
     timeout_seconds: float
     restores_only_state: bool
     open_files: list[OpenFile]
+    child_results: list[bytes] = []
 
 
 class Report(msgspec.Struct):
@@ -208,6 +210,10 @@ def _serve(
             stepper.restore_values(piece)
         else:  # A fork seeds some generators anew.
             restore_global_generators(piece.header.global_generators)
+        # The files that a child has written are the rank's, which may have changed them since.
+        replay_child_results(
+            recording.child_results, lambda: setattr(overlay, "has_read_output", True)
+        )
         offset = recording.piece_bytes
         for step, size in enumerate(recording.log_sizes, piece.header.step):
             try:

@@ -3,6 +3,7 @@
 import array
 import dataclasses
 import random
+import sys
 from collections import Counter, defaultdict, deque
 from typing import Any
 
@@ -14,16 +15,36 @@ from tideover.rank.state.converters.base import (
     Parts,
     UnsupportedValueError,
 )
-from tideover.rank.state.converters.set_layout import SetLayout, apply_layout, read_layout
+from tideover.rank.state.converters.set_layout import (
+    SetLayout,
+    apply_layout,
+    list_stable_slots,
+    read_layout,
+)
 
 
 def _split_set(value: Any) -> Parts:
-    if not any(map(_is_hashed_by_address, value)):
+    if not any(map(_is_hashed_by_address, value)) or _has_only_stable_none(value):
         return {ITEMS: tuple(value), "layout": tuple(read_layout(value))}
     # The order differs between processes, also without a restore.
     if any(item is not None and _has_default_hash(item) for item in value):
         raise UnsupportedValueError("its items are ordered by their addresses; use a list")
     return {ITEMS: tuple(sorted(value, key=repr)), "layout": None}
+
+
+def _has_only_stable_none(value: Any) -> bool:
+    """Return whether `None` alone is hashed by address, and has its slot in every process.
+
+    Before Python 3.12, only the bits of its hash that come from the offset in a page are constant.
+    """
+    if any(item is not None and _is_hashed_by_address(item) for item in value):
+        return False
+    if sys.version_info >= (3, 12):
+        return True
+    slots = read_layout(value).slots
+    item_slots = [index for index, kind in enumerate(slots) if kind == 1]
+    slot = next(index for index, item in zip(item_slots, value, strict=True) if item is None)
+    return slot in list_stable_slots(hash(None), len(slots))
 
 
 def _has_default_hash(item: Any) -> bool:

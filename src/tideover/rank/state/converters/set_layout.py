@@ -16,6 +16,7 @@ from tideover.rank.state.memory import map_memory
 
 _ENTRY = np.dtype([("key", np.uintp), ("hash", np.intp)])
 _SMALL_SLOT_COUNT = 8
+_LINEAR_PROBE_COUNT, _PERTURB_SHIFT = 9, 5
 _REMOVED_HASH = -1
 _REMOVED_KEY = ctypes.c_void_p.in_dll(ctypes.pythonapi, "_PySet_Dummy").value
 _allocate = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_size_t)(("PyMem_Malloc", ctypes.pythonapi))
@@ -47,6 +48,15 @@ def read_layout(value: Set[Any]) -> SetLayout:
     table = _map_table(fields.table, fields.mask + 1)
     slots = (table["key"] != 0).astype(np.uint8) + (table["hash"] == _REMOVED_HASH)
     return SetLayout(slots.tobytes(), fields.finger)
+
+
+def list_stable_slots(address_hash: int, slot_count: int) -> list[int]:
+    """Return the first slots that an insertion tries, as far as the low 8 bits determine them."""
+    first = address_hash % slot_count
+    if slot_count == _SMALL_SLOT_COUNT:
+        return [first, (5 * first + 1 + (address_hash >> _PERTURB_SHIFT)) % slot_count]
+    probe_count = _LINEAR_PROBE_COUNT if first + _LINEAR_PROBE_COUNT < slot_count else 0
+    return list(range(first, first + probe_count + 1)) if slot_count <= 256 else []
 
 
 def apply_layout(value: Set[Any], items: tuple[Any, ...], layout: SetLayout) -> None:

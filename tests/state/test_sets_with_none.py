@@ -1,0 +1,13 @@
+"""A set that holds `None` keeps its order."""
+
+from tideover.rank.state.codec import encode_state, read_state
+
+
+def test_set_with_none_keeps_order_of_colliding_items():
+    first = (hash(None) + 4) % 8
+    for numbers in ((first, first + 8), (first + 8, first)):
+        members = {None}
+        members.update(numbers)
+        encoded = encode_state({"members": members})
+        encoded.write_to(buffer := memoryview(bytearray(encoded.byte_count)))
+        assert list(read_state(buffer)["members"]) == list(members)
