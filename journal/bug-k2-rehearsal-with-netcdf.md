@@ -7,6 +7,8 @@
   workers start again. A restored replica's files are compared with a control's. A second control has distorted clocks, which shows the files
   that depend on the time. The control is forked in advance, since a difference may not recur, and one that it does not
   explain stops the job. Only a completed rehearsal verifies a resume from 0.1.0.
-  Still open: steps that start a process, which the file monitor could not tell from the rank's own.
 - **Cost.** A second copy of the rank in each rehearsal. A program that writes output has two more rehearsals, each with three copies of the rank, which waits for their replay.
 - **Test.** `tests/hidden_state/test_rehearsal.py`.
+- **Second fix.** A replica cannot start a process, which the file monitor could not tell from the rank's own. It now gets the recorded
+  results of `os.system` and of `subprocess.run`, `call` and their wrappers. Still open: `Popen`, `os.popen`, forks, and `run` or `call`
+  imported by name. Test: `test_remaining_hidden_state_is_exact_or_stops_job`.

@@ -5,6 +5,10 @@
 - **Cause.** A piece held only what steps had changed, and each process ran set-up again.
 - **Fix.** The source shows which identifiers such a call can reach. A piece holds their numbers, arrays and generators.
 - **Rejected.** Comparing all initial values stops programs with `numpy.empty`. Restoring all would store credentials, and replace
-  descriptors and scratch paths. For that reason text stays each process's own.
+  descriptors and scratch paths. For that reason text first stayed each process's own.
 - **Cost.** One more pass over the source, and such arrays in every piece.
 - **Test.** `test_k6_values_from_clock_and_process_id_survive_reclaim`.
+- **Second fix.** Text and paths from the clock or a UUID are restored too. So are dates and tuples, which had been saved only by their
+  names. Still open: text that names a path outside the output directory, that may be a credential, or that also depends on the environment,
+  a process id or a child. Restoring that would point to another process's files, or store a secret. Test:
+  `test_text_and_date_from_clock_survive_reclaim`.

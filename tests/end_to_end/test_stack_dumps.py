@@ -1,10 +1,27 @@
 """The stack of a stalled rank is printed, and that never crashes the rank."""
 
+import pytest
+
 from tests.sandbox.harness import wait_until
+from tideover.rank.stack_dumps import NATIVE_STACK_DUMP_SIGNAL, STACK_DUMP_SIGNAL
 
 
-def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox):
+@pytest.mark.parametrize(
+    "signal_number",
+    [
+        STACK_DUMP_SIGNAL,
+        pytest.param(
+            NATIVE_STACK_DUMP_SIGNAL,
+            marks=pytest.mark.xfail(
+                reason="PY-24: the rank has just left native code", strict=False
+            ),
+        ),
+    ],
+    ids=["python_handler", "native_handler"],
+)
+def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox, signal_number):
     """The child sends the agent's signal 1,000 times, while the rank pushes and pops frames."""
+    sandbox.environment["NUMBER"] = str(int(signal_number))
     sandbox.write_program(
         setup="""
         import subprocess
@@ -16,7 +33,7 @@ def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox):
             return sum(map(add_one, range(count)))
         """,
         end="""
-        command = f"for i in $(seq 1000); do kill -USR2 {os.getpid()}; sleep 0.001; done"
+        command = f"for i in $(seq 1000); do kill -$NUMBER {os.getpid()}; sleep 0.001; done"
         with subprocess.Popen(["sh", "-c", command]) as child:
             while child.poll() is None:
                 count_calls(10_000)

@@ -49,6 +49,11 @@ PROGRAMS = {
         state["u"] += step % 4 == 0 and summarize()
         """,
     ),
+    "layout that each frame refines": (
+        FIGURE_SETUP
+        + "figure.set_layout_engine('constrained')\nfigure.colorbar(axes.imshow(np.eye(2)))",
+        'state["u"] += step % 2 and summarize()',
+    ),
     "limits and title": (
         FIGURE_SETUP + "axes.plot([0, 1])",
         """
@@ -263,6 +268,16 @@ def test_drawing_of_plot_with_lost_artists_is_refused(start_process):  # noqa: F
     (replacement := start_process(source)).restore(checkpoint)
     with pytest.raises(DivergenceError, match="added a Line2D"):
         replacement.run_until(4)
+
+
+@pytest.mark.xfail(reason="HID-41: only the listed properties of a plot are saved", strict=True)
+def test_colormap_that_step_selects_is_restored(start_process):  # noqa: F811
+    setup = FIGURE_SETUP + "image = axes.imshow(np.eye(2))"
+    original = start_process(source := build_source(setup, "step == 2 and image.set_cmap('gray')"))
+    expected = original.run_until(3)
+    checkpoint = original.save()
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(3) == expected
 
 
 def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811

@@ -121,7 +121,7 @@ def advance(state, step):
         native_count.value += 1
         u[0] += native_count.value
     elif variant == "child":
-        subprocess.run(["true"], check=True)
+        subprocess.Popen(["true"]).wait()
     elif variant == "timer":
         state["seconds"] = time.monotonic()
     mean[:] += u

@@ -53,7 +53,8 @@ _PART_ATTRIBUTES = {
     "Colorizer": "_norm",
     "FigureBase": "_localaxes images lines subfigs texts",
     "ScalarMappable": "_norm",
-    "_AxesBase": "_children _left_title _right_title _viewLim dataLim title xaxis yaxis",
+    "_AxesBase": "_children _left_title _originalPosition _position _right_title _viewLim dataLim "
+    "title xaxis yaxis",
     "_ScalarMappable": "_colorizer",
 }
 _SCALAR_TYPES = (type(None), bool, int, float, str)

@@ -1,0 +1,12 @@
+# HID-41: what steps changed in a plot from set-up was lost
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** After a reclaim a growing line lacked its earlier points, colour limits were those of step 0, and curves that steps had added
+  were gone. The exit code was 0.
+- **Cause.** matplotlib's objects had no holders, and the source analysis knew only some ways to add to a plot.
+- **Fix.** A checkpoint holds the data, limits, positions and text of the artists from set-up, and each axes' number of artists. A restore
+  adds a placeholder for each missing one, which stops the job only if it is drawn. `figure(1)` no longer counts as clearing. Rejected
+  without a trial: saving every plain attribute, which restores a cache's key without its value, as in `Quiver`. Still open: other
+  properties, such as a colour map, a legend or a colorbar that a step adds.
+- **Cost.** A copy of the plots' data in each rank. The placeholder stops the job late, after the curves are lost.
+- **Test.** `tests/rank/test_library_contents.py`.

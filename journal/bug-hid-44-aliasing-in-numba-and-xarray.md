@@ -1,0 +1,11 @@
+# HID-44: a restore separated arrays that numba's or xarray's objects share
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** An array in a typed list stopped changing after a restore, two fields of a `jitclass` got one value, and a dataset no longer
+  followed its data array. The exit code was 0.
+- **Cause.** The containers were restored from copies, the fields were written into an array that both had in step 0, and each xarray object
+  got new variables.
+- **Fix.** The content refers to NumPy's arrays and to xarray's variables, which have holders of their own. Only numba's own arrays are
+  copied, once each.
+- **Cost.** One holder for each such array or variable.
+- **Test.** Their cases in `tests/rank/test_library_contents.py`.
