@@ -70,6 +70,10 @@ def test_reader_is_saved_by_its_path(start_process, tmp_path, monkeypatch, value
         "with open(output / 'history', 'w'): pass",
         "scale = comm.bcast(month)",
         "logger.warning(month)",
+        pytest.param(
+            "np.negative(state['u'], state['u'])",
+            marks=pytest.mark.xfail(reason="HID-43: a library's call is repeated", strict=True),
+        ),
     ],
 )
 def test_cache_with_effect_is_refused(start_process, tmp_path, monkeypatch, effect):  # noqa: F811
