@@ -7,7 +7,7 @@ import pytest
 from tests.compiled.test_inexact_restarts import assert_error, build_client_model
 from tests.compiled.test_working_directory import build_gated_model, run_with_resume
 from tests.sandbox.compiled_models import run_job, run_reference
-from tests.sandbox.harness import TIDEOVER
+from tests.sandbox.harness import PYTHON, TIDEOVER
 from tideover.rank.compiled.log_comparison import has_equal_records
 
 
@@ -125,3 +125,39 @@ def test_rollback_repeats_no_record_of_an_outside_file(sandbox):
     """
     build_client_model(sandbox, step=step)
     assert run_job(sandbox).returncode == 1 or path.read_text() == "x" * 300
+
+
+def test_model_may_write_output_at_each_checkpoint(sandbox):
+    """As with the blocks that HDF5 allocates at each flush."""
+    setup = """
+    #define tideover_end_checkpoint() sprintf(path, "flushes.%d", rank), \\
+        fputs("x", file = fopen(path, "a")), fclose(file), tideover_end_checkpoint()
+    """
+    build_client_model(sandbox, setup=setup, step="usleep(10000);")
+    launcher = run_job(sandbox, "--checkpoint-interval", "300ms")
+    assert launcher.returncode == 0, launcher.describe_result()
+
+
+PICKLE_MODEL = """
+import pickle, sys
+import numpy as np
+from mpi4py import MPI
+from tideover import client
+
+state = {"step": 0, "u": np.ones(4), "grid": np.arange(4.0)}
+if directory := client.get_restart_directory():
+    state = pickle.loads((directory / "state").read_bytes())
+for index, step in enumerate(range(state["step"] + 1, 301)):
+    state.update(step=step, u=np.array(list(state["u"] + 1 + index * int(sys.argv[1]))))
+    if directory := client.begin_checkpoint(step, step == 300):
+        (directory / "state").write_bytes(pickle.dumps(state))
+        client.end_checkpoint()
+"""
+
+
+@pytest.mark.parametrize("is_inexact", [0, 1])
+def test_restart_file_that_is_a_pickle_is_compared_by_value(sandbox, is_inexact):
+    (sandbox.current_directory / "model.py").write_text(PICKLE_MODEL)
+    launcher = sandbox.start_command(TIDEOVER, "run", "--exec", PYTHON, "model.py", is_inexact)
+    assert launcher.wait_for_exit() == is_inexact, launcher.describe_result()
+    assert ("'client/state'" in launcher.stderr_path.read_text()) == is_inexact

@@ -45,6 +45,7 @@ class ModelRunner:
         is_cut_short: `tideover verify` ends the model at this boundary.
         is_written: The restart files of `step` exist.
         is_restarted: The latest launch, at the monotonic `launch_time`, began with restart files.
+        written_steps: Those at which that launch has written restart files.
     """
 
     def __init__(
@@ -60,6 +61,7 @@ class ModelRunner:
         self.is_beginning, self.is_final, self.is_written = True, False, True
         self.is_cut_short = self.is_restarted = False
         self.launch_time = 0.0
+        self.written_steps: set[int] = set()
         self._boundary_count = 0
         self._specification = specification
         self._command = command
@@ -174,6 +176,7 @@ class ModelRunner:
         """Have the model write the restart files of its boundary."""
         self.files.write_restart(self._model, self.step)
         self.is_written = True
+        self.written_steps.add(self.step)
 
     def end_launch(self) -> None:
         """Make the model continue in a new process. All ranks call this after `write_restart`."""
@@ -346,6 +349,7 @@ class ModelRunner:
         self._watch.begin_launch()
         self.is_restarted, self._boundary_count = step is not None, 0
         self.launch_time = time.monotonic()
+        self.written_steps.clear()
         self._hints.start_launch(
             lacks_files=not (step is None or self.files.has_restart_files(step))
         )

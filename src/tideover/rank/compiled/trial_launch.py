@@ -18,6 +18,7 @@ from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.log_comparison import has_equal_records
 from tideover.rank.compiled.model_process import ModelFailure, ModelProcess
 from tideover.rank.compiled.model_runner import ModelRunner
+from tideover.rank.compiled.pickle_comparison import are_equal_pickles
 from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directory
 from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.messages import RankSpecification
@@ -32,7 +33,11 @@ class ModelState(NamedTuple):
     def list_differences(self, other: "ModelState") -> set[str]:
         """Return the files that differ, with the prefix "client/" for those of the client."""
         roots = (self.restart_directory, other.restart_directory)
-        paths = {f"client/{path}" for path in _compare_trees(roots, ((), ()))}
+        paths = {
+            f"client/{path}"
+            for path in _compare_trees(roots, ((), ()))
+            if not are_equal_pickles(roots[0] / path, roots[1] / path)
+        }
         if (own := self.run_directory) and (others := other.run_directory):
             temporary_paths = (own.list_temporary_paths(), others.list_temporary_paths())
             paths |= _compare_trees((own.path, others.path), temporary_paths)
@@ -156,7 +161,9 @@ class SavedBoundary:
             last_step = self._runner.step
             if boundary.step > last_step or (boundary.is_final and boundary.step < last_step):
                 raise ModelFailure(f"reached step {boundary.step} instead of {last_step}")
-            if boundary.step == last_step:
+            # A model may also flush or write its output then.
+            is_written = boundary.step > self.step and boundary.step in self._runner.written_steps
+            if is_written or boundary.step == last_step:
                 shutil.rmtree(directory)
                 directory.mkdir()
                 model.write_restart(directory)

@@ -1,0 +1,13 @@
+# EXEC-39: the restart check stopped models whose files differed only in their encoding
+
+- **Found by:** An independent tester (a language model), in a check of the fix for K14.
+- **Symptom:** "The model's restart is not exact", with no fault, for a restart file that is a pickle, and for a NetCDF-4
+  file that the model flushes at each checkpoint.
+- **Cause:** A pickle's bytes depend on which objects are identical. HDF5's layout depends on the steps of the flushes,
+  and the trial made no checkpoint before its last step.
+- **Fix:** The client's pickles are compared with their references expanded. The trial writes its restart files at the
+  same steps as the job's process.
+- **Rejected:** Not comparing the client's restart files. In an interval without output, only they show omitted state. So
+  one with a restart counter still needs `--ignore-file`.
+- **Cost:** The trial repeats the interval's restart writes.
+- **Tests:** `test_restart_file_that_is_a_pickle_is_compared_by_value`, `test_model_may_write_output_at_each_checkpoint`
