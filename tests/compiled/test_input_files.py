@@ -108,7 +108,7 @@ def test_launch_may_read_a_cache_of_a_rolled_back_step_but_no_other_new_file(tmp
     scope = FileScope([], [])
     inputs = InputFiles(scope, Fingerprints(1), 0, os.getpid())
     logs = OutsideLogs(bytes(tmp_path / "substitutes"), os.getpid(), is_repeated=False)
-    temporary_files = TemporaryFiles(scope, os.getpid())
+    temporary_files = TemporaryFiles(scope, 0, os.getpid())
     ledger = FileLedger(
         scope, inputs, WrittenFiles(scope, None), logs, temporary_files, is_strict=True
     )
