@@ -9,5 +9,6 @@
   same steps as the job's process.
 - **Rejected:** Not comparing the client's restart files. In an interval without output, only they show omitted state. So
   one with a restart counter still needs `--ignore-file`.
+- **Open:** Such an HDF5 file's bytes still depend on the checkpoints, since the model chooses when to flush it.
 - **Cost:** The trial repeats the interval's restart writes.
 - **Tests:** `test_restart_file_that_is_a_pickle_is_compared_by_value`, `test_model_may_write_output_at_each_checkpoint`

@@ -127,7 +127,22 @@ def test_rollback_repeats_no_record_of_an_outside_file(sandbox):
     assert run_job(sandbox).returncode == 1 or path.read_text() == "x" * 300
 
 
-def test_model_may_write_output_at_each_checkpoint(sandbox):
+@pytest.mark.xfail(reason="EXEC-39: a count of launches looks like omitted state", strict=False)
+def test_restart_file_may_count_the_steps_of_its_launch(sandbox):
+    setup = """
+    int count = 0;
+    #define tideover_end_checkpoint() \\
+        fprintf(file = fopen(path, "a"), " %d", count), fclose(file), tideover_end_checkpoint()
+    """
+    build_client_model(sandbox, setup=setup, step="count++;")
+    assert run_job(sandbox).returncode == 0
+
+
+_DEPENDS_ON_CHECKPOINTS = pytest.mark.xfail(reason="EXEC-39: it depends on the checkpoints' steps")
+
+
+@pytest.mark.parametrize("is_compared", [False, pytest.param(True, marks=_DEPENDS_ON_CHECKPOINTS)])
+def test_model_may_write_output_at_each_checkpoint(sandbox, is_compared):
     """As with the blocks that HDF5 allocates at each flush."""
     setup = """
     #define tideover_end_checkpoint() sprintf(path, "flushes.%d", rank), \\
@@ -136,6 +151,8 @@ def test_model_may_write_output_at_each_checkpoint(sandbox):
     build_client_model(sandbox, setup=setup, step="usleep(10000);")
     launcher = run_job(sandbox, "--checkpoint-interval", "300ms")
     assert launcher.returncode == 0, launcher.describe_result()
+    if is_compared:
+        sandbox.assert_output(launcher, run_reference(sandbox))
 
 
 PICKLE_MODEL = """
