@@ -1,6 +1,7 @@
 """The operator's commands on a store that is full, has a damaged object or has a link."""
 
 import signal
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -8,10 +9,13 @@ import pytest
 from tests.sandbox.harness import TIDEOVER, require_precondition, send_signal, wait_until
 from tests.sandbox.jobs import (
     UNBOUNDED_STEP_COUNT,
+    find_agent,
     require_step,
     require_success,
     start_file_server,
+    start_request,
 )
+from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket, create_error
 from tests.sandbox.mounts import UNSHARE
 
 with_deletions = pytest.mark.parametrize("is_fresh", [False, True], ids=["clean", "fresh"])
@@ -53,6 +57,7 @@ def test_job_is_deleted_from_a_full_store(sandbox, is_fresh):
     fill_store = start_small_store(sandbox)
     require_success(sandbox.start_launcher(), "the job finishes")
     fill_store()
+    sandbox.write_program(step_count=5)  # The next job must fit into the room that becomes free.
     command = delete_job(sandbox, is_fresh)
     assert command.returncode == 0, command.describe_result()
     assert sandbox.get_status().get("state") == ("finished" if is_fresh else None)
@@ -139,3 +144,31 @@ def test_export_has_every_entry_with_an_enum_key(sandbox):
     assert command.returncode == 0, command.describe_result()
     with np.load(sandbox.current_directory / "exported" / "rank-0.npz") as archive:
         assert [archive[name] for name in archive if "HEAT" in name] == [1, 2, 3, 4, 5]
+
+
+def test_commands_reach_the_successor_of_a_coordinator_that_left_on_a_full_store(sandbox):
+    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    status_path = sandbox.store / "job" / "status.json"
+    server, is_full = RemoteBucket(start_file_server(sandbox)), False
+
+    def handle_request(request):
+        is_rejected = is_full and request.method != "GET"
+        return create_error(507, "Full") if is_rejected else server.send_request(request)
+
+    with closing(LoopbackServer(handle_request)) as proxy:
+        sandbox.store = proxy.url
+        agents = [sandbox.start_agent() for _ in range(3)]
+        require_step(sandbox, 1, "committed_step")
+        has_nodes = wait_until(
+            lambda: status_path.exists() and status_path.read_text().count('"address"') == 3
+        )
+        require_precondition(has_nodes, "the stored status has all nodes")
+        node = next(item for item in require_step(sandbox, 10)["nodes"] if item["is_coordinator"])
+        is_full = True
+        drain = sandbox.run_tideover("drain", node["id"])
+        assert drain.returncode == 0, drain.describe_result()
+        assert find_agent(agents, node).wait_for_exit() == 75
+        stop = start_request(sandbox, "stop")
+        assert sandbox.wait_for_status(lambda item: item.get("state") == "stopping")
+        is_full = False
+        assert stop.wait_for_exit() == 0, stop.describe_result()

@@ -1,13 +1,14 @@
 """What a command can learn about a job from its nodes and from the store, and ask of them."""
 
 import asyncio
+import contextlib
 import time
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from tideover.errors import ConfigurationError
+from tideover.errors import ConfigurationError, StoreError
 from tideover.node.connections.handshake import Credentials
 from tideover.node.connections.network import Network
 from tideover.node.connections.requests import AnyRequest, StatusRequest
@@ -22,6 +23,7 @@ Answer = TypeVar("Answer")
 QUERY_TIMEOUT_SECONDS = 2.0
 # A few times the longest period with which a coordinator writes its status.
 MAX_STATUS_AGE_SECONDS = 30.0
+MAX_PROBED_NODE_COUNT = 8
 
 
 class JobClient:
@@ -68,13 +70,32 @@ class JobClient:
     def call_leader(
         self, tail: Record, request: AnyRequest, answer_type: type[Answer]
     ) -> Answer | None:
-        """Ask the coordinator that `tail` names. Return None if it does not answer as one."""
+        """Ask the coordinator that `tail` names, or its successor. Return None if none answers."""
         if tail.leader is None or tail.outcome is not None:
             return None
-        try:
+        with contextlib.suppress(OSError):
             return self.call_node(tail.leader.node_id, tail.leader.address, request, answer_type)
-        except OSError:
+        status = self._query_members(tail)
+        for node in status.nodes if status else ():
+            if node.is_coordinator:
+                with contextlib.suppress(OSError):
+                    return self.call_node(node.id, node.address, request, answer_type)
+        return None
+
+    def _query_members(self, tail: Record) -> JobStatus | None:
+        """The log names a coordinator that has left while its successor cannot append."""
+        try:
+            members = list_known_nodes(self.store, tail)[1:]
+        except StoreError:
             return None
+
+        async def query_all() -> list[JobStatus | BaseException | None]:
+            network, decoder = self.create_network(), msgspec.msgpack.Decoder(JobStatus | None)
+            calls = (network.call(*member, StatusRequest(), decoder) for member in members)
+            return await asyncio.gather(*calls, return_exceptions=True)
+
+        answers = asyncio.run(query_all())
+        return next((answer for answer in answers if isinstance(answer, JobStatus)), None)
 
     def query_status(self, tail: Record) -> JobStatus | None:
         """Return the status from the coordinator that `tail` names, if it answers."""
@@ -92,7 +113,7 @@ class JobClient:
             status = None
         except OSError:
             status = self._read_recent_status()
-        return status or self.read_stored_status(tail)
+        return status or self._query_members(tail) or self.read_stored_status(tail)
 
     def _read_recent_status(self) -> JobStatus | None:
         """A coordinator in another network cannot be asked, but keeps writing its status."""
@@ -130,6 +151,16 @@ class JobClient:
             step=max(status.step, committed_step),
             message="no coordinator answers; the nodes are as last reported",
         )
+
+
+def list_known_nodes(store: Store, tail: Record) -> list[tuple[str, str]]:
+    """Return the id and the address of the leader and of some members, unless the run has ended."""
+    if tail.leader is None or tail.outcome is not None:
+        return []
+    status = heartbeats.read_status(store)
+    addresses = {tail.leader.node_id: tail.leader.address}
+    addresses |= {node.id: node.address for node in (status.nodes if status else ())}
+    return list(addresses.items())[:MAX_PROBED_NODE_COUNT]
 
 
 def query_status(store: Store, token: str) -> JobStatus | None:

@@ -7,9 +7,8 @@ from collections.abc import Callable
 import msgspec
 
 from tideover.errors import ConfigurationError
-from tideover.node.admin.client import JobClient
+from tideover.node.admin.client import JobClient, list_known_nodes
 from tideover.node.connections.requests import StatusRequest
-from tideover.protocol.records import Record
 from tideover.store import heartbeats
 from tideover.store.base import Store
 from tideover.store.slots import read_last_slot
@@ -18,22 +17,11 @@ from tideover.store.slots import read_last_slot
 RESUME_SILENCE_SECONDS = 2.5
 # Above the time in which a heartbeat's request and its retry time out, and the next one succeeds.
 DELETION_SILENCE_SECONDS = 20.0
-MAX_PROBED_NODE_COUNT = 8
 POLL_SECONDS = 0.25
 
 
 class _RecordedTimeout(msgspec.Struct):
     failure_timeout_seconds: float = 0.0
-
-
-def list_known_nodes(store: Store, tail: Record) -> list[tuple[str, str]]:
-    """Return the id and the address of the leader and of some members, unless the run has ended."""
-    if tail.leader is None or tail.outcome is not None:
-        return []
-    status = heartbeats.read_status(store)
-    addresses = {tail.leader.node_id: tail.leader.address}
-    addresses |= {node.id: node.address for node in (status.nodes if status else ())}
-    return list(addresses.items())[:MAX_PROBED_NODE_COUNT]
 
 
 def is_job_running(store: Store, token: str | None, silence_seconds: float) -> bool:

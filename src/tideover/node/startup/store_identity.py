@@ -7,8 +7,7 @@ import secrets
 import msgspec
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.node.admin.client import JobClient
-from tideover.node.admin.liveness import list_known_nodes
+from tideover.node.admin.client import JobClient, list_known_nodes
 from tideover.node.connections.requests import NonceRequest
 from tideover.store.base import Store
 
