@@ -29,7 +29,16 @@ def test_pickle_of_history_in_state_has_the_same_bytes(sandbox):
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="PY-40: outside the state, equal strings become separate objects")
 def test_pickle_of_history_outside_state_has_the_same_bytes(sandbox):
     sandbox.write_program(setup=SETUP + "history = []", step=STEP, end=END)
+    assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.xfail(reason="PY-40: a restored array gets NumPy's shared dtype object")
+def test_pickle_of_received_arrays_has_the_same_bytes(sandbox):
+    sandbox.write_program(
+        setup='import pickle; state["history"] = []',
+        step='state["history"] += comm.allgather(state["u"])',
+        end='(output_directory / f"{comm.rank}.pkl").write_bytes(pickle.dumps(state["history"]))',
+    )
     assert_survives_reclaim(sandbox)

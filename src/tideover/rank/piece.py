@@ -45,7 +45,8 @@ class PieceHeader(msgspec.Struct, frozen=True):
     `environment` the digests of `environment_reads`. `open_inputs` is from `files.offsets`,
     `digest_stride` from `step_digests`, and `barrier_step` from `flow_control`. `process` is from
     `process_attributes`, and `until_result` is the answer of `until` before `step`, if it ran.
-    `identities` is from `state.constants`, and `imports` from `outside.import_replay`.
+    `identities` and `variable_identities` are from `state.constants`, and `imports` is from
+    `outside.import_replay`.
     """
 
     label: PieceLabel
@@ -68,6 +69,7 @@ class PieceHeader(msgspec.Struct, frozen=True):
     until_result: bool | None = None
     identities: Identities | None = None
     imports: bytes = b""
+    variable_identities: Identities | None = None
 
 
 class Section(Protocol):
@@ -106,6 +108,7 @@ class PieceWriter:
         until_result: bool | None = None,
         identities: Identities | None = None,
         imports: bytes = b"",
+        variable_identities: Identities | None = None,
     ) -> None:
         state_bytes = state.byte_count if state else 0
         variable_bytes = variables.byte_count if variables else 0
@@ -130,6 +133,7 @@ class PieceWriter:
             until_result,
             identities,
             imports,
+            variable_identities,
         )
         self._trailer = encode_trailer(header)
         self._sections = list(filter(None, (state, output, variables)))

@@ -277,6 +277,9 @@ class Stepper:
                 encoded_state.records, encoded_state.immutables
             ),
             self._late_imports.save() if self._late_imports else b"",
+            self._origins.constants.describe_identities(
+                (), variables.immutables if variables else ()
+            ),
         )
 
     def get_label(self, checkpoint_id: str) -> PieceLabel:
@@ -357,7 +360,12 @@ class Stepper:
             load_state()
         self._process.restore(piece.header.process)
         if self.variables is not None:
-            self.variables.restore(piece.variables, load_state, is_import=is_import)
+            self.variables.restore(
+                piece.variables,
+                load_state,
+                is_import=is_import,
+                identities=piece.header.variable_identities,
+            )
         self._process.restore_streams(piece.header.process)
         self._end_condition.restore_result(piece.header.step, piece.header.until_result)
         self._flow_control.restore(piece.header.barrier_step)

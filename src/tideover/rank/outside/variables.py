@@ -79,6 +79,7 @@ from tideover.rank.outside.unsavable import (
 )
 from tideover.rank.outside.values import UnsavableError, ValueDecoder, ValueEncoder, is_bound_method
 from tideover.rank.state.codec import EncodedState, StateOrigins, encode_state, read_state
+from tideover.rank.state.constants import Identities
 from tideover.rank.state.encoder import (
     ArrayEntry,
     Mode,
@@ -529,7 +530,12 @@ class OutsideVariables:
         return substitution
 
     def restore(
-        self, data: memoryview, reload_state: Callable[[], None], *, is_import: bool = False
+        self,
+        data: memoryview,
+        reload_state: Callable[[], None],
+        *,
+        is_import: bool = False,
+        identities: Identities | None = None,
     ) -> None:
         """Invert `save`, after the state is restored. An empty record changes nothing.
 
@@ -540,7 +546,9 @@ class OutsideVariables:
         if not data:
             self.is_unverified = not is_import
             return
-        record = read_state(data, has_program=True)
+        record = read_state(
+            data, has_program=True, constants=self._origins.constants, identities=identities
+        )
         self.is_unverified = record.get("is_unverified", False)
         for label in self.late_variables.list_outdated_labels(record.get("imported", [])):
             record["values"].pop(label, None)

@@ -22,7 +22,7 @@ import xxhash
 from tideover.errors import ProgramError
 from tideover.rank.state import format as form
 from tideover.rank.state.comparison import find_difference
-from tideover.rank.state.constants import Identities
+from tideover.rank.state.constants import Constants, Identities
 from tideover.rank.state.decoder import StateDecoder
 from tideover.rank.state.encoder import Mode, Placements, StateEncoder
 from tideover.rank.state.memory import get_address, map_memory, pack_block
@@ -186,12 +186,20 @@ def restore_state(
     decoder.relabel_loaded_objects(state)
 
 
-def read_state(buffer: memoryview, *, has_program: bool = False) -> dict[Any, Any]:
+def read_state(
+    buffer: memoryview,
+    *,
+    has_program: bool = False,
+    constants: Constants | None = None,
+    identities: Identities | None = None,
+) -> dict[Any, Any]:
     """Return a copy of the state encoded in `buffer`.
 
     Instances of the program's classes appear as plain data unless this process `has_program`.
     """
     header, data = form.decode_header(buffer)
-    decoder = StateDecoder(header, data, StateOrigins(), loads_objects=has_program)
+    origins = StateOrigins()
+    origins.constants = constants or origins.constants
+    decoder = StateDecoder(header, data, origins, identities, loads_objects=has_program)
     state: dict[Any, Any] = decoder.decode_value(header.root)
     return state
