@@ -107,12 +107,14 @@ class StateChecked(InstanceEntry, frozen=True):
 
     After a "rehearsal" or a "restore" of `step`, all ranks computed `compared_step_count` steps as
     the original had. A "mismatch" is a step that differed, and "variables" has only a note.
+    A "rehearsal" is that of `rank` alone, which format version 1 does not name.
     """
 
     kind: CheckKind
     step: int
     compared_step_count: int
     note: str = ""
+    rank: int | None = None
 
 
 class Resumed(InstanceEntry, frozen=True):

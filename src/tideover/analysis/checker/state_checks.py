@@ -91,10 +91,7 @@ def _check_comparisons(evidence: Evidence, verdict: Verdict) -> str:
     """Doubt each restore that was neither compared nor rehearsed. Return what was compared."""
     checks = group_by(evidence.select(StateChecked), lambda entry: entry.kind)
     rehearsals, restores = checks.get("rehearsal", []), checks.get("restore", [])
-    rehearsed_groups = {entry.group for entry in rehearsals if entry.compared_step_count}
-    for group, entries in group_by(rehearsals, lambda entry: entry.group).items():
-        if not all(entry.compared_step_count for entry in entries if entry.step == entries[0].step):
-            rehearsed_groups.discard(group)
+    rehearsed_groups = _find_rehearsed_groups(rehearsals)
     verdict.doubts += [entry.note for entry in checks.get("mismatch", [])]
     verdict.doubts += [
         f"group {entry.group} loaded step {entry.step} with no digest of the original's next step, "
@@ -107,6 +104,15 @@ def _check_comparisons(evidence: Evidence, verdict: Verdict) -> str:
         f"{len(evidence.select(Loaded))} loads against the original's, and the rehearsed restores "
         f"of {len(rehearsed_groups)} of {len(evidence.groups)} groups"
     )
+
+
+def _find_rehearsed_groups(rehearsals: list[StateChecked]) -> set[int]:
+    """Return the groups in which each rank's first rehearsal, at whichever step, has passed."""
+    groups = {entry.group for entry in rehearsals}
+    for (group, _), entries in group_by(rehearsals, lambda item: (item.group, item.rank)).items():
+        if not all(entry.compared_step_count for entry in entries if entry.step == entries[0].step):
+            groups.discard(group)
+    return groups
 
 
 def _check_captures(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:

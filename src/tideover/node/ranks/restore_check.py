@@ -94,7 +94,7 @@ class RestoreCheck:
                 self._notes.add(message.obstacle)
                 note = f"the rehearsal of rank {rank} is incomplete: {message.obstacle}"
                 step_count = message.compared_step_count
-                self._record("rehearsal", message.step, step_count, note if is_new else "")
+                self._record("rehearsal", message.step, step_count, note if is_new else "", rank)
 
     async def finish(self) -> None:
         """Wait for the comparisons that are under way."""
@@ -168,8 +168,17 @@ class RestoreCheck:
                 self._restore = None
                 self._record("restore", digest.checkpoint_step, int(all(results.values())))
 
-    def _record(self, kind: history.CheckKind, step: int, step_count: int, note: str = "") -> None:
-        entry = history.StateChecked(self._instance_id, self._group, kind, step, step_count, note)
+    def _record(
+        self,
+        kind: history.CheckKind,
+        step: int,
+        step_count: int,
+        note: str = "",
+        rank: int | None = None,
+    ) -> None:
+        entry = history.StateChecked(
+            self._instance_id, self._group, kind, step, step_count, note, rank
+        )
         self._context.record(entry)
 
 
