@@ -433,5 +433,6 @@ _HANDLERS = {
     instructions.SpillBundle: lambda host, order: require(order.key in host.cache, "not held"),
     instructions.PublishOutput: Host._publish_output,
     instructions.SetUploadRate: lambda host, order: None,
+    instructions.SetPublicationPaused: lambda host, order: None,
     instructions.Exit: Host._exit,
 }

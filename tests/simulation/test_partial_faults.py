@@ -242,6 +242,49 @@ def test_job_fails_if_the_links_of_all_replacements_stall(monkeypatch, group_cou
     assert outcome.message.startswith(f"giving up after {group_count + 3} evictions")
 
 
+def test_repeated_disk_error_fails_the_job_although_every_node_is_evicted():
+    settings = {**RARE_CHECKPOINTS, "pack_delay_seconds": 1.0}
+    world = World(
+        Scenario(
+            group_count=2,
+            spare_count=0,
+            boot_seconds=40.0,
+            time_spread=0.05,
+            free_memory_bytes=10**9,
+            settings=settings,
+        )
+    )
+    faulty_hosts = []
+    while not (outcome := world.store.records[-1].outcome):
+        assert len(faulty_hosts) <= 3
+        world.run_next()
+        for host in world.get_live_hosts():
+            instances = () if host in faulty_hosts else host.instances.values()
+            if any(item.group == 0 and item.step == 8 for item in instances):
+                faulty_hosts.append(host)
+                world._injector._inject_disk_error([host], 0)
+    tail = world.store.records[-1]
+    assert outcome.message == "injected disk error"
+    assert tail.fault_counts.attempt_count == 2
+    assert tail.with_leader(tail.leader).fault_counts is None
+
+
+def test_notice_to_all_nodes_during_the_final_output_saves_the_final_state():
+    run_seeds(
+        Fault(0, "capacity_outage", duration=60),
+        Fault(0, "reclaim", "all", 18, trigger="final_output", delay=1),
+        group_count=4,
+        spare_count=0,
+        step_count=10,
+        store_bundle_seconds=3.0,
+        upload_seconds=30.0,
+        time_spread=0.05,
+        settings=RARE_CHECKPOINTS,
+        forbidden_counts=("revocation_count",),
+        seed_count=3,
+    )
+
+
 @pytest.mark.xfail(reason="K21: no upload fits into the notice", strict=True)
 def test_notice_to_all_nodes_revokes_no_commit_on_a_slow_store():
     run_seeds(

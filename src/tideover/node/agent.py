@@ -287,6 +287,8 @@ class Agent:
                 transfers.cancel_upload(instruction.key)
             case instructions.SetUploadRate():
                 transfers.flush_bucket.rescale(instruction.bytes_per_second)
+            case instructions.SetPublicationPaused():
+                self._publications.set_paused(instruction.is_paused)
             case instructions.ReleaseBundle():
                 context.cache.release(instruction.key)
             case instructions.SpillBundle():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import threading
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -52,6 +53,15 @@ class Publications:
         self._flush_bucket = flush_bucket
         self._final_bucket: TokenBucket | None = None
         self._mark_stored = mark_stored
+        self._may_transfer = threading.Event()
+        self._may_transfer.set()
+
+    def set_paused(self, is_paused: bool) -> None:
+        """While `is_paused`, publications wait before their next chunk."""
+        if is_paused:
+            self._may_transfer.clear()
+        else:
+            self._may_transfer.set()
 
     @functools.cached_property
     def _publisher(self) -> Publisher:
@@ -127,6 +137,7 @@ class Publications:
             self._final_bucket.bytes_per_second = self._flush_bucket.bytes_per_second
             self._final_bucket.consume(byte_count)
         self._context.outbound.consume(byte_count)
+        self._may_transfer.wait()
 
 
 class ChunkSource:

@@ -30,6 +30,7 @@ class CacheState:
         self.uploading: set[BundleKey] = set()
         self._spilled: set[BundleKey] = set()
         self._upload_rate: float | None = None
+        self._is_publication_paused = False
         self._published_early: set[BundleKey] = set()
         self._refusals: dict[BundleKey, tuple[float, Refusal]] = {}  # With the first one's time.
 
@@ -145,6 +146,12 @@ class CacheState:
                 self._spilled.add(key)
                 self._output.append(instructions.SpillBundle(key))
 
+        self._reconcile_publications(directive, owned_groups)
+
+    def _reconcile_publications(self, directive: Directive, owned_groups: Iterable[int]) -> None:
+        if directive.is_publication_paused != self._is_publication_paused:
+            self._is_publication_paused = directive.is_publication_paused
+            self._output.append(instructions.SetPublicationPaused(self._is_publication_paused))
         for key in directive.final_publications:
             self._publish(key, is_final=True)
         if directive.committed_id is not None:

@@ -195,6 +195,12 @@ class PublishOutput(BundleInstruction, frozen=True):
     is_final: bool
 
 
+class SetPublicationPaused(Instruction, frozen=True):
+    """Suspend or continue this node's running publications."""
+
+    is_paused: bool
+
+
 class SetUploadRate(Instruction, frozen=True):
     """Pace this node's uploads; None if the store's bandwidth is unknown."""
 

@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 
 from tideover.protocol.identifiers import NO_EPOCH, Ballot, BundleKey, Epoch
-from tideover.protocol.records import JobFailure, Leader, Outcome, Record
+from tideover.protocol.records import FaultCounts, JobFailure, Leader, Outcome, Record
 
 InstancePhase = Literal[
     "pending", "starting", "held", "loading", "running", "finishing", "exited", "failed"
@@ -162,6 +162,7 @@ class Directive(Message, frozen=True):
         background_work: What may slow the job's steps. Only the node of group 0 is told.
         failure: The current `Record.run_index` and its decided failure.
         run_index: The current `Record.run_index`; None before the first directive.
+        is_publication_paused: An evacuation needs the store's whole bandwidth.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -186,6 +187,7 @@ class Directive(Message, frozen=True):
     background_work: BackgroundWork | None = None
     failure: tuple[int, JobFailure] | None = None
     run_index: int | None = None
+    is_publication_paused: bool = False
 
 
 class CaptureSummary(Value, frozen=True):
@@ -444,15 +446,6 @@ class TakeoverState(Value, frozen=True):
     target: Route
     phase: TakeoverPhase
     shadow_id: str | None
-
-
-class FaultCounts(Value, frozen=True):
-    """The evictions for local faults, store access and stalled links since `committed_step`."""
-
-    committed_step: int | None = None
-    attempt_count: int = 0
-    store_eviction_count: int = 0
-    stall_eviction_count: int = 0
 
 
 class EvacuationOrder(Value, frozen=True):

@@ -23,6 +23,7 @@ RecordKind = Literal[
     "commit",
     "revoke",
     "abandon",
+    "eviction",
     "output",
     "stop_request",
     "failure",
@@ -118,6 +119,15 @@ class JobFailure(msgspec.Struct, frozen=True):
     is_permanent: bool = False
 
 
+class FaultCounts(msgspec.Struct, frozen=True):
+    """The evictions for local faults, store access and stalled links since `committed_step`."""
+
+    committed_step: int | None = None
+    attempt_count: int = 0
+    store_eviction_count: int = 0
+    stall_eviction_count: int = 0
+
+
 class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One slot of the log.
 
@@ -138,6 +148,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         identity: Replaces that of record 0, if the program was corrected before it saved a step.
         stop_request_index: The record of a request to stop that has no outcome yet.
         failure: A decided failure that has no outcome yet, or a permanent one.
+        fault_counts: Those of the run's last coordinator that was evicted without a successor.
     """
 
     index: int
@@ -159,6 +170,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     identity: dict[str, str] | None = None
     stop_request_index: int | None = None
     failure: JobFailure | None = None
+    fault_counts: FaultCounts | None = None
 
     @property
     def ballot(self) -> Ballot:
@@ -183,7 +195,9 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def with_leader(self, leader: Leader) -> "Record":
         """Return the next record, which names `leader`."""
         record = replace(self._create_next("leader"), leader=leader, outcome=None)
-        return replace(record, run_index=self.run_index + 1) if self.outcome else record
+        if self.outcome is None:
+            return record
+        return replace(record, run_index=self.run_index + 1, fault_counts=None)
 
     def with_commit(self, commit: Commit, keep: KeepPolicy | None = None) -> "Record":
         """Return the next record, which adds `commit` and retires what it supersedes."""
@@ -214,6 +228,10 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def with_abandoned_flush(self) -> "Record":
         """Return the next record, after which the pieces of `flush` may be deleted."""
         return replace(self._create_next("abandon"), flush=None)
+
+    def with_fault_counts(self, fault_counts: FaultCounts) -> "Record":
+        """Return the next record, from which an elected coordinator continues `fault_counts`."""
+        return replace(self._create_next("eviction"), fault_counts=fault_counts)
 
     def with_revocation(self, flush: Commit | None = None) -> "Record":
         """Return the next record, which revokes the newest commit.

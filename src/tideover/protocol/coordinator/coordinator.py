@@ -164,7 +164,7 @@ class Coordinator:
         )  # fmt: skip
         self._directives = Directives(
             environment, members, log, inventory, rank_map, departures, checkpoints, takeovers,
-            recovery, retention, transfers, termination,
+            recovery, retention, transfers, termination, self._evacuation,
         )  # fmt: skip
         self._status = StatusView(
             environment, members, log, inventory, costs, adoption, rank_map, hosts, checkpoints,
@@ -176,6 +176,8 @@ class Coordinator:
             adoption.discard_host(failed_leader.node_id)
         if delegation is not None:
             self._accept_delegation(delegation)
+        elif tail.fault_counts is not None:
+            self._node_faults.adopt_counts(tail.fault_counts)
 
     @property
     def member_count(self) -> int:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.evacuation import Evacuation
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
@@ -51,6 +52,7 @@ class Directives:
     _retention: Retention
     _transfers: Transfers
     _termination: Termination
+    _evacuation: Evacuation
     _common: Directive = field(default_factory=Directive)
     _order_inputs: object = None
     _routed_orders: dict[str, tuple[InstanceOrder, ...]] = field(default_factory=dict)
@@ -72,6 +74,7 @@ class Directives:
             quarantined_ids=tuple(sorted(self._departures.quarantined_ids)),
             failure=(tail.run_index, failure) if failure else None,
             run_index=tail.run_index,
+            is_publication_paused=self._evacuation.pauses_publication,
         )
         pinned_id = self._log.get_pinned_id()
         order_inputs = (plan.header, common.committed_id, self._termination.outcome)

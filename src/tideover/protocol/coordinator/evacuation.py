@@ -33,6 +33,7 @@ class Evacuation:
     _checkpoints: Checkpoints
     order: EvacuationOrder | None = None
     must_finish: bool = False  # No newer checkpoint may replace that of `order`.
+    pauses_publication: bool = False
 
     def adopt_order(self, order: EvacuationOrder | None) -> None:
         """Continue the evacuation of the coordinator that delegated its role."""
@@ -43,6 +44,7 @@ class Evacuation:
         members = self._members.by_node.values()
         seconds = min((member.deadline for member in members), default=0.0) - self._environment.now
         shares = self._find_unstored_shares() if self._needs_store(seconds) else {}
+        self.pauses_publication = bool(shares) and self._are_copies_late(seconds)
         previous, self.order = self.order, None
         self.must_finish = (
             previous is not None
@@ -79,6 +81,12 @@ class Evacuation:
         return COPY_MARGIN * self._costs.copy_seconds > seconds
 
     def _needs_store(self, seconds: float) -> bool:
+        log, attempt = self._log, self._checkpoints.attempt
+        has_output = (log.pending or log.tail).output or (attempt and attempt.is_output)
+        # The final state goes ahead of the output only if the job needs both, and copies are late.
+        skips_final_flush = self._environment.parameters.skips_final_flush
+        if has_output and (skips_final_flush or not self._are_copies_late(seconds)):
+            return False
         members = self._members.by_node.values()
         is_warned = any(member.state.notice_seconds for member in members)
         safe_count = sum(member.is_safe for member in members)
@@ -90,12 +98,11 @@ class Evacuation:
     def _find_unstored_shares(self) -> dict[str, float]:
         """Return the share of the bundles that the store lacks, by checkpoint, newest first."""
         log, attempt, inventory = self._log, self._checkpoints.attempt, self._inventory
-        if (log.pending or log.tail).output or (attempt and attempt.is_output):
-            return {}
         digests: dict[str, Sequence[str | None]] = {}
-        if attempt and attempt.is_captured:
+        if attempt and attempt.is_captured and not attempt.is_output:
             digests[attempt.checkpoint_id] = [None] * len(self._environment.groups)
-        for commit in filter(None, (*log.list_cached_commits(), log.flush)):
+        newest_commits = (record.newest_commit for record in (log.pending, log.tail) if record)
+        for commit in filter(None, (*newest_commits, log.flush)):
             digests[commit.checkpoint_id] = commit.digests
         shares = {}
         for checkpoint_id, items in digests.items():

@@ -10,8 +10,8 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.termination import Termination
-from tideover.protocol.messages import FaultCounts, NodeFault
-from tideover.protocol.records import Outcome
+from tideover.protocol.messages import NodeFault
+from tideover.protocol.records import FaultCounts, Outcome
 
 # The failure timeouts for which the job waits for one node's store access, with and without a
 # spare. They double with each eviction, in case the store fails for the replacements too.
@@ -48,7 +48,7 @@ class NodeFaults:
         )
 
     def adopt_counts(self, counts: FaultCounts) -> None:
-        """Continue the counts of the coordinator that delegated its role."""
+        """Continue the counts of the previous coordinator."""
         self._committed_step, self._attempt_count = counts.committed_step, counts.attempt_count
         self._store_eviction_count = counts.store_eviction_count
         self._failures.set_stall_eviction_count(counts.stall_eviction_count)
@@ -65,6 +65,15 @@ class NodeFaults:
         faults |= {member: member.state.fault for member in members if member.state.fault}
         self._handle_faults({key: item for key, item in faults.items() if not key.is_quarantined})
         self._check_store_access()
+        self._record_counts()
+
+    def _record_counts(self) -> None:
+        """An evicted coordinator with no node to delegate to exits, so the log must keep them."""
+        log, counts = self._log, self.export_counts()
+        own = self._members.by_node.get(self._environment.leader.node_id)
+        is_last = own is not None and own.is_quarantined and not self._members.list_safe()
+        if is_last and log.pending is None and log.tail.fault_counts != counts:
+            log.append(log.tail.with_fault_counts(counts))
 
     def _handle_faults(self, faults: dict[Member, NodeFault]) -> None:
         owners = set(map(self._map.get_owner, self._environment.groups if faults else ()))

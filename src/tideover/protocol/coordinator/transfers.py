@@ -276,7 +276,7 @@ class Transfers:
         self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
     ) -> None:
         is_allowed = self._sole_upload_id in (None, key[0]) or key[0] == self._map.header.launch_id
-        if (task, key) in self._workers or not is_allowed:
+        if (task, key) in self._workers or (task == "upload" and not is_allowed):
             return
         owner = self._map.get_owner(key[1])
         worker = self._store_workers.choose_worker((task, key), holders, owner)
