@@ -227,3 +227,22 @@ def test_invalid_setting_has_no_traceback(sandbox, line):
     command = sandbox.start_launcher()
     command.wait_for_exit()
     assert "Traceback" not in command.stderr_path.read_text()
+
+
+def test_logs_has_lines_of_warned_node_without_store_access_before_it_exits(sandbox):
+    """Without a spare the agent stays until it is killed."""
+    sandbox.write_program(step='print(f"line {step}.")', step_count=UNBOUNDED_STEP_COUNT)
+    proxy, options = (
+        TcpProxy(start_file_server(sandbox)),
+        ("--pack-delay", "never", "--notice", "1h"),
+    )
+    sandbox.start_agent(*options)
+    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
+    warned_agent = start_agent_with_store_proxy(sandbox, proxy, *options)
+    require_step(sandbox, 5)
+    proxy.close()
+    step = require_step(sandbox, require_step(sandbox, 5)["step"] + 50)["step"] - 1
+    warned_agent.terminate()
+    assert wait_until(
+        lambda: sandbox.run_tideover("logs").stdout_path.read_text().count(f"line {step}.") == 2
+    )

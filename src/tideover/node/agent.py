@@ -63,6 +63,7 @@ STATUS_WRITE_SECONDS = 2.0
 STATUS_SECONDS_PER_NODE = 0.002
 FORWARDING_TIMEOUT_SECONDS = 1.0  # Below the timeout of a command's query.
 MEMORY_SAMPLE_SECONDS = 2.0
+LOG_WRITE_SECONDS = 1.0  # The time that a warned node gives the store for its last lines.
 # An idle node writes the status and samples the memory this many times less often.
 IDLE_SLOWDOWN = 5
 TIMER_RESOLUTION_SECONDS = 0.001
@@ -436,8 +437,9 @@ class Agent:
             pass  # Only the event log's end and clean-up are left undone.
         await self._send_unwritten_logs()
 
-    async def _send_unwritten_logs(self) -> None:
+    async def _send_unwritten_logs(self, delay_seconds: float = 0.0) -> None:
         """The coordinator writes them when it can. `logs` shows a batch once, whoever wrote it."""
+        await asyncio.sleep(delay_seconds)
         leader, logs, network = (
             self._node.election.leader,
             self._reporter.logs,
@@ -456,6 +458,11 @@ class Agent:
         stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
         if isinstance(stamped, history.Problem):
             self._last_problem = stamped
+        # A warned node that has no replacement is killed before `_finish_writes`.
+        if isinstance(entry, history.NoticeReceived) or (
+            isinstance(entry, history.Captured) and self._node.agent.deadline is not None
+        ):
+            self._context.tasks.start(self._send_unwritten_logs(LOG_WRITE_SECONDS))
         self._reporter.record(cast(history.AnyEntry, stamped))
 
     def _request_stop(self) -> None:
