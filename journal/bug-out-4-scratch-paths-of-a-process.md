@@ -4,7 +4,8 @@ Found by an independent tester (a language model).
 
 - **Symptom.** After a takeover a merge lacked records, with exit code 0, if the directory was named by a process id or a UUID or was in `/dev/shm`, if a variable held a path below the earlier process's `mkdtemp`, or if the file was spooled. A lost large file was skipped after `exists`, and an open HDF5 file was read through its handle.
 - **Cause.** Only `tempfile`'s names on disk were matched between processes, and a loss was reported only at an open.
-- **Fix.** Set-up's other directories are matched by their names, and a process id in a file name is replaced. A file that is intact on the same disk is hard-linked. An earlier path is a symbolic link on another disk; on the same disk, what steps write there is linked into the new directory. A lost file gets a placeholder after `job.run`. Spooled files move to disk.
+- **Fix.** Set-up's other directories are matched by their names, and a process id or a UUID of set-up in a later name is replaced. A file that is intact on the same disk is hard-linked. An earlier path is a symbolic link on another disk; on the same disk, what steps write there is linked into the new directory. A lost file gets a placeholder after `job.run`. Spooled files move to disk.
+- **Regression.** At first any lost file that a library had open stopped the job after its last step, scratch too. For h5py only a use does now. NetCDF's objects are native, so their use cannot be observed.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit.
 - **Test.** `tests/rank/test_temporary_files.py`.

@@ -45,6 +45,11 @@ PROGRAMS = {
         "Path(directory + '_{0}').write_text('{0}')",
         MERGE.replace("/*", "_*"),
     ),
+    "UUID in the file names": (
+        "import uuid; directory = f'{tempfile.gettempdir()}/model_{uuid.uuid4().hex[:12]}'",
+        "Path(directory + '_{0}').write_text('{0}')",
+        MERGE.replace("/*", "_*"),
+    ),
     "spooled file": (
         "file = tempfile.SpooledTemporaryFile(1000)",
         "file.write(b'{0}')",
@@ -267,6 +272,26 @@ def test_merge_of_a_directory_on_another_disk_is_an_error(has_same_disk, later_s
     replacement.run_steps(later_step, "os.listdir('frames')")
     with nullcontext() if has_same_disk else pytest.raises(ProgramError, match="'frames/a' has"):
         replacement.return_and_run(MERGE)
+
+
+@pytest.mark.parametrize("use", ["", "records[:]", "list(file)"])
+def test_open_hdf5_file_is_an_error_after_a_fault_unless_it_is_scratch(use):
+    setup = f"{DIRECTORY_SETUP}; import h5py; file = h5py.File(f'{{directory}}/a.h5', 'w')\n"
+    setup += "records = file.create_dataset('u', 1, 'f8')"
+    original = RankProcess(setup)
+    original.run_steps("records[0] = 1")
+    replacement = RankProcess(setup, original=original)
+    replacement.restore(original.save())
+    with pytest.raises(ProgramError, match="a fault has lost") if use else nullcontext():
+        replacement.return_and_run(f"{use}\nfile.close()")
+
+
+def test_restored_variable_may_hold_the_earlier_process_id():
+    original = RankProcess("path = f'{tempfile.gettempdir()}/model_{os.getpid()}'")
+    original.run_steps("write(path)")
+    piece, replacement = original.save(), create_replacement("", original)
+    replacement.restore(piece)
+    replacement.return_and_run(f"assert read({original.evaluate('path')!r}) == b'data'")
 
 
 def test_directory_in_shared_memory_is_saved():

@@ -247,6 +247,10 @@ class FileLedger:
         """Note what set-up has looked for; see `LookupRecorder`."""
         self._inputs.add_lookups(patterns)
 
+    def add_identifiers(self, identifiers: list[bytes]) -> None:
+        """Note the values of `SetupIdentifiers`."""
+        self.temporary_files.identifiers = identifiers
+
     def exempt_sources(self, paths: list[bytes]) -> None:
         """Note the files that set-up has copied to the output. A restore brings back the copies."""
         counts = collections.Counter(paths)
@@ -555,9 +559,8 @@ def _normalise(path: bytes) -> bytes:
 
 
 def _get_scope_path(request: FileRequest, path: bytes) -> bytes:
-    """A directory from `mkdtemp` is the user's if its files are, as in /dev/shm."""
-    is_unique = request.action == "create" and request.mode == PRIVATE_DIRECTORY_MODE
-    return path + b"/_" if is_unique else path
+    """A directory is the user's if its files are, as in /dev/shm."""
+    return path + b"/_" if request.action == "create" and request.mode else path
 
 
 def _read_command(thread_id: int) -> bytes:

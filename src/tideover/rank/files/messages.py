@@ -50,7 +50,7 @@ class Command(msgspec.Struct, frozen=True):
 
     "listen" has the filter's listener as a descriptor, and "get_violation" only asks for a reply.
     "list_open_logs" gets the result of that `OutsideLogs` method as `log_paths`, and the
-    `temporary_descriptors`.
+    `temporary_descriptors` and `lost_open_paths`.
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
@@ -70,6 +70,7 @@ class Command(msgspec.Struct, frozen=True):
         "end_step",
         "check_open_files",
         "add_lookups",
+        "add_identifiers",
         "exempt_sources",
         "allow_growth",
         "select_local_files",
@@ -100,3 +101,4 @@ class Reply(msgspec.Struct, frozen=True):
     changes: list[FileChange] = []
     log_paths: dict[int, bytes] = {}
     temporary_descriptors: list[int] = []
+    lost_open_paths: set[bytes] = set()

@@ -296,7 +296,7 @@ class _Session:
             self._ledger.observe(command.request, self._words[messages.STEP], lambda _: None)
         elif command.name == "check_open_files":
             self._ledger.check_open_files(command.open_files)
-        elif command.name in ("add_lookups", "allow_growth", "exempt_sources"):
+        elif command.name in ("add_identifiers", "add_lookups", "allow_growth", "exempt_sources"):
             getattr(self._ledger, command.name)(command.patterns)
         elif command.name == "set_scratch_paths" and self._outside_writes:
             self._outside_writes.scratch_paths = dict.fromkeys(command.patterns)
@@ -306,6 +306,7 @@ class _Session:
             self._open_logs = messages.Reply(
                 log_paths=self._ledger.logs.list_open_logs(),
                 temporary_descriptors=list(self._ledger.temporary_files.list_descriptors()),
+                lost_open_paths=self._ledger.temporary_files.list_lost_open_paths(),
             )
         elif command.name == "finish_steps":
             self._ledger.finish_steps(self._words[messages.STEP])

@@ -26,6 +26,7 @@ from tideover.system_calls import list_descriptor_paths, read_descriptor_flags
 # Per rank. Larger files are usually scratch, and the use of one that a fault has lost is an error.
 MAX_SAVED_BYTES = 16 << 20
 _DELETED_SUFFIX = b" (deleted)"
+_MIN_PREFIX_LENGTH = 6  # Of a UUID in a name.
 # A process id, a time or a UUID.
 _NUMBER = re.compile(rb"[0-9a-f-]*[0-9][0-9a-f-]*")
 
@@ -54,6 +55,7 @@ class SavedRoot(msgspec.Struct):
         foreign_path: A file in the root that the rank has not written.
         earlier_paths: Those of the root in the rank's earlier processes.
         pid: That of the process that saved it, unless it equals the rank.
+        identifiers: The values of that process's `SetupIdentifiers`.
         inode: That of a root of set-up.
     """
 
@@ -64,6 +66,7 @@ class SavedRoot(msgspec.Struct):
     foreign_path: bytes = b""
     earlier_paths: list[bytes] = []
     pid: int = 0
+    identifiers: list[bytes] = []
     inode: int = 0
 
 
@@ -90,6 +93,7 @@ class TemporaryFiles:
 
     def __init__(self, scope: FileScope, rank: int, pid: int) -> None:
         self.record: list[SavedRoot] = []
+        self.identifiers: list[bytes] = []
         self._scope, self._rank, self._pid = scope, rank, pid
         self._roots: dict[bytes, _Root] = {}
         self._pending_roots: list[SavedRoot] = []
@@ -234,18 +238,26 @@ class TemporaryFiles:
         own_paths = _replace_pids(pending_roots, self._pid)
         for saved in pending_roots:
             path = own_paths.get(saved.path, saved.path)
+            path = _replace_identifier(path, saved.identifiers, self.identifiers)
             root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared
             _restore_root(root, saved)
+            _link_earlier_paths(root.saved)
+
+    def list_lost_open_paths(self) -> set[bytes]:
+        """Return the files that a library has open, and that a fault has lost."""
+        paths = {path + name for path, root in self._roots.items() for name in root.lost_names}
+        open_paths = paths.intersection(self.list_descriptors().values() if paths else ())
+        return set(filter(_has_library_format, open_paths))
 
     def finish_steps(self) -> None:
-        """Raise `ProgramError` if a library has a lost file open. Make the others visible."""
-        open_paths = set(self.list_descriptors().values())
+        """Make the lost files visible. Raise `ProgramError` if one is open and has no name."""
+        for path in self.list_lost_open_paths():
+            if path.startswith(b"/proc/"):
+                raise ProgramError(self._describe_loss(path))
         for root in self._roots.values():
             _link_aliases(root)
             for path in (root.saved.path + name for name in root.lost_names):
-                if path in open_paths and _has_library_format(path):
-                    raise ProgramError(self._describe_loss(path))
                 with contextlib.suppress(OSError):  # A merge may skip a file that does not exist.
                     os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o600))
 
@@ -272,6 +284,8 @@ class TemporaryFiles:
             root.saved.files = changes | dict.fromkeys(root.lost_names, _SavedFile(0, -1, 0))
             root.saved.foreign_path = root.missing_path or self._find_foreign_path(path, root)
             root.saved.pid = 0 if self._pid == self._rank else self._pid
+            has_identifier = any(item[:_MIN_PREFIX_LENGTH] in path for item in self.identifiers)
+            root.saved.identifiers = self.identifiers if has_identifier else []
         _read_contents(files)
         for path, file in files:
             if file.content is None and path in open_paths:
@@ -375,11 +389,13 @@ class TemporaryFiles:
         return None
 
     def _describe_loss(self, path: bytes) -> str:
+        root = self._find_root(path)  # It has another name after a resume.
+        directory = os.path.dirname(root.saved.path if root else path)
         return (
             f"the program uses the temporary file {self._scope.describe(path)}, which a fault has "
             f"lost: a checkpoint holds {MAX_SAVED_BYTES >> 20} MiB of such files, and none that a "
             "library keeps open or that steps use through an earlier process's path. Write it "
-            "below job.output_directory" + self._scope.describe_exemption(os.path.dirname(path))
+            "below job.output_directory" + self._scope.describe_exemption(directory)
         )
 
 
@@ -409,6 +425,18 @@ def _replace_pids(record: list[SavedRoot], pid: int) -> dict[bytes, bytes]:
                 b"%d" % pid if is_pid else part for part, is_pid in items
             )
     return paths
+
+
+def _replace_identifier(path: bytes, earlier_values: list[bytes], values: list[bytes]) -> bytes:
+    """Replace the longest prefix of one of `earlier_values` in `path`."""
+    prefixes = (
+        (length, earlier[:length], value[:length])
+        for earlier, value in zip(earlier_values, values, strict=False)
+        for length in range(_MIN_PREFIX_LENGTH, len(earlier) + 1)
+        if earlier[:length] in path
+    )
+    _, earlier, value = max(prefixes, default=(0, b"", b""))
+    return path.replace(earlier, value)
 
 
 def _is_stale(root: _Root, name: bytes, alias: bytes) -> bool:
@@ -487,7 +515,7 @@ def _is_database(path: bytes) -> bool:
 def _link_earlier_paths(saved: SavedRoot) -> None:
     """The program's variables may hold a path of an earlier process, which had another disk."""
     for path in saved.earlier_paths:
-        if not path.startswith(b"/proc/"):
+        if os.path.lexists(saved.path) and not path.startswith(b"/proc/"):
             with contextlib.suppress(FileExistsError, FileNotFoundError, PermissionError):
                 os.symlink(saved.path, path)
 

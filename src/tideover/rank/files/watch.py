@@ -28,9 +28,11 @@ from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
 from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
 from tideover.rank.files.setup_directories import accept_existing_directories
+from tideover.rank.files.setup_identifiers import SetupIdentifiers
 from tideover.rank.files.signal_restarts import restart_filtered_calls
 from tideover.rank.files.spooled_files import SpooledFiles
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
+from tideover.rank.files.temporary_handles import report_handle_uses
 from tideover.rank.messages import RankSpecification
 from tideover.system_calls import create_memory_file
 from tideover.transport.messages import SETUP_STEP
@@ -69,6 +71,7 @@ class FileWatch:
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
         self._has_local_files = False
         self._logs, self._spooled_files = OpenLogs(), SpooledFiles()
+        self._identifiers = SetupIdentifiers()
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
@@ -122,6 +125,7 @@ class FileWatch:
         os.close(descriptor)
         restart_filtered_calls()
         self._spooled_files.start()
+        self._identifiers.start()
         if specification.is_setup_repeated and not run_directories:
             accept_existing_directories(lambda: self._words[STEP] <= 0)
         suppress_repeated_rotations(self._reopen_logs)
@@ -159,6 +163,9 @@ class FileWatch:
         """Check `step`, and attribute later calls to the next."""
         if step == 0:
             self._spooled_files.stop()
+            self._identifiers.stop()
+            if self._identifiers.values:
+                self._call(Command("add_identifiers", patterns=self._identifiers.values))
         self.raise_violation()
         self._words[STEP] = step + 1
 
@@ -268,6 +275,9 @@ class FileWatch:
         record = self._call(command) if has_logs or not is_optional else b""
         if command.name == "restore":
             seek_to_end(files.temporary_descriptors)
+        elif command.name == "finish_steps" and files.lost_open_paths:
+            report_handle_uses(files.lost_open_paths)
+            self.raise_violation()
         if files.log_paths and self.is_filtered:
             self._reopen_logs()
         return record
