@@ -106,7 +106,6 @@ def test_linked_list_that_grows(sandbox):
     assert_finishes_without_faults(sandbox)
 
 
-@pytest.mark.xfail(reason="K30: each process of a rank draws the same name", strict=True)
 def test_scratch_directory_with_random_name(sandbox):
     sandbox.write_program(setup='os.mkdir(f"scratch_{os.urandom(8).hex()}")')
     expected = sandbox.run_reference()
