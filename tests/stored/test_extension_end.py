@@ -81,3 +81,14 @@ def test_extension_does_not_end_on_a_comparison_with_the_same_step(sandbox):
     launcher = start_job(sandbox, "next", 40, "--restart-from", "job")
     assert launcher.wait_for_exit() == 1, launcher.describe_result()
     assert "until has side effects" in launcher.stderr_path.read_text()
+
+
+def test_messages_of_until_are_no_side_effects(sandbox):
+    body = """import logging
+    print("progress", state["u"], flush=True)
+    logging.getLogger("model").info("progress %s", state["u"])
+    sys.stderr.write("progress")
+    return state["u"][0] > np.log(limit)"""
+    write_program(sandbox, body)
+    require_success(start_job(sandbox, "job", 20), "the source finishes")
+    assert_equals_single_run(sandbox, 20)

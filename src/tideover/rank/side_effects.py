@@ -14,6 +14,10 @@ _WRITE_OPERATIONS = frozenset(
     for action in ("STORE", "DELETE")
     for target in ("ATTR", "GLOBAL", "SLICE", "SUBSCR")
 )
+# No later call can depend on what these functions and methods do.
+_OUTPUT_NAMES = frozenset(
+    ("print", "write", "flush", "debug", "info", "warn", "warning", "error", "critical", "log")
+)
 
 
 def trace_condition(condition: Callable[[], object]) -> tuple[bool, bool]:
@@ -46,9 +50,28 @@ def trace_condition(condition: Callable[[], object]) -> tuple[bool, bool]:
 
 def _has_side_effects(code: types.CodeType) -> bool:
     """A call whose result is discarded is made for its side effect."""
+    instructions = list(dis.get_instructions(code))
     return any(
         item.opname in _WRITE_OPERATIONS
         or (item.opname == "STORE_DEREF" and item.argval in code.co_freevars)
-        or (item.opname.startswith("CALL") and following.opname == "POP_TOP")
-        for item, following in itertools.pairwise(dis.get_instructions(code))
+        or (
+            item.opname.startswith("CALL")
+            and following.opname == "POP_TOP"
+            and _get_callee_name(item, instructions) not in _OUTPUT_NAMES
+        )
+        for item, following in itertools.pairwise(instructions)
     )
+
+
+def _get_callee_name(call: dis.Instruction, instructions: list[dis.Instruction]) -> object:
+    """Return the last name that is loaded by an expression with the same start as `call`."""
+
+    def get_start(item: dis.Instruction) -> object:
+        return item.positions and (item.positions.lineno, item.positions.col_offset)
+
+    names = (
+        item.argval
+        for item in reversed(instructions)
+        if item.opname.startswith("LOAD_") and get_start(item) == get_start(call)
+    )
+    return next(names, None)
