@@ -319,6 +319,19 @@ def test_hard_links_of_inputs_and_restart_files_survive_a_resume(sandbox, uses_c
     sandbox.assert_output(run_with_resume(sandbox, *options), expected)
 
 
+@with_modes
+def test_input_keeps_its_content_when_its_hard_link_is_replaced(sandbox, uses_client):
+    (sandbox.current_directory / "current").write_text("1\n")
+    os.link(sandbox.current_directory / "current", sandbox.current_directory / "initial")
+    step = """
+        if (!rank && step == 5) u += system("echo 2 > next; mv next current");
+        if (!rank && step == 90) u += system("cat initial > result");
+    """
+    build_gated_model(sandbox, uses_client, step=step)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "."), expected)
+
+
 @pytest.mark.xfail(reason="K27: an outside write cannot roll back", strict=True)
 def test_model_with_images_may_write_an_outside_file(sandbox):
     path = sandbox.current_directory / "result"

@@ -96,8 +96,9 @@ class WorkingDirectory:
             )
         names = self._list_unchanged_inputs()
         states = {name: self._states[name] for name in names}
-        if any((self.path / name).lstat().st_nlink > 1 for name in names):
-            states = record_hard_links(states, find_hard_links(list_tree(self.path), states))
+        has_links = any((self.path / name).lstat().st_nlink > 1 for name in names)
+        tree = list_tree(self.path) if has_links else {}
+        states = record_hard_links(states, find_hard_links(tree, states))
         return states, self._link.output.snapshot(set(names))
 
     def restore(self, section: OutputSection, inputs: Mapping[str, InputState]) -> None:

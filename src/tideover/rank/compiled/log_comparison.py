@@ -10,11 +10,13 @@ from pathlib import Path
 MAX_LOG_BYTES = 2 << 20
 _LOG_NAME = re.compile(r"(?<![a-z])(log|std(out|err))|log(?![a-z])", re.IGNORECASE)
 _START_WORD = re.compile(rb"start|resum|continu|launch|initiali|checkpoint", re.IGNORECASE)
-_FRACTION = re.compile(rb"\.[0-9]|0x")
+_START_STEP = re.compile(rb"(start|resum)(ed|ing) (at|from) step [0-9]+$", re.IGNORECASE)
 _NUMBER = re.compile(rb" ?[-+]?(0x[0-9a-f.]+|\.?[0-9][0-9.]*)([edp][-+]?[0-9]+)?", re.IGNORECASE)
 _TIMER = re.compile(
-    rb"(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)[^0-9\n]{0,40}[0-9][0-9.:]*"
-    rb"|wall[ :=]*[0-9.]+ ?s"
+    rb"\b(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)"
+    rb"([][ _:=()]|time|seconds|secs?|m?s|so far|used|was|is)*+"
+    rb"[0-9.][0-9.:]*+(?! ?(years?|months?|days?|hours?|steps|iterations)\b)"
+    rb"|\bwall[ :=]*[0-9.]+ ?s\b"
     rb"|(?<![0-9.])[0-9.]++ ?(m?s|sec[a-z]*|min[a-z]*) elapsed(?![a-z :=]*[0-9])",
     re.IGNORECASE,
 )
@@ -65,8 +67,7 @@ def _list_records(text: bytes, start_time: float) -> list[bytes]:
     }
     text = re.sub(rb"[ \t]+", b" ", text)  # A number's padding depends on its value.
     text = re.sub(rb"(%b)(:[0-9][0-9])?" % b"|".join(times), b"", _TIMER.sub(b"", text))
-    lines = text.splitlines()
-    return [line for line in lines if _FRACTION.search(line) or not _START_WORD.search(line)]
+    return [_START_STEP.sub(b"", line) for line in text.splitlines()]
 
 
 def _list_formats(lines: list[bytes]) -> set[bytes]:
