@@ -54,6 +54,20 @@ PROGRAMS = {
         + "figure.set_layout_engine('constrained')\nfigure.colorbar(axes.imshow(np.eye(2)))",
         'state["u"] += step % 2 and summarize()',
     ),
+    "artists that the first frame creates": (
+        FIGURE_SETUP
+        + "axes = figure.add_axes((0, 0, 1, 1))\nimage, line = axes.imshow([[0]]), None",
+        """
+        global line
+        if step % 4 == 3:
+            if line is None:
+                line, = axes.plot([0, 0.2], label="mean")
+                axes.axhline(0)
+                axes.legend()
+                figure.colorbar(image)
+            state["u"] += summarize() + len(line.get_xdata())
+        """,
+    ),
     "limits and title": (
         FIGURE_SETUP + "axes.plot([0, 1])",
         """
@@ -261,12 +275,18 @@ def test_assigned_class_that_step_defines_is_refused(start_process):  # noqa: F8
         process.save()
 
 
-def test_drawing_of_plot_with_lost_artists_is_refused(start_process):  # noqa: F811
-    original = start_process(source := build_source(FIGURE_SETUP, "axes.axvline(step)"))
+@pytest.mark.parametrize(
+    "call", ["axes.axvline(step)", "figure.colorbar(image)", "axes.legend([], [])"]
+)
+def test_drawing_of_plot_with_lost_artists_is_refused(start_process, call):  # noqa: F811
+    setup = FIGURE_SETUP + "image = axes.imshow(np.eye(2))"
+    original = start_process(source := build_source(setup, f"step == 2 and {call}"))
     original.run_until(3)
     checkpoint = original.save()
     (replacement := start_process(source)).restore(checkpoint)
-    with pytest.raises(DivergenceError, match="added a Line2D"):
+    checkpoint = replacement.save()
+    (replacement := start_process(source)).restore(checkpoint)
+    with pytest.raises(DivergenceError, match="steps have added a"):
         replacement.run_until(4)
 
 
@@ -278,6 +298,28 @@ def test_colormap_that_step_selects_is_restored(start_process):  # noqa: F811
     checkpoint = original.save()
     (replacement := start_process(source)).restore(checkpoint)
     assert replacement.run_until(3) == expected
+
+
+@pytest.mark.xfail(reason="HID-44: numba's own arrays are restored by field", strict=True)
+def test_view_of_level_that_jitclass_swaps_is_restored(start_process):  # noqa: F811
+    setup = """
+        import numba
+        @numba.experimental.jitclass(dict(old=numba.float64[:], new=numba.float64[:]))
+        class Levels:
+            def __init__(self):
+                self.old, self.new = np.zeros(4), np.ones(4)
+        levels = Levels()
+        first = levels.old
+        """
+    step = (
+        "levels.old, levels.new = levels.new, levels.old\nstate['u'] += first + step * levels.old"
+    )
+    original = start_process(source := build_source(setup, step))
+    original.run_until(2)
+    checkpoint = original.save()
+    expected = original.run_until(5)
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(5) == expected
 
 
 def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811

@@ -57,6 +57,7 @@ _PART_ATTRIBUTES = {
     "title xaxis yaxis",
     "_ScalarMappable": "_colorizer",
 }
+_POSITION_ATTRIBUTES = ("_originalPosition", "_position")
 _SCALAR_TYPES = (type(None), bool, int, float, str)
 _PACKAGE_PREFIXES = ("matplotlib.", "mpl_toolkits.")
 
@@ -66,9 +67,17 @@ def has_plot_data(kind: type) -> bool:
     return not _DATA_ATTRIBUTES.keys().isdisjoint(_list_class_names(kind))
 
 
+def is_plot_type(kind: type) -> bool:
+    """Return whether `kind` is or derives from one of matplotlib's classes."""
+    return bool(_list_class_names(kind))
+
+
 def list_plot_parts(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     """Yield an expression and the value of each part of `value`, whose expression is `name`."""
     for key, part in _iterate_attributes(value, _PART_ATTRIBUTES):
+        # A layout engine starts from the last positions. A repeated `colorbar` would shrink them.
+        if key in _POSITION_ATTRIBUTES and not _has_layout_engine(value.figure):
+            continue
         if type(part) is list:
             yield from ((f"{name}.{key}[{index}]", item) for index, item in enumerate(part))
         else:
@@ -90,7 +99,7 @@ def put_plot_data(value: Any, data: dict[str, Any]) -> None:
     attributes = {key: _copy_data(item) for key, item in data.items()}
     missing = Counter(attributes.pop(ARTIST_COUNTS_KEY, {})) - Counter(_count_artists(value))
     for class_name in missing.elements():
-        _add_placeholder(value, class_name)
+        _add_placeholder(value, class_name, data[ARTIST_COUNTS_KEY][class_name])
     vars(value).update(attributes)
     kind: type = type(value)
     class_names = _list_class_names(kind)
@@ -104,33 +113,54 @@ def put_plot_data(value: Any, data: dict[str, Any]) -> None:
         value._changed()  # Updates a colorbar.
 
 
-def _count_artists(axes: Any) -> dict[str, int]:
+def _count_artists(owner: Any) -> dict[str, int]:
     """Omit images, meshes and filled contours, since each frame's covers the previous one."""
     counts = Counter[str]()
-    for artist in vars(axes).get("_children", ()):
+    for artist in vars(owner).get("_children", ()):
         kind: type = type(artist)
         if kind.__name__ != "QuadMesh" and vars(artist).get("filled") is not True:
             counts.update(name for name in _list_class_names(kind) if name in _ARTIST_MODULES)
-    return dict(sorted(counts.items()))
+    counts["Legend"] = int(vars(owner).get("legend_") is not None)
+    placeholders = vars(owner).get("artists", ())
+    expected_counts = (vars(item).get("colorbar_count", 0) for item in placeholders)
+    counts["Colorbar"] = max([_count_colorbars(owner), *expected_counts])
+    return dict(sorted((+counts).items()))
 
 
-def _add_placeholder(axes: Any, class_name: str) -> None:
+def _has_layout_engine(figure: Any) -> bool:
+    """`tight_layout` leaves a placeholder, which moves nothing."""
+    engine = figure and figure.figure.get_layout_engine()
+    return type(engine).__name__ in ("ConstrainedLayoutEngine", "TightLayoutEngine")
+
+
+def _count_colorbars(figure: Any) -> int:
+    return sum("_colorbar" in vars(item) for item in vars(figure).get("_localaxes", ()))
+
+
+def _add_placeholder(owner: Any, class_name: str, saved_count: int) -> None:
     """Stand for an artist that a step has added. The program may remove it, but not draw it."""
 
     def refuse_use(artist: Any, *_: object) -> None:
-        if artist.get_visible():
+        is_recreated = class_name == "Colorbar" and _count_colorbars(owner) >= saved_count
+        if artist.get_visible() and not is_recreated:
             raise UnsavedVariableError(
                 f"steps have added a {class_name} to a plot from set-up, which no checkpoint can "
                 "hold. Keep the data in the state, and plot it after job.run or into a cleared "
                 "figure"
             )
 
-    base = getattr(sys.modules[f"matplotlib.{_ARTIST_MODULES[class_name]}"], class_name)
-    methods = dict.fromkeys(
-        ("draw", "get_path") if class_name == "Patch" else ("draw",), refuse_use
-    )
-    kind = type("LostArtist", (base,), methods)
-    axes.add_artist(kind([], []) if class_name == "Line2D" else kind())
+    module = sys.modules[f"matplotlib.{_ARTIST_MODULES.get(class_name, 'artist')}"]
+    base = getattr(module, class_name if class_name in _ARTIST_MODULES else "Artist")
+    method_names = ("draw", "get_path") if class_name == "Patch" else ("draw",)
+    kind = type("LostArtist", (base,), dict.fromkeys(method_names, refuse_use))
+    placeholder = kind([], []) if class_name == "Line2D" else kind()
+    if class_name == "Legend":
+        owner.legend_, placeholder._remove_method = placeholder, owner._remove_legend
+    else:
+        owner.add_artist(placeholder)
+    if class_name == "Colorbar":
+        placeholder.colorbar_count = saved_count
+        placeholder.set_in_layout(False)
 
 
 @functools.lru_cache(maxsize=1024)

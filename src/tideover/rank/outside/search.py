@@ -45,7 +45,7 @@ from tideover.rank.outside.library_contents import (
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
 from tideover.rank.outside.numba_contents import list_jitclass_fields, list_shared_arrays
-from tideover.rank.outside.plots import list_plot_parts
+from tideover.rank.outside.plots import has_plot_data, list_plot_parts
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
@@ -244,7 +244,7 @@ class Search:
             _note_unlisted_module(vars(value) if kind is types.ModuleType else value.__globals__)
         if kind is types.ModuleType:
             self._module_dictionary_ids.add(id(vars(value)))
-        if _is_foreign_code(value):
+        if _is_foreign_code(value) or has_plot_data(kind):
             self.opaque_identifiers[name] = identifier
         content = create_content(name, identifier, value)
         if content is not None and id(value) not in self._state_ids:

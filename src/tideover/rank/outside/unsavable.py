@@ -82,6 +82,7 @@ class Substitution:
         values: What the checkpoint holds in place of the current values.
         omitted: The variables that a restore leaves alone.
         recomputations: What a restored process must verify.
+        recomputed_types: The types of the unsavable values that the program computes again.
     """
 
     def __init__(
@@ -95,6 +96,7 @@ class Substitution:
         self.values: dict[Location, Any] = {}
         self.omitted: list[Variable] = []
         self.recomputations: list[Recomputation] = []
+        self.recomputed_types: set[type] = set()
         self._search, self._code, self._changed = search, search.code, changed
         self._list_state_names, self._known_ids, self._refuse = list_state_names, known_ids, refuse
 
@@ -126,6 +128,8 @@ class Substitution:
             self._refuse(message)
         else:
             values = self._invalidate_cache(location, name, obstacle)
+            if values:
+                self.recomputed_types.add(type(obstacle))
             if values and isinstance(obstacle, Comm):  # See `mpi.creations`.
                 self.omitted += (item.variable for item in (location, *values))
                 return

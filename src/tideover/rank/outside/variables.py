@@ -57,7 +57,7 @@ from tideover.rank.outside.placeholders import (
     TrueLostValue,
     enable_recomputation,
 )
-from tideover.rank.outside.plots import ARTIST_COUNTS_KEY, has_plot_data
+from tideover.rank.outside.plots import ARTIST_COUNTS_KEY, has_plot_data, is_plot_type
 from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
 from tideover.rank.outside.search import (
@@ -427,6 +427,7 @@ class OutsideVariables:
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "setup": [variable.label for variable in setup_nodes],
+            "recreates_artists": any(map(is_plot_type, substitution.recomputed_types)),
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -666,6 +667,9 @@ class OutsideVariables:
                 value = decoder.decode(node)
                 if is_import and (constants := record.get("constants", {}).get(label)) is not None:
                     value = merge_constants(variable, value, constants)
+                is_plot = not variable.key and has_plot_data(type(holder.owner))
+                if is_plot and (record.get("recreates_artists") or not self._is_strict):
+                    value.pop(ARTIST_COUNTS_KEY, None)
                 if is_import and label in record.get("setup", ()):
                     value = keep_current_text(variable, value)
                 values.append((variable, self._keep_current_items(variable, value)))
@@ -679,8 +683,6 @@ class OutsideVariables:
         """Resolve each `CurrentItem`, and each `LostValue` if the user accepts outdated values."""
         if isinstance(variable.holder, CacheContent):
             return resolve_cache_entries(variable, value)
-        if not self._is_strict and not variable.key and has_plot_data(type(variable.holder.owner)):
-            value.pop(ARTIST_COUNTS_KEY, None)
         kinds = {CurrentItem} if self._is_strict else {CurrentItem, LostValue, TrueLostValue}
         if type(value) in kinds:
             return variable.read()
