@@ -7,6 +7,8 @@
 - **Fix.** A checkpoint holds the data, limits, positions and text of the artists from set-up, and each axes' number of artists. A restore
   adds a placeholder for each missing one, which stops the job only if it is drawn. `figure(1)` no longer counts as clearing. Rejected
   without a trial: saving every plain attribute, which restores a cache's key without its value, as in `Quiver`. Still open: other
-  properties, such as a colour map, a legend or a colorbar that a step adds.
+  properties, such as a colour map.
 - **Cost.** A copy of the plots' data in each rank. The placeholder stops the job late, after the curves are lost.
 - **Test.** `tests/rank/test_library_contents.py`.
+- **Second fix.** Legends and colorbars get placeholders too. The first version also refused artists that the program creates again, as in
+  `if bar is None`, so a checkpoint with such a cache gets none. That cache is no longer compared, since its digest covered the whole figure.

@@ -9,3 +9,5 @@
   copied, once each.
 - **Cost.** One holder for each such array or variable.
 - **Test.** Their cases in `tests/rank/test_library_contents.py`.
+- **Still open.** A view of an array that numba allocated stays with its field if the fields are swapped. A column that a step takes from a
+  frame with `copy=False` becomes a copy. No fix was tried.

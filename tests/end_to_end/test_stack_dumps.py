@@ -59,3 +59,14 @@ def test_stack_of_rank_that_stalls_in_native_code_is_printed(sandbox):
     )
     launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
     assert wait_until(lambda: "in wait_for_data" in launcher.stderr_path.read_text())
+
+
+def test_stack_dump_does_not_call_handler_of_program(sandbox):
+    sandbox.write_program(
+        setup="import signal\nsignal.signal(signal.SIGUSR2, lambda *_: os.write(2, b'handled\\n'))",
+        step="if step == 2: time.sleep(600)",
+    )
+    launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
+    path = launcher.stderr_path
+    assert wait_until(lambda: "in advance" in path.read_text() or "handled" in path.read_text())
+    assert "handled" not in path.read_text()

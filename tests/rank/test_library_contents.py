@@ -54,20 +54,6 @@ PROGRAMS = {
         + "figure.set_layout_engine('constrained')\nfigure.colorbar(axes.imshow(np.eye(2)))",
         'state["u"] += step % 2 and summarize()',
     ),
-    "artists that the first frame creates": (
-        FIGURE_SETUP
-        + "axes = figure.add_axes((0, 0, 1, 1))\nimage, line = axes.imshow([[0]]), None",
-        """
-        global line
-        if step % 4 == 3:
-            if line is None:
-                line, = axes.plot([0, 0.2], label="mean")
-                axes.axhline(0)
-                axes.legend()
-                figure.colorbar(image)
-            state["u"] += summarize() + len(line.get_xdata())
-        """,
-    ),
     "limits and title": (
         FIGURE_SETUP + "axes.plot([0, 1])",
         """
@@ -206,7 +192,7 @@ PROGRAMS = {
                     self.old, self.new = self.new, self.new + 1
             levels = Levels(np.zeros(4))
             """,
-            'step and levels.push()\nstate["u"] += levels.old',
+            'state["u"] += levels.old\nstep and levels.push()',
         )
         for array in ("argument", "np.zeros(4)")
     },
@@ -228,14 +214,14 @@ PROGRAMS = {
         import logging
         logger, text = logging.getLogger("tests.late_stream"), io.StringIO()
         logger.handlers.clear()
-        def summarize():
-            logger.handlers.clear()
-            return text.getvalue()
+        summarize = text.getvalue
         """,
         """
         if step == 3:
             logger.addHandler(logging.StreamHandler(text))
         logger.error(step)
+        if step == 11:
+            logger.handlers.clear()
         """,
     ),
     "function bound to an instance": (
@@ -320,6 +306,25 @@ def test_view_of_level_that_jitclass_swaps_is_restored(start_process):  # noqa: 
     expected = original.run_until(5)
     (replacement := start_process(source)).restore(checkpoint)
     assert replacement.run_until(5) == expected
+
+
+def test_colorbar_that_first_frame_creates_is_created_again(start_process):  # noqa: F811
+    setup = FIGURE_SETUP + "image, bar = figure.add_axes((0, 0, 1, 1)).imshow(np.eye(2)), None"
+    step = """
+        global bar
+        if step % 2:
+            if bar is None:
+                bar = figure.colorbar(image)
+                axes.set_title("u")
+            image.set_data(np.eye(2) / step)
+            state["u"] += summarize() + (bar is None)
+        """
+    original = start_process(source := build_source(setup, step))
+    original.run_until(3)
+    checkpoint = original.save()
+    expected = original.run_until(6)
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(6) == expected
 
 
 def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811

@@ -10,7 +10,8 @@ import threading
 
 from tideover.rank.shared_words import STACK_DUMP_COUNT
 
-STACK_DUMP_SIGNAL = signal.SIGUSR2
+# Programs have handlers of their own for SIGUSR1 and SIGUSR2.
+STACK_DUMP_SIGNAL = signal.SIGRTMAX - 3
 NATIVE_STACK_DUMP_SIGNAL = signal.SIGRTMAX - 2
 ANSWER_TIMEOUT_SECONDS = 3.0
 _STDERR_DESCRIPTOR = 2

@@ -68,8 +68,8 @@ def has_plot_data(kind: type) -> bool:
 
 
 def is_plot_type(kind: type) -> bool:
-    """Return whether `kind` is or derives from one of matplotlib's classes."""
-    return bool(_list_class_names(kind))
+    """Return whether `kind` is a part of a figure, and so refers to all others."""
+    return not {"Artist", "Colorbar", "Container"}.isdisjoint(_list_class_names(kind))
 
 
 def list_plot_parts(name: str, value: Any) -> Iterator[tuple[str, Any]]:

@@ -31,6 +31,7 @@ from tideover.rank.outside.placeholders import (
     StaleKey,
     create_lost_value,
 )
+from tideover.rank.outside.plots import is_plot_type
 from tideover.rank.outside.search import LOGGING_NAME, Search
 from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.state.value_digests import compute_value_digest
@@ -248,7 +249,11 @@ class Substitution:
         compute_digest = functools.partial(compute_number_digest, known_ids=self._known_ids)
         values = {item: compute_digest(item.read()) for item in members if is_numeric(item.read())}
         # Also without changing inputs, since the object may have a position of its own.
-        if (digest_of_value := compute_digest(location.read())) is not None:
+        kind: type = type(location.read())
+        if (
+            not is_plot_type(kind)
+            and (digest_of_value := compute_digest(location.read())) is not None
+        ):
             values[location] = digest_of_value
         elif self._is_evolving(guard):
             return False
@@ -310,6 +315,8 @@ class Substitution:
         locations = defaultdict(list)
         for variable in self._changed:
             owner = variable.holder.owner
+            if is_plot_type(type(owner)):  # It is restored before a block draws on it again.
+                continue
             path = (0,) if type(owner) is types.CellType else ()
             locations[variable.identifier].append(Location(variable, path))
             if isinstance(owner, dict) and not variable.key:
