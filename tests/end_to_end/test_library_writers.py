@@ -76,6 +76,7 @@ def test_steps_may_read_files_in_memory(sandbox):
         import h5py, io, netCDF4, zipfile
         file = h5py.File(io.BytesIO(), "w")
         file["grid/u"], file["name"], file.attrs["unit"] = np.ones(5), "name", "m"
+        file.attrs["reference"] = file["grid"].ref
         dataset = netCDF4.Dataset("grid", "w", memory=100)
         dataset.createDimension("x", 9)
         dataset.createVariable("/grid/u", "f8", "x")[:5] = 2

@@ -37,7 +37,7 @@ MISSES = {
         f"{TILE}comm.Barrier()\n"
         "for path in sorted(output_directory.iterdir()):\n"
         "    if path.suffix == '.npy': np.load(path)",
-        "for 'tile_[0-9]*.npy'",
+        "did not find 'tile_",
     ),
     "set-up after a call on another communicator": (
         f"grid = comm.Create_cart([2]); {TILE}grid.allreduce(0)\n"
@@ -122,6 +122,22 @@ def test_ranks_may_select_their_own_files_from_a_search(sandbox):
         names = os.listdir(output_directory)
         state["u"] += sum(name.endswith(f"_{comm.rank}.npy") for name in names)
         print(len([name for name in names if "tile" in name]))
+        """,
+        step_count=5,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
+def test_evaluation_of_a_filter_has_no_effect_and_finds_only_what_it_selects(sandbox):
+    sandbox.write_program(
+        setup="import collections; counts = collections.defaultdict(int)",
+        step="""
+        prefix = f"member{comm.rank + 1}_"
+        np.save(output_directory / f"{prefix}{2 * step}.npy", state["u"])
+        state["u"] += sum(name.startswith(prefix) for name in os.listdir(output_directory))
+        paths = [path for path in output_directory.glob(f"{prefix}*") if not counts[path.name]]
+        state["u"] += len(counts)
         """,
         step_count=5,
     )

@@ -1,5 +1,7 @@
 """Directories that set-up creates outside the output directory."""
 
+import pytest
+
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.jobs import stop_and_resume_job
 
@@ -23,3 +25,17 @@ def test_replacement_accepts_its_directory_and_gets_the_errors_that_it_handles(s
         step="state['u'] += increment",
     )
     assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.xfail(reason="OUT-4: a rank knows only its own UUIDs", strict=False)
+def test_resume_finds_scratch_files_with_a_broadcast_uuid(sandbox):
+    sandbox.write_program(
+        setup="""
+        import glob, tempfile, uuid
+        prefix = f"{tempfile.gettempdir()}/{comm.bcast(uuid.uuid4())}_{comm.rank}_"
+        """,
+        step="np.save(f'{prefix}{step}.npy', step)",
+        end="np.save(output_directory / f'count_{comm.rank}.npy', len(glob.glob(f'{prefix}*')))",
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(stop_and_resume_job(sandbox, step=12), expected)

@@ -160,7 +160,7 @@ def test_optional_input_may_not_appear_or_vanish(setup):
         "glob.glob('forcing/*/wind')",
         "list(os.scandir('forcing'))",
         "list(os.walk('forcing'))",
-        "os.path.isdir('forcing/2')",
+        "read('forcing/1/wind'); os.path.isdir('forcing/2')",
     ],
 )
 def test_directory_may_not_appear_or_vanish(setup):
@@ -188,6 +188,16 @@ def test_directory_of_another_rank_may_appear(setup):
     os.mkdir("figures")
     wait_for_clock_tick()
     RankProcess(f"read('data/grid'); {setup}").restore(piece)
+
+
+def test_numbered_directory_of_another_rank_may_appear():
+    setup = "[os.path.isdir(f'plots/{year}') for year in (1, 2)]"
+    write_file("plots/1/map")
+    piece = RankProcess(setup).save()
+    wait_for_clock_tick()
+    write_file("plots/2/map")
+    wait_for_clock_tick()
+    RankProcess(setup).restore(piece)
 
 
 def test_directories_that_the_program_creates_may_appear():

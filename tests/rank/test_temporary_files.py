@@ -294,6 +294,19 @@ def test_restored_variable_may_hold_the_earlier_process_id():
     replacement.return_and_run(f"assert read({original.evaluate('path')!r}) == b'data'")
 
 
+def test_lost_files_of_another_directory_with_a_process_id_may_be_listed_and_removed():
+    setup = "os.makedirs(directory := f'debug_{os.getpid()}')"
+    original = RankProcess(setup)
+    original.run_steps("write(f'{directory}/a')")
+    piece = original.save()
+    original.run_steps("shutil.rmtree(directory)")
+    replacement = RankProcess(setup, original=original)
+    replacement.restore(piece)
+    replacement.run_steps("os.rename(f'{directory}/a', f'{directory}/b')")
+    replacement.run_steps("assert os.listdir(directory) == ['b']; os.remove(f'{directory}/b')")
+    replacement.return_and_run("os.rmdir(directory)")
+
+
 def test_directory_in_shared_memory_is_saved():
     setup = "directory = (owner := tempfile.TemporaryDirectory(dir='/dev/shm')).name"
     original = RankProcess(setup)

@@ -89,7 +89,7 @@ class OutputSearches(ReportedSearches):
         if event not in _WATCHED_EVENTS or self._endpoint.step == SETUP_STEP:
             return
         if event in SEARCH_EVENTS:
-            if pattern := describe_search(event, arguments, self._directory, self._endpoint):
+            for pattern in describe_search(event, arguments, self._directory, self._endpoint):
                 self._add_search(pattern)
         elif event == "open":
             if not arguments[2] & os.O_CREAT:
@@ -127,17 +127,18 @@ class OutputSearches(ReportedSearches):
 
 def describe_search(
     event: str, arguments: tuple[Any, ...], directory: Path, endpoint: Endpoint
-) -> str | None:
-    """Return the pattern, relative to `directory`, of an audit event in `SEARCH_EVENTS`."""
+) -> list[str]:
+    """Return the patterns, relative to `directory`, of an audit event in `SEARCH_EVENTS`."""
     pattern = extract_pattern(event, arguments)
     if not (pattern and directory in pattern.parents):
-        return None
+        return []
     if event == "os.listdir":
         pattern = pattern.with_name(find_listing_filter() or pattern.name)
     use = classify_search(pattern, endpoint.rank, endpoint.size)
     if pattern.name == "*":
-        return str(pattern.with_name(use.merged_names or "*").relative_to(directory))
-    return INFERRED_PREFIX * use.selects_own_files + str(pattern.relative_to(directory))
+        names = filter(None, ("*", use.merged_names))
+        return [str(pattern.with_name(name).relative_to(directory)) for name in names]
+    return [INFERRED_PREFIX * use.selects_own_files + str(pattern.relative_to(directory))]
 
 
 def watch_failed_lookups(note_lookup: Callable[[Any], None]) -> None:

@@ -6,6 +6,7 @@ have another rank's number in place of this rank's.
 
 import fnmatch
 import functools
+import glob
 import os
 import re
 import sys
@@ -14,7 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from tideover.output.search_patterns import INFERRED_PREFIX, infer_pattern
+from tideover.rank.filter_values import isolate_value
 from tideover.rank.outside.search import is_own_module
 from tideover.rank.search_consumers import Consumer, find_searches
 
@@ -23,7 +24,7 @@ _Sample = list[re.Match[str]]
 
 
 class SearchUse(NamedTuple):
-    """`merged_names` is a pattern of names that the caller reads or counts, whatever their rank."""
+    """`merged_names` is a pattern for a sibling that the caller would read or count."""
 
     selects_own_files: bool = False
     merged_names: str = ""
@@ -39,7 +40,9 @@ def classify_search(pattern: Path, rank: int, rank_count: int) -> SearchUse:
         return SearchUse()
     if not any(item.is_final if pattern.name == "*" else item.filters for item in consumers):
         return SearchUse()
-    namespace = frame.f_globals | dict(frame.f_locals)
+    variables = frame.f_globals | dict(frame.f_locals)
+    used_names = [name for item in consumers for _, test in item.filters for name in test.co_names]
+    namespace: dict[str, object] = {}
 
     def is_selected(consumer: Consumer, name: str) -> bool:
         path = pattern.with_name(name)
@@ -48,6 +51,8 @@ def classify_search(pattern: Path, rank: int, rank_count: int) -> SearchUse:
         return all(eval(test, namespace) for _, test in consumer.filters)
 
     try:
+        for name in variables.keys() & used_names:
+            namespace[name] = isolate_value(variables[name], used_names)
         samples = _list_samples(pattern, rank)
         uses = [
             _classify_consumer(functools.partial(is_selected, item), samples, rank, rank_count)
@@ -63,21 +68,22 @@ def _list_samples(pattern: Path, rank: int) -> list[_Sample]:
     number = re.compile(f"(?<![0-9])0*{rank}(?![0-9])")
     with os.scandir(pattern.parent) as entries:
         names = (item.name for item in entries if fnmatch.fnmatchcase(item.name, pattern.name))
-        return list(filter(None, (list(number.finditer(name)) for name in names)))
+        samples = (list(number.finditer(name)) for name in sorted(names))
+        return sorted(filter(None, samples), key=len)
 
 
 def _classify_consumer(
     is_selected: Callable[[str], bool], samples: list[_Sample], rank: int, rank_count: int
 ) -> SearchUse:
-    def has_selected_sibling(number: re.Match[str]) -> bool:
+    def find_selected_sibling(number: re.Match[str]) -> str:
         head, tail = number.string[: number.start()], number.string[number.end() :]
         width = len(number[0]) if number[0].startswith("0") else 1
         ranks = (other for other in range(rank_count) if other != rank)
-        return any(is_selected(f"{head}{other:0{width}}{tail}") for other in ranks)
+        return next(filter(is_selected, (f"{head}{other:0{width}}{tail}" for other in ranks)), "")
 
     numbers = next((item for item in samples if is_selected(item[0].string)), None)
     if numbers is None:
         return SearchUse()
-    if not all(map(has_selected_sibling, numbers)):
+    if not all(siblings := list(map(find_selected_sibling, numbers))):
         return SearchUse(selects_own_files=True)
-    return SearchUse(merged_names=infer_pattern(numbers[0].string).removeprefix(INFERRED_PREFIX))
+    return SearchUse(merged_names=glob.escape(siblings[-1]))

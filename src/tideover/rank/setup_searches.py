@@ -148,8 +148,9 @@ class SetupSearches:
         if not self._is_active:
             return
         if event in SEARCH_EVENTS:
-            pattern = describe_search(event, arguments, self._directory, self._endpoint)
-            if pattern and ((time := self._get_time()) or self._order.position):
+            patterns = describe_search(event, arguments, self._directory, self._endpoint)
+            time = self._get_time()
+            for pattern in patterns if time or self._order.position else ():
                 self._searches[pattern, time] = self._order.position
                 self._has_listed |= is_listing(pattern)
                 if time not in self._visible_paths:

@@ -306,9 +306,10 @@ class InputFiles:
                 raise self._create_error(pattern, event)
             earlier_paths = [path for key, path in matches.items() if key in expected]
             if matches and not glob.has_magic(pattern) and os.path.isdir(pattern):
-                paths = iter(_list_series(pattern))
                 earlier_paths = [
-                    item for item in paths if read_birth_time(item) < original.setup_end_ns
+                    path
+                    for path in _list_series(pattern)
+                    if any(item.startswith(path + b"/") for item in original.fingerprints)
                 ]
             for key, path in matches.items():
                 is_new = not os.path.isdir(path) or (

@@ -456,10 +456,11 @@ class FileLedger:
 
     def _check_move(self, path: bytes, real_path: bytes, target: bytes) -> None:
         """A rename into the output directory makes the contents a result, as a read does."""
-        if diagnosis := self.temporary_files.diagnose_read(real_path):
+        is_beside = os.path.dirname(path) == os.path.dirname(target)
+        if diagnosis := self.temporary_files.diagnose_read(real_path, is_merge=not is_beside):
             raise ProgramError(diagnosis)
         if os.path.isdir(real_path):
-            self.temporary_files.check_listing(real_path)
+            self.temporary_files.check_directory(real_path)
         if self._is_inexact_log(real_path) and not self._scope.includes(target):
             raise ProgramError(self._describe_log_use("the program moves", path))
 

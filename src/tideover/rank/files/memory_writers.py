@@ -118,5 +118,12 @@ def _hash_hdf5_file(file: Any) -> object:
     ]
 
 
+class _ValuePickler(pickle.Pickler):
+    def persistent_id(self, value: object) -> str | None:
+        """HDF5's references cannot be pickled."""
+        return "reference" if type(value).__module__ == "h5py.h5r" else None
+
+
 def _hash_value(value: object) -> int:
-    return xxhash.xxh3_64_intdigest(pickle.dumps(value))
+    _ValuePickler(stream := io.BytesIO()).dump(value)
+    return xxhash.xxh3_64_intdigest(stream.getbuffer())

@@ -84,6 +84,7 @@ class _Root:
     lost_names: set[bytes] = field(default_factory=set)
     aliases: dict[bytes, bytes] = field(default_factory=dict)
     saves_contents: bool = True
+    listing_error: str | None = None  # For the next read.
     missing_path: bytes = b""  # A `foreign_path` that this process lacks.
     descriptor_target: bytes = b""  # For a file without a name.
 
@@ -97,6 +98,7 @@ class TemporaryFiles:
         self._scope, self._rank, self._pid = scope, rank, pid
         self._roots: dict[bytes, _Root] = {}
         self._pending_roots: list[SavedRoot] = []
+        self._lost_target = b""  # Of the rename that is being observed.
         self._unnamed_file_directories: set[bytes] = set()
         self._has_started_steps = self._is_restored = False
 
@@ -147,6 +149,9 @@ class TemporaryFiles:
             _link_aliases(root)
             root.names.add(name := path.removeprefix(root.saved.path))
             root.lost_names -= {name} if is_replaced else set()
+            if path == self._lost_target:
+                root.lost_names.add(name)
+                self._lost_target = b""
         elif aliased := self._find_earlier_root(path):  # The program has kept an earlier path.
             root, name = aliased
             if is_replaced or not _is_stale(root, name, path):
@@ -158,38 +163,66 @@ class TemporaryFiles:
             self._roots[path] = _Root(SavedRoot(path, is_shared=True))
 
     def observe_rename(self, source: bytes, target: bytes) -> None:
-        """Follow the files below the directory `source`."""
+        """Follow a lost file within its root, and the files below the directory `source`."""
         root = self._find_root(source)
+        name = source.removeprefix(root.saved.path) if root else b""
+        if root and root is self._find_root(target) and name in root.lost_names:
+            _create_placeholders(root)
+            root.lost_names.remove(name)
+            self._lost_target = target
         for path in [root.saved.path + name for name in root.names] if root else ():
             if path.startswith(source + b"/") and self.includes(target):
                 self.observe_write(target + path.removeprefix(source), 0, is_replaced=True)
 
-    def diagnose_read(self, path: bytes) -> str | None:
-        """Return an error message if a fault has lost the file `path`."""
+    def diagnose_read(self, path: bytes, *, is_merge: bool = True) -> str | None:
+        """Return an error message if a fault has lost `path`, or with `is_merge` a listed file."""
         is_lost = False
         if root := self._find_root(path):
             _link_aliases(root)
-            is_lost = path.removeprefix(root.saved.path) in root.lost_names
+            is_lost = (name := path.removeprefix(root.saved.path)) in root.lost_names
+            if (
+                is_merge
+                and root.listing_error
+                and not (is_lost or name in root.setup_files or os.path.isdir(path))
+            ):
+                return root.listing_error
         elif (aliased := self._find_earlier_root(path)) and aliased[1] not in aliased[0].aliases:
             own, earlier = _read_status(aliased[0].saved.path + aliased[1]), _read_status(path)
             is_lost = bool(own and earlier and own.modified_ns > earlier.modified_ns)
         return self._describe_loss(path) if is_lost and not os.path.isdir(path) else None
 
     def check_listing(self, directory: bytes) -> None:
+        """Outside the temporary directory a listing may serve a clean-up, so only reads count."""
+        root = self._find_root(directory)
+        if root and root.saves_contents:
+            self.check_directory(directory)
+            return
+        for path, item in self._roots.items():
+            if item is root or path.startswith(directory + b"/"):
+                _create_placeholders(item)
+        if root:
+            root.listing_error = self._describe_missing_file(directory, root)
+
+    def check_directory(self, directory: bytes) -> None:
         """Raise `ProgramError` if a fault has lost a file below `directory`."""
         for path in (key + name for key, item in self._roots.items() for name in item.lost_names):
             if path.startswith(directory + b"/"):
                 raise ProgramError(self._describe_loss(path))
         if root := self._find_root(directory):
             _link_aliases(root)
-            paths = (self._find_foreign_path(path, root) for path in root.saved.earlier_paths)
-            if path := root.missing_path or next(filter(None, paths), b""):
-                raise ProgramError(
-                    f"the program lists the temporary directory {self._scope.describe(directory)}, "
-                    f"which since a fault lacks {self._scope.describe(path)} of another process. "
-                    "Write such files below job.output_directory"
-                    + self._scope.describe_exemption(os.path.dirname(root.saved.path))
-                )
+            if message := self._describe_missing_file(directory, root):
+                raise ProgramError(message)
+
+    def _describe_missing_file(self, directory: bytes, root: _Root) -> str | None:
+        paths = (self._find_foreign_path(path, root) for path in root.saved.earlier_paths)
+        if not (path := root.missing_path or next(filter(None, paths), b"")):
+            return None
+        return (
+            f"the program lists the temporary directory {self._scope.describe(directory)}, "
+            f"which since a fault lacks {self._scope.describe(path)} of another process. "
+            "Write such files below job.output_directory"
+            + self._scope.describe_exemption(os.path.dirname(root.saved.path))
+        )
 
     def list_descriptors(self) -> dict[int, bytes]:
         """Return the path of each descriptor through which the process writes a private file."""
@@ -256,10 +289,7 @@ class TemporaryFiles:
             if path.startswith(b"/proc/"):
                 raise ProgramError(self._describe_loss(path))
         for root in self._roots.values():
-            _link_aliases(root)
-            for path in (root.saved.path + name for name in root.lost_names):
-                with contextlib.suppress(OSError):  # A merge may skip a file that does not exist.
-                    os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o600))
+            _create_placeholders(root)
 
     def save(self) -> None:
         """Update `record`. Call when the process's buffers are flushed."""
@@ -445,6 +475,14 @@ def _is_stale(root: _Root, name: bytes, alias: bytes) -> bool:
         return False
     own, earlier = _read_status(root.saved.path + name), _read_status(alias)
     return name in root.lost_names or not (own.matches(earlier) if own else earlier is None)
+
+
+def _create_placeholders(root: _Root) -> None:
+    """A merge would skip a lost file that does not exist. The read of one is an error."""
+    _link_aliases(root)
+    for name in root.lost_names:
+        with contextlib.suppress(OSError):
+            os.close(os.open(root.saved.path + name, os.O_CREAT | os.O_EXCL, 0o600))
 
 
 def _link_aliases(root: _Root) -> None:
