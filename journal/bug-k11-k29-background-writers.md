@@ -5,6 +5,6 @@ Found in the project's own records.
 - **Symptom.** Output was lost from a daemon thread whose code had no name like `write`, from any worker that was once busy for 30 s, and from a process left at the exit. Links to outside files were dropped (K11). A slow writer failed the job, and a process left in the directory was awaited for ever (K29).
 - **Cause.** Writers were recognised by names, and a timeout ended the wait either way.
 - **Fix.** Every daemon that runs the program's code is awaited, except a timer from set-up. The wait lasts while CPU time is used, and otherwise ends in an error. A left process is awaited likewise, up to an hour. A link's outside target of up to 64 MiB is copied.
-- **Later fix.** A daemon that polls a container is awaited until it has slept three times without a write, so each checkpoint of such a program takes two more of its periods.
+- **Later fix.** A daemon that polls a container is awaited until it has slept three times without a write, so each checkpoint of such a program takes two more of its periods. At first that included a monitor with its own window of samples (found by an independent tester).
 - **Cost.** A daemon that polls with `sleep` and writes output, or an endless process that a step starts, now stops the job. At first a monitor thread of step 0 and a heartbeat did too (found by an independent tester). Still missed: a daemon that polls a flag or a counter, like every progress monitor, and writes only through native code or an open file, and a left process that sleeps over 30 s before it writes to a path that only its memory holds.
 - **Test.** `tests/output/test_background_writers.py`, where `test_endless_daemon_is_an_error_unless_it_is_a_timer` replaces a test that asserted the bug; `tests/node/test_remaining_processes.py`; `test_k11_*`.

@@ -180,3 +180,22 @@ def test_setup_may_search_for_earlier_runs_and_for_shared_files(sandbox):
         """
     )
     assert_survives_reclaim(sandbox)
+
+
+def test_setup_may_print_or_filter_a_search_after_a_message(sandbox):
+    sandbox.write_program(
+        setup=f"""
+        {TILE}
+        comm.sendrecv(0, 1 - comm.rank)
+        if comm.rank == 0:
+            print(sorted(output_directory.glob("*.npy")))
+        for path in output_directory.glob("tile_*"):
+            if path.stem == f"tile_{{comm.rank}}":
+                state["u"] += np.load(path)
+            elif "old" in path.name:
+                path.unlink()
+        """,
+        step_count=5,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)

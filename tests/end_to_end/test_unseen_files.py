@@ -264,3 +264,16 @@ def test_history_in_a_mapped_temporary_file_survives_a_reclaim(sandbox, file, it
         end='np.save(output_directory / f"history_{comm.rank}.npy", np.array(history[:200]))',
     )
     assert_survives_reclaim(sandbox)
+
+
+def test_rank_may_write_a_file_between_the_reads_of_two_others(sandbox):
+    (sandbox.current_directory / "status").write_text("0")
+    sandbox.write_program(
+        step="""
+        if step == 2 * comm.rank:
+            np.savetxt("status", [1]) if comm.rank == 1 else print(np.loadtxt("status"))
+        """,
+        step_count=6,
+    )
+    expected = sandbox.run_reference(3)
+    sandbox.assert_output(sandbox.start_launcher("--nodes", 3, "--spares", 0), expected)

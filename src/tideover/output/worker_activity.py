@@ -3,6 +3,7 @@
 import contextlib
 import dis
 import enum
+import itertools
 import re
 import sys
 import threading
@@ -96,9 +97,13 @@ def is_in_endless_loop(thread: threading.Thread) -> bool:
 
 def polls_for_items(thread: threading.Thread) -> bool:
     """Return whether the thread runs the program's code, and takes items without blocking."""
-    names = (name for frame in _list_examined_frames(thread) for name in _list_names(frame.f_code))
-    is_other = thread is not threading.current_thread()
-    return is_other and not _POLLING_NAMES.isdisjoint(names) and runs_own_code(thread)
+    uses = {
+        use for frame in _list_examined_frames(thread) for use in _list_attributes(frame.f_code)
+    }
+    # A monitor that keeps a window of samples fills it too.
+    owners = {owner for owner, name in uses if name in _POLLING_NAMES} - {"np", "numpy"}
+    owners -= {owner for owner, name in uses if name in ("append", "appendleft", "insert")}
+    return thread is not threading.current_thread() and bool(owners) and runs_own_code(thread)
 
 
 def has_writing_code(thread: threading.Thread) -> bool:
@@ -126,10 +131,12 @@ def _waits_for_item(thread: threading.Thread, frame: types.FrameType) -> bool:
     return False
 
 
-def _list_names(code: types.CodeType) -> list[str]:
-    """Include those of comprehensions."""
+def _list_attributes(code: types.CodeType) -> list[tuple[str, str]]:
+    """Return each name with the operand before it, also in comprehensions."""
+    pairs = itertools.pairwise(dis.get_instructions(code))
+    uses = [(str(owner.argval), item.argval) for owner, item in pairs if item.opcode in dis.hasname]
     children = (item for item in code.co_consts if isinstance(item, types.CodeType))
-    return [*code.co_names, *(name for child in children for name in _list_names(child))]
+    return [*uses, *(use for child in children for use in _list_attributes(child))]
 
 
 def _get_frame(thread: threading.Thread) -> types.FrameType | None:

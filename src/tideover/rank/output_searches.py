@@ -134,11 +134,14 @@ def describe_search(
         return []
     if event == "os.listdir":
         pattern = pattern.with_name(find_listing_filter() or pattern.name)
-    use = classify_search(pattern, endpoint.rank, endpoint.size)
-    if pattern.name == "*":
-        names = filter(None, ("*", use.merged_names))
-        return [str(pattern.with_name(name).relative_to(directory)) for name in names]
-    return [INFERRED_PREFIX * use.selects_own_files + str(pattern.relative_to(directory))]
+    is_setup = endpoint.step == SETUP_STEP
+    use = classify_search(pattern, endpoint.rank, endpoint.size, is_setup=is_setup)
+    pattern, is_filtered = pattern.relative_to(directory), pattern.name != "*"
+    if use.is_only_printed and is_setup and is_filtered:
+        return []
+    prefix = INFERRED_PREFIX if use.selects_own_files and is_filtered else ""
+    merged_paths = [str(pattern.with_name(use.merged_names))] if use.merged_names else []
+    return [f"{prefix}{pattern}", *merged_paths]
 
 
 def watch_failed_lookups(note_lookup: Callable[[Any], None]) -> None:

@@ -189,8 +189,11 @@ class ProtectedJob(Job):
 
     def _compare_inputs(self, versions: dict[int, object]) -> None:
         try:
-            versions = reduce_over_job(self._link.endpoint, "job.run", versions, operator.or_)
-            self._stepper.files.check_versions(versions)
+            endpoint, files = self._link.endpoint, self._stepper.files
+            if versions := reduce_over_job(endpoint, "job.run", versions, operator.or_):
+                written = versions.keys() & files.list_written_hashes()
+                written = reduce_over_job(endpoint, "job.run", written, operator.or_)
+                files.check_versions({key: versions[key] for key in versions.keys() - written})
         except ProgramError as error:
             self.fail(error)
 

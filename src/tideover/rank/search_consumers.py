@@ -36,6 +36,7 @@ class Consumer(NamedTuple):
 
     filters: _Filters
     is_final: bool
+    is_printed: bool = False
 
 
 @functools.cache
@@ -76,6 +77,8 @@ def _follow_result(node: ast.AST, parents: _Parents, filters: _Filters) -> Itera
                 case [ast.If(test, rest, [])] if _is_pure(test):
                     filters, body = filters + _compile_filters(name, [test]), rest
             yield Consumer(filters, _reads_file(name, ast.Module(body, [])))
+        case ast.Call(ast.Name("print")) | ast.FormattedValue():
+            yield Consumer(filters, False, _is_diagnostic(node, parents))
         case _:
             yield Consumer(filters, False)
 

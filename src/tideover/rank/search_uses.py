@@ -28,9 +28,10 @@ class SearchUse(NamedTuple):
 
     selects_own_files: bool = False
     merged_names: str = ""
+    is_only_printed: bool = False
 
 
-def classify_search(pattern: Path, rank: int, rank_count: int) -> SearchUse:
+def classify_search(pattern: Path, rank: int, rank_count: int, *, is_setup: bool) -> SearchUse:
     """Call in the audit event of a search for the absolute `pattern`."""
     for frame, line_number in traceback.walk_stack(sys._getframe(1)):
         if is_own_module(frame.f_globals.get("__name__")):
@@ -38,8 +39,10 @@ def classify_search(pattern: Path, rank: int, rank_count: int) -> SearchUse:
             break
     else:
         return SearchUse()
-    if not any(item.is_final if pattern.name == "*" else item.filters for item in consumers):
-        return SearchUse()
+    is_listing = pattern.name == "*"
+    may_merge = (is_listing or is_setup) and any(item.is_final for item in consumers)
+    if not may_merge and (is_listing or not any(item.filters for item in consumers)):
+        return SearchUse(is_only_printed={item.is_printed for item in consumers} == {True})
     variables = frame.f_globals | dict(frame.f_locals)
     used_names = [name for item in consumers for _, test in item.filters for name in test.co_names]
     namespace: dict[str, object] = {}

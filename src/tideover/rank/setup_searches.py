@@ -5,6 +5,7 @@ Otherwise it looks for the files of an earlier run.
 """
 
 import contextlib
+import glob
 import math
 import os
 import stat
@@ -87,8 +88,10 @@ class SetupSearches:
         index = PathIndex(self._creation_times)
         for searcher, key, position in self._iterate_searches(report):
             (pattern, used_pattern, time), (ranks, found_paths) = key, report[0][key]
-            # Ranks that all list a directory select their own files from it.
-            if len(ranks) > 1 and is_listing(pattern):
+            # Ranks that all list a directory select their own files from it. After a mere
+            # exchange of halos, so do ranks that all use a wildcard.
+            has_wildcard = glob.has_magic(pattern) and not pattern.startswith(LITERAL_PREFIX)
+            if len(ranks) > 1 and (is_listing(pattern) or (has_wildcard and position >= 0)):
                 continue
             for path in index.iterate_matches(pattern):
                 is_used = not used_pattern or match_pattern(used_pattern, path)

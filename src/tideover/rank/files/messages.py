@@ -54,7 +54,8 @@ class Command(msgspec.Struct, frozen=True):
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
-    them by `patterns`. "finish_steps" gets the ledger's `new_versions` as the `record`.
+    them by `patterns`. "finish_steps" gets the ledger's `new_versions` as the `record`,
+    and "list_written_hashes" the keys of `step_files`.
     """
 
     name: Literal[
@@ -83,6 +84,7 @@ class Command(msgspec.Struct, frozen=True):
         "restore",
         "finish_steps",
         "check_versions",
+        "list_written_hashes",
         "forward_lines",
     ]
     request: FileRequest | None = None

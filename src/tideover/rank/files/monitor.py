@@ -257,7 +257,13 @@ class _Session:
         answer(self._apply(observe))
 
     def _answer_command(self, command: messages.Command) -> None:
-        if command.name not in ("listen", "get_violation", "take_changes", "get_scratch_paths"):
+        if command.name not in (
+            "listen",
+            "get_violation",
+            "take_changes",
+            "get_scratch_paths",
+            "list_written_hashes",
+        ):
             self._apply(partial(self._execute, command))
         if self._error is not None:
             self._send(messages.Reply(str(self._error), isinstance(self._error, DivergenceError)))
@@ -268,6 +274,9 @@ class _Session:
             is_setup = command.name == "finish_setup"
             record = self._ledger.get_bootstrap_record() if is_setup else self._ledger.record
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
+        elif command.name == "list_written_hashes":
+            hashes = list(self._ledger.record.writes.step_files)
+            self._send(messages.Reply(record=msgspec.msgpack.encode(hashes)))
         elif command.name == "finish_steps":
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._ledger.new_versions)))
         elif command.name == "list_open_logs":

@@ -255,6 +255,10 @@ class FileWatch:
         record = self._call_with_logs(Command("finish_steps"))
         return msgspec.msgpack.decode(record, type=dict[int, Any])
 
+    def list_written_hashes(self) -> set[int]:
+        """Return `hash_path` of the outside files that steps have written."""
+        return msgspec.msgpack.decode(self._call(Command("list_written_hashes")), type=set[int])
+
     def check_versions(self, versions: dict[int, Any]) -> None:
         """Compare the inputs with the results of `finish_steps` on all ranks."""
         if versions:
