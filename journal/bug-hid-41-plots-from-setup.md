@@ -12,3 +12,6 @@
 - **Test.** `tests/rank/test_library_contents.py`.
 - **Second fix.** Legends and colorbars get placeholders too. The first version also refused artists that the program creates again, as in
   `if bar is None`, so a checkpoint with such a cache gets none. That cache is no longer compared, since its digest covered the whole figure.
+- **Third fix.** A second tester found that `if not axes.lines` saw the placeholder, and that `contours.remove()` before each new frame
+  stopped the job. Such programs get no placeholders, and each process removes its own artist. An `imshow` with fixed limits is repeated
+  although its first data differ, if `set_data` follows.

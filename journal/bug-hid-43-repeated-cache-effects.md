@@ -12,3 +12,5 @@
   timestamps.
 - **Cost.** A block that fills an unsavable cache and has such an effect stops the job.
 - **Test.** `tests/rank/test_cache_effects.py`.
+- **Second fix.** A second tester found two false stops: a call on a progress bar that is `None` on other ranks, and a line in a log outside
+  the output directory. Both blocks are repeated again, so such a log can have the line twice.

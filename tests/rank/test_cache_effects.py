@@ -14,7 +14,7 @@ SETUP = """
 import gc, logging, os
 from scipy.io import netcdf_file
 month, forcing, samples, comm = None, None, [], types.SimpleNamespace(bcast=abs)
-logger = logging.getLogger("tests.cache_effects")
+logger, progress = logging.getLogger("tests.cache_effects"), None
 """
 STEP = """
 global month, forcing, samples
@@ -77,7 +77,7 @@ def test_reader_is_saved_by_its_path(start_process, tmp_path, monkeypatch, value
     ],
 )
 def test_cache_with_effect_is_refused(start_process, tmp_path, monkeypatch, effect):  # noqa: F811
-    handler = logging.FileHandler(tmp_path / "log", delay=True)
+    handler = logging.FileHandler(tmp_path / "0" / "log", delay=True)
     handler.setLevel(logging.ERROR)
     monkeypatch.setattr(logging.getLogger("tests.cache_effects"), "handlers", [handler])
     process = start_process(build_unsavable_cache(effect))
@@ -87,9 +87,20 @@ def test_cache_with_effect_is_refused(start_process, tmp_path, monkeypatch, effe
 
 
 @pytest.mark.parametrize(
-    "effect", ["gc.collect(0)", "os.makedirs(output, exist_ok=True)", "output.mkdir(exist_ok=True)"]
+    "effect",
+    [
+        "gc.collect(0)",
+        "os.makedirs(output, exist_ok=True)",
+        "output.mkdir(exist_ok=True)",
+        "logger.warning(month)",
+        "if progress: progress.set_description(month)",
+    ],
 )
-def test_cache_with_harmless_call_is_filled_again(start_process, effect):  # noqa: F811
+def test_cache_with_harmless_call_is_filled_again(start_process, tmp_path, monkeypatch, effect):  # noqa: F811
+    handler = logging.FileHandler(tmp_path / "outside.log", delay=True)
+    handler.setLevel(logging.ERROR)
+    monkeypatch.setattr(logging.getLogger("tests.cache_effects"), "handlers", [handler])
+    monkeypatch.setattr(logging.root, "handlers", [])  # Those of pytest write to memory.
     assert_replacement_is_exact(start_process, build_unsavable_cache(effect))
 
 

@@ -308,17 +308,23 @@ def test_view_of_level_that_jitclass_swaps_is_restored(start_process):  # noqa: 
     assert replacement.run_until(5) == expected
 
 
-def test_colorbar_that_first_frame_creates_is_created_again(start_process):  # noqa: F811
-    setup = FIGURE_SETUP + "image, bar = figure.add_axes((0, 0, 1, 1)).imshow(np.eye(2)), None"
-    step = """
-        global bar
-        if step % 2:
-            if bar is None:
-                bar = figure.colorbar(image)
-                axes.set_title("u")
-            image.set_data(np.eye(2) / step)
-            state["u"] += summarize() + (bar is None)
-        """
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "if artist is None:\n    artist = figure.colorbar(image)\n    axes.set_title('u')",
+        "if artist is not None:\n    artist.remove()\nartist = axes.contourf(np.eye(2) * step)",
+        "if artist:\n    artist.remove()\nartist = axes.contour(np.eye(2) * step)",
+        "if artist is None:\n    artist = axes.imshow(np.eye(2) * step, vmin=0, vmax=9)\n"
+        "artist.set_data(np.eye(2) * step)",
+        "if not axes.lines:\n    axes.axhline(0.5)",
+    ],
+    ids=["colorbar", "filled_contours", "contours", "image", "test_of_lines"],
+)
+def test_program_creates_its_artists_again(start_process, frame):  # noqa: F811
+    setup = FIGURE_SETUP + "image, artist = figure.add_axes((0, 0, 0.4, 1)).imshow(np.eye(2)), None"
+    frame += "\nimage.set_data(np.eye(2) / step)\nfigure.savefig(io.BytesIO())"
+    frame += "\nstate['u'] += summarize()"
+    step = "global artist\nif step % 2:\n" + textwrap.indent(frame, "    ")
     original = start_process(source := build_source(setup, step))
     original.run_until(3)
     checkpoint = original.save()

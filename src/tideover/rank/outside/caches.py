@@ -7,6 +7,7 @@ import inspect
 import types
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 from tideover.rank.outside.effects import (
@@ -15,6 +16,7 @@ from tideover.rank.outside.effects import (
     is_communication,
 )
 from tideover.rank.outside.lazy_forms import LazyFormRewriter
+from tideover.rank.outside.plot_uses import has_test_of_artists, list_refilled_images
 from tideover.rank.outside.syntax import get_identifier, get_key, is_report, list_identifiers
 
 # A block's analysis follows this many levels of calls, which bounds its time in a large program.
@@ -110,7 +112,7 @@ class Guard:
                     return True
                 case ast.Expr(ast.Call() as call) if not is_report(call):
                     is_own = get_identifier(call.func) in self._code.functions
-                    if not is_own and changes_saved_value(call, names):
+                    if not is_own and changes_saved_value(call, names, self._code.output_directory):
                         return True
         return False
 
@@ -124,7 +126,10 @@ class Guard:
     def inputs(self) -> set[str]:
         """The names that the block reads, other than through a value that the condition tests."""
         keys = set(map(ast.dump, _list_operands(self._condition)))
-        nodes = self._code.walk(self.block, max_depth=MAX_CALL_DEPTH, excluded=keys)
+        calls = list_refilled_images(self.block, self._function)
+        roots = [*self.block, *(keyword for call in calls for keyword in call.keywords)]
+        excluded = keys.union(map(ast.dump, calls))
+        nodes = self._code.walk(roots, max_depth=MAX_CALL_DEPTH, excluded=excluded)
         names = list(set(_list_names(list(nodes))))
         for name in names:  # The list grows.
             nodes = self._code.walk(self._sources.get(name, ()), max_depth=0, excluded=keys)
@@ -198,7 +203,7 @@ class StepCode:
     """The code that the step function `advance` reaches, by the names of functions.
 
     `trees` has the program's modules by path. `opaque_identifiers` is a view of the identifiers of
-    the libraries' objects that no checkpoint holds.
+    the libraries' objects that no checkpoint holds, and `none_identifiers` of those that are None.
 
     Attributes:
         functions: The statements of all functions of each name.
@@ -218,6 +223,8 @@ class StepCode:
         trees: Mapping[str, ast.Module],
         advance: object,
         opaque_identifiers: Iterable[str] = (),
+        none_identifiers: Iterable[str] = (),
+        output_directory: Path = Path(),
     ) -> None:
         nodes = [x for tree in trees.values() for x in ast.walk(LazyFormRewriter().visit(tree))]
         self._definitions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
@@ -230,7 +237,8 @@ class StepCode:
             if isinstance(node, ast.Global | ast.Nonlocal)
             for name in node.names
         }
-        self._opaque_identifiers = opaque_identifiers
+        self._opaque_identifiers, self._none_identifiers = opaque_identifiers, none_identifiers
+        self.output_directory = output_directory
         aliases = (node for node in nodes if isinstance(node, ast.alias))
         self._imported_names = {(item.asname or item.name).partition(".")[0] for item in aliases}
         self._summaries: dict[tuple[_Query, str], set[str]] = {}
@@ -285,9 +293,18 @@ class StepCode:
             names |= tested.intersection(map(get_identifier, stored))
         return names
 
+    @functools.cached_property
+    def tests_artists(self) -> bool:
+        return has_test_of_artists(self.step_nodes)
+
+    def list_step_nodes_and_functions(self) -> list[ast.AST]:
+        """Return `step_nodes`, and the definitions whose statements are among them."""
+        return [*self.step_nodes, *(x for x in self._definitions if x.body[0] in self.step_nodes)]
+
     def list_library_names(self) -> set[str]:
         """Return the imported names, and those of the objects that no checkpoint holds."""
-        return self._imported_names.union(self._opaque_identifiers)
+        absent_names = set(self._none_identifiers) - self.assigned  # Only other ranks have them.
+        return self._imported_names.union(self._opaque_identifiers, absent_names)
 
     def list_guards(self, name: str) -> list[Guard]:
         """Return the blocks that may assign `name` or call through it, the smallest first."""

@@ -7,6 +7,7 @@ import ast
 import logging
 import re
 from collections.abc import Set
+from pathlib import Path
 
 from tideover.rank.outside.library_contents import is_console_handler, list_loggers
 from tideover.rank.outside.syntax import get_identifier, list_identifiers
@@ -47,11 +48,13 @@ def has_effect_besides_result(call: ast.Call) -> bool:
     return is_opener and any(map(_WRITE_MODE.fullmatch, modes))
 
 
-def changes_saved_value(call: ast.Call, unsaved_names: Set[str]) -> bool:
+def changes_saved_value(call: ast.Call, unsaved_names: Set[str], output_directory: Path) -> bool:
     """Judge a call whose result is dropped. No restore changes the objects of `unsaved_names`."""
     name = get_identifier(call.func)
     if name in _LOGGING_METHODS:
-        return _has_reproducible_log()
+        loggers = list_loggers(logging.Logger.manager).values()
+        handlers = (handler for logger in loggers for handler in logger.handlers)
+        return any(_is_reproducible_log(item, output_directory) for item in handlers)
     if not isinstance(call.func, ast.Attribute):
         return bool(_CHANGING_FUNCTIONS.fullmatch(name))
     if unsaved_names.isdisjoint(list_identifiers(call.func.value)):
@@ -59,12 +62,12 @@ def changes_saved_value(call: ast.Call, unsaved_names: Set[str]) -> bool:
     return bool(call.args and _CHANGING_FUNCTIONS.fullmatch(name))
 
 
-def _has_reproducible_log() -> bool:
-    """A log with timestamps records when the block ran, so it may show a repetition."""
-    loggers = list_loggers(logging.Logger.manager).values()
-    return not all(
+def _is_reproducible_log(handler: logging.Handler, output_directory: Path) -> bool:
+    """A log that is no output, or that records when the block ran, may show a repetition."""
+    fields, formatter = vars(handler), handler.formatter
+    path = fields.get("baseFilename") or getattr(fields.get("stream"), "name", None)
+    return not (
         is_console_handler(handler)
-        or (isinstance(handler.formatter, logging.Formatter) and handler.formatter.usesTime())
-        for logger in loggers
-        for handler in logger.handlers
+        or (isinstance(path, str | Path) and not Path(path).is_relative_to(output_directory))
+        or (isinstance(formatter, logging.Formatter) and formatter.usesTime())
     )

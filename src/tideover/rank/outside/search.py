@@ -106,13 +106,14 @@ class Search:
         packages: The top-level packages that are imported, or that the source imports.
     """
 
-    def __init__(self, advance: object) -> None:
+    def __init__(self, advance: object, output_directory: Path) -> None:
         self.holders: list[Holder] = []
         self.objects: dict[str, Any] = {}
         self.identifiers: dict[str, str] = {}
         self.opaque_identifiers: dict[str, str] = {}
         self.packages = {name.partition(".")[0] for name in sys.modules}
-        self._advance = advance
+        self._advance, self._output_directory = advance, output_directory
+        self._none_identifiers: set[str] = set()
         self._state_ids: Set[int] = frozenset()
         self._module_dictionary_ids: set[int] = set()
         self.module_names: set[str] = set()
@@ -135,7 +136,13 @@ class Search:
                 self.packages.update(_list_imported_packages(tree))
             self.usage, self.code = (
                 Usage(self._trees.values()),
-                StepCode(self._trees, self._advance, self.opaque_identifiers.values()),
+                StepCode(
+                    self._trees,
+                    self._advance,
+                    self.opaque_identifiers.values(),
+                    self._none_identifiers,
+                    self._output_directory,
+                ),
             )
         return modules
 
@@ -265,6 +272,8 @@ class Search:
             if id(value) not in self._state_ids:
                 self.holders.append(namespace)
             for key, item in namespace.list_items():
+                if item is None and id(value) not in self._state_ids:
+                    self._none_identifiers.add(key)
                 if is_module and not self.usage.may_be_shown(key):
                     self._postpone([(f"{name}.{key}", key, item)])
                 elif type(item) not in SCALAR_TYPES:

@@ -31,7 +31,8 @@ from tideover.rank.outside.placeholders import (
     StaleKey,
     create_lost_value,
 )
-from tideover.rank.outside.plots import is_plot_type
+from tideover.rank.outside.plot_uses import is_replaced_in_each_frame
+from tideover.rank.outside.plots import has_plot_data, is_plot_type
 from tideover.rank.outside.search import LOGGING_NAME, Search
 from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.state.value_digests import compute_value_digest
@@ -127,6 +128,13 @@ class Substitution:
                 return
         elif not (variable.key or location.path):
             self._refuse(message)
+        elif is_plot_type(type(obstacle)) and is_replaced_in_each_frame(
+            name, self._code.list_step_nodes_and_functions()
+        ):
+            self.recomputed_types.add(type(obstacle))  # Each process removes its own artist.
+            if location.path:
+                self.values[location] = CurrentItem()
+                return
         else:
             values = self._invalidate_cache(location, name, obstacle)
             if values:
@@ -315,7 +323,7 @@ class Substitution:
         locations = defaultdict(list)
         for variable in self._changed:
             owner = variable.holder.owner
-            if is_plot_type(type(owner)):  # It is restored before a block draws on it again.
+            if has_plot_data(type(owner)):  # It is restored before a block draws on it again.
                 continue
             path = (0,) if type(owner) is types.CellType else ()
             locations[variable.identifier].append(Location(variable, path))

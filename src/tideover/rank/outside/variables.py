@@ -146,7 +146,7 @@ class OutsideVariables:
             self._native_memory = NativeMemory(
                 loader, variables, output_directory, report, is_strict=is_strict
             )
-        self._search = search = Search(advance)
+        self._search = search = Search(advance, output_directory)
         self._holders, self._objects = search.holders, search.objects
         roots = search.add_new_modules(sys.modules.copy())
         roots += ("advance", "", advance), ("state", "", state)
@@ -427,7 +427,8 @@ class OutsideVariables:
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "setup": [variable.label for variable in setup_nodes],
-            "recreates_artists": any(map(is_plot_type, substitution.recomputed_types)),
+            "recreates_artists": any(map(is_plot_type, substitution.recomputed_types))
+            or self._search.code.tests_artists,
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
