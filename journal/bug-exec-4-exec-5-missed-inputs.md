@@ -11,7 +11,8 @@
   reported.
   The first fix also counted NetCDF's read of a file that it has truncated, Fortran's `STATUS='OLD'` before a deletion, and
   Python's search for modules. A second tester showed that each stopped a correct model. A third found that the listings
-  of `ls` and `find` were then missed; they count again. A read with `STATUS='OLD'` that precedes the creation of the
+  of `ls` and `find` were then missed. `find -name` counts again; to count `ls` stopped correct models.
+  A read with `STATUS='OLD'` that precedes the creation of the
   file makes the same calls as that deletion, and stays unreported.
 - **Cost:** A model that lists its directory is stopped if the launch directory has files that are no inputs.
 - **Tests:** `test_missed_namelist_with_default_open_status_is_read_or_reported`,

@@ -81,6 +81,7 @@ def test_log_that_differs_in_no_result_is_accepted(sandbox, statement):
         ("run.log", "tau_wall = 0.5 step = 2", "tau_wall = 0.6 step = 2", False),
         ("run.log", "elapsed days 60.0", "elapsed days 1.0", False),
         ("run.log", "took 12 iterations", "took 15 iterations", False),
+        ("run.txt", "Elapsed time: 0 h 1 min 5 s", "Elapsed time: 0 h 0 min 2 s", True),
         ("run.log", "cpu 1.5 u 0.5", "cpu 0.5 u 0.6", False),
         ("run.log", "3 s elapsed, u 0.5", "0 s elapsed, u 0.6", False),
         ("run.log", "time 2.0 s", "time 1.0 s", False),
@@ -172,6 +173,7 @@ from mpi4py import MPI
 from tideover import client
 
 state = {"step": 0, "u": np.ones(4), "grid": np.arange(4.0)}
+state |= {"owner": state, "particles": [bytes(1 << 20)] * 100}
 if directory := client.get_restart_directory():
     state = pickle.loads((directory / "state").read_bytes())
 for index, step in enumerate(range(state["step"] + 1, 301)):

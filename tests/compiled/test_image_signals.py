@@ -105,3 +105,38 @@ def test_own_handler_of_sigterm_does_not_end_the_run(sandbox, uses_client, insta
     send_signal(processes, signal.SIGTERM)
     (sandbox.root / "gate").unlink()
     sandbox.assert_output(launcher, expected)
+
+
+def test_client_model_rolls_back_if_its_child_handles_sigterm(sandbox):
+    gate_path = sandbox.root / "gate"
+    command = f"echo waiting; while [ -e {gate_path} ]; do sleep 0.1; done; echo 1 > result"
+    step = f"""if (step == 10 && !rank) system("timeout 600 sh -c '{command}'");"""
+    flags = ("-w", *get_client_flags(), "-include", "tideover.h")
+    build_model(sandbox, "c", 100, setup=CLIENT_SETUP, step=step + CLIENT_STEP, flags=flags)
+    launcher, expected, processes = start_waiting_job(sandbox)
+    model = next(item for item in processes if item.name() == "model")
+    children = model.children(recursive=True)
+    # Stopped, they cannot end before the driver has examined them.
+    send_signal(children, signal.SIGSTOP)
+    send_signal(processes, signal.SIGTERM)
+    assert wait_until(lambda: not model.is_running(), 60)
+    gate_path.unlink()
+    sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.xfail(reason="EXEC-32: the client filters only handlers", strict=False)
+def test_model_that_polls_for_sigterm_does_not_end_the_run(sandbox):
+    setup = """
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGTERM), sigprocmask(SIG_BLOCK, &signals, NULL);
+    """
+    step = f"""
+    if (step == 10 && !rank) puts("waiting");
+    while (step == 10 && !access("{sandbox.root}/gate", F_OK)) usleep(10000);
+    u += sigtimedwait(&signals, NULL, &(struct timespec){{0}}) > 0;
+    """
+    build_model(sandbox, "c", declarations="#include <signal.h>", setup=setup, step=step)
+    launcher, expected, processes = start_waiting_job(sandbox)
+    send_signal(processes, signal.SIGTERM)
+    (sandbox.root / "gate").unlink()
+    sandbox.assert_output(launcher, expected)

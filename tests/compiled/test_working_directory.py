@@ -161,9 +161,8 @@ def test_real_path_of_the_directory_stays_valid(sandbox, is_shared):
         'DIR *directory = opendir("."); while (readdir(directory)) u++; closedir(directory);',
         'u += !fopen("river.txt", "r"); if (!rank) fclose(fopen("river.txt", "w"));',
         "u += system(\"find . -name '*.txt' > names\");",
-        'u += system("ls | grep river > names");',
     ],
-    ids=["wildcard", "rename", "listing", "read and rewrite", "find", "ls"],
+    ids=["wildcard", "rename", "listing", "read and rewrite", "find"],
 )
 def test_missed_file_of_the_launch_directory_is_reported(sandbox, statement):
     (sandbox.current_directory / "river.txt").write_text("2.5\n")
@@ -173,7 +172,7 @@ def test_missed_file_of_the_launch_directory_is_reported(sandbox, statement):
 
 def test_find_with_a_pattern_that_matches_no_missed_file_is_allowed(sandbox):
     (sandbox.current_directory / "river.txt").write_text("2.5\n")
-    build_model(sandbox, "c", setup="u += system(\"find . -name '*.tmp' -delete\");")
+    build_model(sandbox, "c", setup="u += system(\"find . -name '*.tmp' ! -name 'r*' -delete\");")
     expected = run_reference(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
 

@@ -28,7 +28,11 @@ class ChildProcesses:
     def record_startup(self) -> None:
         """Exempt the processes that exist in `MPI_Init`: the model, its wrapper and their tools."""
         self._startup_ns = time.time_ns()
-        self._startup_pids = {pid for pid, _ in self._iterate_descendants(self._driver.pid)}
+        self._startup_pids = self.list_pids()
+
+    def list_pids(self) -> set[int]:
+        """Return the launched process and all that it has started."""
+        return {pid for pid, _ in self._iterate_descendants(self._driver.pid)}
 
     def wait_for_writes(self, launched_pid: int, directory: Path) -> None:
         """Wait for later processes that were left in the background, or that use `directory`."""

@@ -15,7 +15,8 @@ _NUMBER = re.compile(rb" ?[-+]?(0x[0-9a-f.]+|\.?[0-9][0-9.]*)([edp][-+]?[0-9]+)?
 _TIMER = re.compile(
     rb"\b(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)"
     rb"([][ _:=()]|time|seconds|secs?|m?s|so far|used|was|is)*+"
-    rb"[0-9.][0-9.:]*+(?! ?(years?|months?|days?|hours?|steps|iterations)\b)"
+    rb"[0-9.][0-9.:]*+( ?(h|min|m) ?[0-9.]+)*+"
+    rb"(?! ?(years?|months?|days?|hours?|steps|iterations)\b)"
     rb"|\bwall[ :=]*[0-9.]+ ?s\b"
     rb"|(?<![0-9.])[0-9.]++ ?(m?s|sec[a-z]*|min[a-z]*) elapsed(?![a-z :=]*[0-9])",
     re.IGNORECASE,

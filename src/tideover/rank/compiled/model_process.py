@@ -106,7 +106,7 @@ class ModelProcess(abc.ABC):
     def describe_end(self) -> str:
         """Describe how the process ended."""
         if self._handled_signal:
-            return f"was ended because it handles {self._handled_signal.name}, which its node got"
+            return f"was ended, since it or its child handles {self._handled_signal.name}"
         if self._pmi.abort_code is not None:
             return f"called MPI_Abort with code {self._pmi.abort_code}"
         return describe_exit(self._process.returncode)
@@ -129,8 +129,9 @@ class ModelProcess(abc.ABC):
             raise ModelFailure(self.describe_end())
 
     def handle_stop_signal(self, signal_number: int) -> None:
-        """End a model with a handler: it may stop early, and its children do not ignore it."""
-        if not self.has_ended and is_signal_delivered(self.pid, signal_number):
+        """End the model unless all its processes ignore the signal, since work may be missing."""
+        pids = () if self.has_ended else self._children.list_pids()
+        if any(is_signal_delivered(pid, signal_number) for pid in pids):
             self._handled_signal = signal.Signals(signal_number)
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, signal.SIGKILL)

@@ -3,10 +3,11 @@
 No class or function that a pickle names is imported or called.
 """
 
-import io
 import pickle
 from pathlib import Path
-from typing import Any, Self
+from typing import Self
+
+import xxhash
 
 
 class _Placeholder:
@@ -30,27 +31,37 @@ class _Unpickler(pickle.Unpickler):
         return type(f"{module_name}.{name}", (_Placeholder,), {})
 
 
-class _Pickler(pickle.Pickler):
-    def persistent_id(self, value: Any) -> object:
-        if isinstance(value, type):
-            return value.__name__
-        return value.calls if isinstance(value, _Placeholder) else None
-
-
 def are_equal_pickles(first_path: Path, second_path: Path) -> bool:
     """Return whether both files consist of pickles, and those have equal values."""
     try:
-        return _expand_references(first_path) == _expand_references(second_path)
-    except Exception:  # Other data can raise any exception, and so does a cycle of references.
+        return _hash_pickles(first_path) == _hash_pickles(second_path)
+    except Exception:  # Other data can raise any exception.
         return False
 
 
-def _expand_references(path: Path) -> bytes:
-    pickler = _Pickler(buffer := io.BytesIO())
-    pickler.fast = True
+def _hash_pickles(path: Path) -> list[bytes]:
+    digests = []
     with path.open("rb") as file:
         while head := file.peek(1):
             if not head.startswith(pickle.PROTO):
                 raise pickle.UnpicklingError(f"{path} has no pickle at offset {file.tell()}")
-            pickler.dump(_Unpickler(file).load())
-    return buffer.getvalue()
+            digests.append(_hash_value(_Unpickler(file).load(), {}))
+    return digests
+
+
+def _hash_value(value: object, digests: dict[int, bytes]) -> bytes:
+    """`digests` has the result for each object that has been visited, by its id."""
+    if isinstance(value, int | float):
+        return xxhash.xxh3_128_digest(pickle.dumps(value))
+    if id(value) not in digests:
+        digests[id(value)] = b"cycle"
+        content = value.calls if isinstance(value, _Placeholder) else value
+        if isinstance(content, dict):
+            content = [*content, *content.values()]
+        if isinstance(content, list | tuple | set | frozenset):
+            parts = [_hash_value(item, digests) for item in content]
+            data = b"".join(sorted(parts) if isinstance(content, set | frozenset) else parts)
+        else:
+            data = pickle.dumps(value.__name__ if isinstance(value, type) else value)
+        digests[id(value)] = xxhash.xxh3_128_digest(type(value).__name__.encode() + data)
+    return digests[id(value)]

@@ -33,11 +33,7 @@ class ModelState(NamedTuple):
     def list_differences(self, other: "ModelState") -> set[str]:
         """Return the files that differ, with the prefix "client/" for those of the client."""
         roots = (self.restart_directory, other.restart_directory)
-        paths = {
-            f"client/{path}"
-            for path in _compare_trees(roots, ((), ()))
-            if not are_equal_pickles(roots[0] / path, roots[1] / path)
-        }
+        paths = {f"client/{path}" for path in _compare_trees(roots, ((), ()))}
         if (own := self.run_directory) and (others := other.run_directory):
             temporary_paths = (own.list_temporary_paths(), others.list_temporary_paths())
             paths |= _compare_trees((own.path, others.path), temporary_paths)
@@ -205,4 +201,8 @@ def _compare_trees(
     }
     filecmp.clear_cache()
     _, different_paths, missing_paths = filecmp.cmpfiles(*roots, paths, shallow=False)
-    return {*different_paths, *missing_paths}
+    return {
+        path
+        for path in (*different_paths, *missing_paths)
+        if not are_equal_pickles(roots[0] / path, roots[1] / path)
+    }

@@ -26,7 +26,7 @@ _PLAIN_SHELL_COMMAND = re.compile(
     rb"(?:.*/)?(?:ba|da)?sh\0-c\0(?:--\0)?([\w\s./*?<>|&;=,:+%@\[\]!-]*)\0"
 )
 _FIND_COMMAND = re.compile(
-    rb"(?:[^\0]*/)?find\0(?!(?:.*\0)?(?:!|-not|-o|-or)\0)(?:.*\0)?-name\0([^\0/]*)\0"
+    rb"(?:[^\0]*/)?find\0(?!(?:.*\0)?-or?\0)(?:(?!!|-not)[^\0]*\0)*?-name\0([^\0/]*)\0"
 )
 
 
@@ -74,9 +74,7 @@ class AccessTracker:
     def _observe_listing(self, name: bytes, thread_id: int) -> None:
         patterns, is_tool = _list_search_patterns(thread_id), False
         with contextlib.suppress(psutil.Error):
-            process = psutil.Process(thread_id)
-            is_search = process.ppid() == self._driver_pid or process.name() in ("ls", "find")
-            is_tool = patterns is None and not is_search
+            is_tool = patterns is None and psutil.Process(thread_id).ppid() != self._driver_pid
         for pattern in [b"*"] if patterns is None else patterns:
             self._accesses.add(
                 (os.path.join(name, pattern), "tool listing" if is_tool else "listing")
