@@ -5,8 +5,9 @@
   file that the model flushes at each checkpoint.
 - **Cause:** A pickle's bytes depend on which objects are identical. HDF5's layout depends on the steps of the flushes,
   and the trial made no checkpoint before its last step.
-- **Fix:** The client's pickles are compared with their references expanded. The trial writes its restart files at the
+- **Fix:** Pickles are compared by a digest of their values. The trial writes its restart files at the
   same steps as the job's process.
+- **Failed attempts:** To expand the references took 1.9 GB for a pickle of 1 MB, and failed on cycles.
 - **Rejected:** Not comparing the client's restart files. In an interval without output, only they show omitted state. So
   one with a restart counter still needs `--ignore-file`.
 - **Open:** Such an HDF5 file's bytes still depend on the checkpoints, since the model chooses when to flush it.
