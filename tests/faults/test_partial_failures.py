@@ -9,7 +9,13 @@ import psutil
 import pytest
 
 from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, send_signal, wait_until
-from tests.sandbox.jobs import UNBOUNDED_STEP_COUNT, describe_job, start_file_server, with_control
+from tests.sandbox.jobs import (
+    UNBOUNDED_STEP_COUNT,
+    describe_job,
+    start_file_server,
+    start_request,
+    with_control,
+)
 from tests.sandbox.mounts import UNSHARE, require_mount_namespaces
 from tests.sandbox.proxy import TcpProxy, start_agent_behind_proxy, start_agent_with_store_proxy
 
@@ -154,3 +160,26 @@ def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(sandbox):
     sandbox.list_own_processes()  # The sandbox then also kills those that lose their parent.
     agent.kill()
     assert wait_until(lambda: all(map(has_exited, children)))
+
+
+def test_checkpoint_waits_for_the_steps_of_ranks_that_get_new_processes(sandbox):
+    """Steps 1 and 2 end, and a rank dies, between two samples of the ranks' steps."""
+    step = """
+    while step == 1 and not os.path.exists("gate"):
+        time.sleep(0.01)
+    if step == 3:
+        if comm.rank == 1:
+            os.remove("gate")
+            psutil.Process().kill()
+        comm.Barrier()
+    """
+    sandbox.step_seconds = 0
+    sandbox.write_program("import psutil", step)
+    options = ("--spares=0", "--checkpoint-interval=5m", "--failure-timeout=30s")
+    launcher = sandbox.start_launcher(*options)
+    require_precondition(sandbox.wait_for_step(1, "committed_step"), "the first commit")
+    (sandbox.current_directory / "gate").touch()
+    has_rolled_back = wait_until(lambda: "rolled back" in launcher.stderr_path.read_text())
+    require_precondition(has_rolled_back, "the job rolls back")
+    command = start_request(sandbox, "checkpoint")
+    assert wait_until(lambda: "repeated the steps to 3" in command.stderr_path.read_text())

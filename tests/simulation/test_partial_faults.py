@@ -285,6 +285,26 @@ def test_notice_to_all_nodes_during_the_final_output_saves_the_final_state():
     )
 
 
+def test_notice_to_most_nodes_during_the_final_output_pauses_the_publication():
+    def note_pause(now, node_id, item):
+        if item == instructions.SetPublicationPaused(True):
+            paused_ids.add(node_id)
+
+    scenario = Scenario(
+        group_count=12, spare_count=0, step_count=10, transfer_seconds=2.0, upload_seconds=10.0,
+        time_spread=0.05, settings=RARE_CHECKPOINTS,
+    )  # fmt: skip
+    paused_ids = set()
+    world = World(scenario, note_pause)
+    run_until(world, lambda: world.store.records[-1].output)
+    run_until(world, lambda: not any(host.instances for host in world.get_live_hosts()))
+    for index in range(10):
+        world._injector._fire(Fault(0, "reclaim", f"node-{index}", 15))
+    end_time = world.now + 0.3
+    run_until(world, lambda: world.now > end_time)
+    assert len(paused_ids) == 12
+
+
 @pytest.mark.xfail(reason="K21: no upload fits into the notice", strict=True)
 def test_notice_to_all_nodes_revokes_no_commit_on_a_slow_store():
     run_seeds(

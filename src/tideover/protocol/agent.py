@@ -105,7 +105,7 @@ class AgentState:
             ]
         ordered_ids = {order.instance_id for order in directive.instances}
         for instance_id in [key for key in self._instances if key not in ordered_ids]:
-            self._instances.pop(instance_id).stop()
+            self._remove_instance(instance_id)
         if plan is not None:
             self._output.append(instructions.ApplyPlan(plan))
         self._reconcile(now)
@@ -166,6 +166,14 @@ class AgentState:
         seconds_to_deadline = None if self.deadline is None else self.deadline - now
         sample, uploading = self._sample, tuple(sorted(self.cache.uploading))
         return Report(state, sample.progress, sample.measurements, seconds_to_deadline, uploading)
+
+    def _remove_instance(self, instance_id: str) -> None:
+        instance = self._instances.pop(instance_id)
+        for sample in self._sample.progress:
+            if sample.instance_id == instance_id and instance.report.phase == "running":
+                instance.note_interruption(sample.step)
+        self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
+        instance.stop()
 
     def _track_divergence(self, event: events.InstanceEvent, instance: InstanceState) -> None:
         """A divergence must reach a coordinator even if its instance is removed first."""

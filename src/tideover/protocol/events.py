@@ -167,7 +167,10 @@ class InstanceExited(InstanceEvent, frozen=True):
 
 
 class InstanceFailed(InstanceEvent, frozen=True):
+    """`step` is the lowest step that its ranks had reached, or 0 if that is unknown."""
+
     failure: Failure
+    step: int = 0
 
 
 class BundleEvent(Event, frozen=True):

@@ -80,8 +80,7 @@ class InstanceState:
                     digest=digest,
                     interrupted_step=event.interrupted_step if self._has_joined else None,
                 )
-                if self._has_joined:
-                    self.interrupted_step = max(self.interrupted_step, event.interrupted_step)
+                self.note_interruption(event.interrupted_step)
                 self._has_joined = False
             case events.LoadFailed() if phase == "loading":
                 self._update(phase="held")
@@ -108,6 +107,7 @@ class InstanceState:
                 self._update(phase="exited", exit_balance=event.message_balance)
                 self._record(history.InstanceEnded, reason="exited")
             case events.InstanceFailed() if phase != "failed":
+                self.note_interruption(event.step)
                 self._release_incomplete_bundles()
                 self._update(phase="failed", failure=event.failure)
                 self._record(
@@ -115,6 +115,11 @@ class InstanceState:
                     reason=event.failure.message,
                     is_divergence=event.failure.kind in ("divergence", "inexact") or UNSET,
                 )
+
+    def note_interruption(self, step: int) -> None:
+        """The ranks lose their state of `step`, which counts only if they ran in the job."""
+        if self._has_joined:
+            self.interrupted_step = max(self.interrupted_step, step)
 
     def stop(self) -> None:
         """Kill the ranks."""

@@ -454,7 +454,8 @@ class Instance:
             directories = filter(None, (settings.work_directory, settings.restart_directory))
             if fault := find_local_fault(failure.message, directories):
                 self._context.submit(events.NodeFaulted(fault))
-            self._submit(events.InstanceFailed(self.instance_id, failure))
+            step = min((rank.words[STEP] for rank in self.ranks), default=0)
+            self._submit(events.InstanceFailed(self.instance_id, failure, step))
 
     async def _finish_setup(self) -> None:
         context, result = self._context, self._setup_results[0]

@@ -61,6 +61,8 @@ class Costs:
         max_seconds = SLOW_TRANSFER_FACTOR * self._median_transfer_seconds
         targets = [seconds for seconds in target_times if seconds <= max_seconds] or target_times
         warned_count = sum(len(member.instances) for member in members if member.departure)
+        if not any(member.instances for member in members):  # The ranks have ended.
+            warned_count = sum(bool(item.state.bundles) for item in members if item.departure)
         self.first_copy_rounds = max(1, math.ceil(warned_count / len(targets))) if targets else 1
         self._target_transfer_seconds = max([self._median_transfer_seconds, *targets])
         notice_seconds = min(
