@@ -1,5 +1,6 @@
 """A log outside the output directory has each line once, whatever is repeated."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -101,23 +102,35 @@ def test_line_that_differs_in_the_repeated_step_is_appended():
     assert Path("log").read_text() == "10:00\n10:05\n"
 
 
-@pytest.mark.parametrize(
-    "times",
-    [
-        ("2027-01-09 23:59:59,120", "2027-01-10 00:00:07,003"),
-        ("Sat Jan  9 23:59:59 2027", "Sun Jan 10 00:00:07 2027"),
-        ("1799999999.25", "1800000007.125"),
-        ("took  9.52 s", "took 10.10 s"),
-    ],
-)
-def test_line_that_differs_only_in_clock_text_is_not_repeated(times):
+@pytest.mark.parametrize("line", ["t = {}.5 s", "speed 2.{} m/s", "2000-01-03 0{}:00:00 snapshot"])
+def test_model_values_are_not_taken_for_clock_text(line):
     process = RankProcess("log = open('log', 'a', 1)")
     piece = process.save()
-    first, second = ([f"{time} rank 0 step {step}" for step in range(3)] for time in times)
+    append_text(line.format(1) + "\n")  # From another rank.
+    process.restore(piece)
+    process.run_steps(f"print({line.format(2)!r}, file=log)")
+    process.save()
+    assert Path("log").read_text().splitlines() == [line.format(1), line.format(2)]
+
+
+@pytest.mark.parametrize(
+    ("earlier_text", "read_clock"),
+    [
+        ("2021-01-09 23:59:59,120", lambda: time.strftime("%Y-%m-%d %H:%M:%S,003")),
+        ("Sat Jan  9 23:59:59", lambda: time.ctime()[:-5]),
+        ("1599999999.25", lambda: f"{time.time():.3f}"),
+        ("took  9.52 s", lambda: "took 10.10 s"),
+    ],
+)
+def test_line_that_differs_only_in_clock_text_is_not_repeated(earlier_text, read_clock):
+    process = RankProcess("log = open('log', 'a', 1)")
+    piece = process.save()
+    first = [f"{earlier_text} rank 0 step {step}" for step in range(3)]
     other_lines = [line.replace("rank 0", "rank 1") for line in first]
     append_text("\n".join([*other_lines, ""]))
     process.run_steps(*(f"print({line!r}, file=log)" for line in first[:2]))
     process.restore(piece)
+    second = [f"{read_clock()} rank 0 step {step}" for step in range(3)]
     process.run_steps(*(f"print({line!r}, file=log)" for line in second))
     process.save()
     assert Path("log").read_text().splitlines() == other_lines + first[:2] + second[2:]

@@ -16,18 +16,13 @@ import msgspec
 import xxhash
 
 from tideover.output.background_writers import iterate_process_trees
+from tideover.rank.files.clock_text import mask_clock_text, match_line
 from tideover.system_calls import list_descriptor_paths, read_birth_time, read_descriptor_flags
 
 _SUBSTITUTE_DIRECTORY_NAME = b"log-substitutes"
 _BLOCK_BYTES = 1 << 20
 _TEXT_SAMPLE_BYTES = 4096
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x06]")
-# What a repeated line may differ in: a time of day with its date, a Unix time, a duration, a rate.
-_CLOCK_TEXT = re.compile(
-    rb"(?:\d+[-/.]\w+[-/.]\d+[ T_,]+|(?:[A-Z][a-z]{2} +){1,2}\d+ )?\d+:\d\d:\d\d(?:[.,]\d+)?"
-    rb"|\b[12]\d{9}\.\d+"
-    rb"|\b\d+\.\d+(?:e-\d+)?(?= ?(?:[mun]?s|secs?|seconds|min|minutes|\w+/s)\b)"
-)
 _ROTATION_SUFFIX = re.compile(rb"\.([0-9]{1,5})|[.-][0-9_-]+")
 
 
@@ -68,7 +63,7 @@ class _Substitute:
         self._tail, self._tail_offset = b"", 0
         self._start_offset = self._forwarded_offset = 0
         self._part_sizes = {log_path: 0}  # The files that `_tail` is from, the oldest first.
-        self._has_prefix = False
+        self._has_prefix, self._start_time = False, 0.0
         os.makedirs(os.path.dirname(self.path), exist_ok=True)
 
     @property
@@ -105,7 +100,7 @@ class _Substitute:
         with open(self.path, "wb") as substitute:
             substitute.truncate(offset)
         self._start_offset = self._forwarded_offset = offset
-        self.is_discarded, self._has_prefix = is_discarded, False
+        self.is_discarded, self._has_prefix, self._start_time = is_discarded, False, time.time()
 
     def end(self) -> None:
         """Treat all further lines as new."""
@@ -158,13 +153,13 @@ class _Substitute:
         tail, start = self._tail, self._tail_offset
         if tail.startswith(line, start):
             return start + len(line)
-        if len(parts := _split_clock_text(line)) == 1:
+        if None not in (pattern := mask_clock_text(line, self._start_time)):
             index = tail.find(b"\n" + line, start)
             return None if index < 0 else index + 1 + len(line)
-        longest_part = max(parts, key=len)
+        longest_part = max(filter(None, pattern), key=len, default=b"")
         while start < len(tail) and (index := tail.find(longest_part, start)) >= 0:
             end = tail.find(b"\n", index) + 1 or len(tail)
-            if _split_clock_text(tail[max(start, tail.rfind(b"\n", 0, index) + 1) : end]) == parts:
+            if match_line(pattern, tail[max(start, tail.rfind(b"\n", 0, index) + 1) : end]):
                 return end
             start = end
         return None
@@ -301,10 +296,6 @@ class OutsideLogs:
             flags = read_descriptor_flags(pid, descriptor) if path in self.record.sizes else 0
             if flags & os.O_APPEND:
                 yield descriptor, path, flags
-
-
-def _split_clock_text(line: bytes) -> list[bytes]:
-    return [part.rstrip(b" ") for part in _CLOCK_TEXT.split(line)]
 
 
 def _hash_prefix(path: bytes, size: int) -> int:
