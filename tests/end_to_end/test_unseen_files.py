@@ -277,3 +277,23 @@ def test_rank_may_write_a_file_between_the_reads_of_two_others(sandbox):
     )
     expected = sandbox.run_reference(3)
     sandbox.assert_output(sandbox.start_launcher("--nodes", 3, "--spares", 0), expected)
+
+
+def test_forked_worker_runs_the_inherited_handler_of_sigterm(sandbox):
+    sandbox.write_program(
+        setup="""
+        import multiprocessing, pathlib, signal
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
+        worker = multiprocessing.get_context("fork").Process(target=os.read, args=(os.pipe()[0], 1))
+        worker.start()
+        while "pipe" not in pathlib.Path(f"/proc/{worker.pid}/wchan").read_text():
+            time.sleep(0.01)
+        worker.terminate()
+        worker.join(30)
+        worker.kill()
+        assert worker.exitcode == 3
+        """,
+        step_count=2,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)

@@ -49,6 +49,7 @@ def _start_interrupter(pid: int) -> None:
     if previous_writer >= 0:  # An event loop waits for it, in a call that is never repeated.
         signal.set_wakeup_fd(previous_writer)
     os.register_at_fork(after_in_child=functools.partial(_forget_writer, writer))
+    os.register_at_fork(after_in_child=_allow_termination)
     _set_handler(_INTERRUPT_SIGNAL, lambda *_: None)
     arguments = (reader, os.open(f"/proc/{pid}/task/{pid}/syscall", os.O_RDONLY))
     threading.Thread(
@@ -59,6 +60,12 @@ def _start_interrupter(pid: int) -> None:
 def _forget_writer(writer: int) -> None:
     if (current_writer := signal.set_wakeup_fd(-1)) != writer:
         signal.set_wakeup_fd(current_writer)
+
+
+def _allow_termination() -> None:
+    """A fork inherits the handlers, but not the thread."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.siginterrupt(signal_number, True)
 
 
 def _interrupt_blocked_calls(reader: int, call_descriptor: int) -> None:
