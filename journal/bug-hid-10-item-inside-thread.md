@@ -10,3 +10,5 @@
 - **Second fix.** Of a thread that waits in `Queue.get` after step 0, a checkpoint holds the local variables that its loop reads before it
   assigns them. A `for` loop's iterator is on the frame's stack, which cannot be written, so a counter from it stops the job. Test:
   `test_local_variables_of_queue_worker_survive_reclaim`.
+- **Third fix.** A second tester found that a variable of an inner loop or of a `match` case was missed. Still open: the position of a
+  `for` loop whose counter is unused, and the variables of a worker process.

@@ -15,3 +15,4 @@
 - **Third fix.** A second tester found that `if not axes.lines` saw the placeholder, and that `contours.remove()` before each new frame
   stopped the job. Such programs get no placeholders, and each process removes its own artist. An `imshow` with fixed limits is repeated
   although its first data differ, if `set_data` follows.
+  That tester also found that a removed artist came back, and that `tight_layout` started from step 0's margins. Both are saved.

@@ -240,3 +240,31 @@ def test_registration_in_general_package_survives_reclaim(sandbox):
         end='csv.get_dialect("model")',
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_batch_of_queue_worker_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        import queue, threading
+        tasks = queue.Queue()
+
+        def write_batches():
+            while True:
+                batch = []
+                while len(batch) < 199:
+                    match tasks.get():
+                        case str(text):
+                            name = text
+                        case number:
+                            batch.append((name, number))
+                    len(batch) < 199 and tasks.task_done()
+                (output_directory / f"batch_{comm.rank}").write_text(str(batch))
+                tasks.task_done()
+
+        threading.Thread(target=write_batches, daemon=True).start()
+        tasks.put("spin-up")
+        """,
+        step='tasks.put("production" if step == 5 else step)',
+        end="tasks.join()",
+    )
+    assert_survives_reclaim(sandbox)

@@ -316,9 +316,13 @@ def test_view_of_level_that_jitclass_swaps_is_restored(start_process):  # noqa: 
         "if artist:\n    artist.remove()\nartist = axes.contour(np.eye(2) * step)",
         "if artist is None:\n    artist = axes.imshow(np.eye(2) * step, vmin=0, vmax=9)\n"
         "artist.set_data(np.eye(2) * step)",
+        "for item in axes.collections:\n    if hasattr(item, 'U'):\n        item.remove()\n"
+        "axes.quiver(step, 1)",
+        "if artist is None:\n    artist = axes.imshow([[step]], vmin=0, vmax=9)\n"
+        "else:\n    artist.set_data([[step]])",
         "if not axes.lines:\n    axes.axhline(0.5)",
     ],
-    ids=["colorbar", "filled_contours", "contours", "image", "test_of_lines"],
+    ids=["colorbar", "filled_contours", "contours", "image", "arrows", "else", "test_of_lines"],
 )
 def test_program_creates_its_artists_again(start_process, frame):  # noqa: F811
     setup = FIGURE_SETUP + "image, artist = figure.add_axes((0, 0, 0.4, 1)).imshow(np.eye(2)), None"
@@ -331,6 +335,23 @@ def test_program_creates_its_artists_again(start_process, frame):  # noqa: F811
     expected = original.run_until(6)
     (replacement := start_process(source)).restore(checkpoint)
     assert replacement.run_until(6) == expected
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "step == 2 and note.remove()",
+        "step and figure.subplots_adjust(left=figure.subplotpars.left + 0.02)",
+    ],
+    ids=["removed_artist", "margins"],
+)
+def test_structure_of_figure_is_restored(start_process, step):  # noqa: F811
+    source = build_source(FIGURE_SETUP + "note = axes.text(0, 0, 'spin-up')", step)
+    original = start_process(source)
+    expected = original.run_until(3)
+    checkpoint = original.save()
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(3) == expected
 
 
 def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811

@@ -29,30 +29,40 @@ def is_replaced_in_each_frame(name: str, nodes: Collection[ast.AST]) -> bool:
 
 
 def has_test_of_artists(nodes: Collection[ast.AST]) -> bool:
-    """Return whether `nodes` have a condition such as `if not axes.lines`."""
+    """Return whether `nodes` inspect artists, as `if not axes.lines` or a selective removal do."""
+    expressions = [node.test for node in nodes if isinstance(node, ast.If)]
+    expressions += (
+        node.iter
+        for node in nodes
+        if isinstance(node, ast.For) and "remove" in list_identifiers(node)
+        if any(isinstance(statement, ast.If) for statement in node.body)
+    )
     return any(
         isinstance(part, ast.Attribute) and part.attr in _ARTIST_LISTS
-        for node in nodes
-        if isinstance(node, ast.If)
-        for part in ast.walk(node.test)
+        for expression in expressions
+        for part in ast.walk(expression)
     )
 
 
 def list_refilled_images(block: list[ast.stmt], function: ast.FunctionDef) -> list[ast.Call]:
-    """Return the `imshow` calls with fixed limits whose data `function` replaces after `block`."""
-    calls = []
+    """Return each `imshow` with fixed limits whose data every frame sets, and those calls."""
+    calls: list[ast.Call] = []
     for statement in block:
         match statement:
-            case ast.Assign([target], ast.Call(ast.Attribute(_, "imshow"), [_]) as call):
-                is_refilled = any(
-                    isinstance(node, ast.Attribute)
-                    and node.attr in ("set_array", "set_data")
-                    and node.lineno > block[-1].lineno
-                    and get_key(node.value) == get_key(target)
+            case ast.Assign([target], ast.Call(ast.Attribute(_, "imshow"), [data]) as call):
+                refills = [
+                    node
                     for node in ast.walk(function)
-                )
-                if is_refilled and {"vmin", "vmax"} <= {item.arg for item in call.keywords}:
-                    calls.append(call)
+                    if isinstance(node, ast.Call)
+                    and isinstance(node.func, ast.Attribute)
+                    and node.func.attr in ("set_array", "set_data")
+                    and get_key(node.func.value) == get_key(target)
+                    and (
+                        node.lineno > block[-1].lineno or ast.dump(data) in map(ast.dump, node.args)
+                    )
+                ]
+                if refills and {"vmin", "vmax"} <= {item.arg for item in call.keywords}:
+                    calls += call, *refills
     return calls
 
 

@@ -20,6 +20,7 @@ from tideover.rank.state.value_digests import compute_value_digest
 
 # The key of the number of artists of each class, in the data of an `Axes`.
 ARTIST_COUNTS_KEY = "artist counts"
+_REMOVED_KEY, _MARGINS_KEY = "is removed", "margins"
 _ARTIST_MODULES = {
     "Collection": "collections",
     "Line2D": "lines",
@@ -88,7 +89,14 @@ def get_plot_data(value: Any) -> dict[str, Any]:
     """Return copies of the attributes that a checkpoint can hold."""
     items = _iterate_attributes(value, _DATA_ATTRIBUTES)
     data = {key: _copy_data(item) for key, item in items if _is_savable(item)}
-    counts = _count_artists(value)
+    fields, counts = vars(value), _count_artists(value)
+    if (
+        fields.get("_remove_method")
+        and fields.get("_parent_figure", fields.get("figure", 0)) is None
+    ):
+        data[_REMOVED_KEY] = True
+    if "subplotpars" in fields and "_layout_engine" in fields:  # Not a subfigure.
+        data[_MARGINS_KEY] = dict(vars(value.subplotpars))
     return data | {ARTIST_COUNTS_KEY: counts} if counts else data
 
 
@@ -100,6 +108,10 @@ def put_plot_data(value: Any, data: dict[str, Any]) -> None:
     missing = Counter(attributes.pop(ARTIST_COUNTS_KEY, {})) - Counter(_count_artists(value))
     for class_name in missing.elements():
         _add_placeholder(value, class_name, data[ARTIST_COUNTS_KEY][class_name])
+    if attributes.pop(_REMOVED_KEY, False):
+        _remove_artist(value)
+    if (margins := attributes.pop(_MARGINS_KEY, None)) and margins != vars(value.subplotpars):
+        value.subplots_adjust(**margins)
     vars(value).update(attributes)
     kind: type = type(value)
     class_names = _list_class_names(kind)
@@ -111,6 +123,13 @@ def put_plot_data(value: Any, data: dict[str, Any]) -> None:
         value.invalidate()
     elif "Normalize" in class_names:
         value._changed()  # Updates a colorbar.
+
+
+def _remove_artist(artist: Any) -> None:
+    """A colorbar replaces its own artists. The program may still remove the one that it holds."""
+    if artist.axes and "_colorbar" not in vars(artist.axes) and artist in artist.axes._children:
+        artist.remove()
+        artist._remove_method = lambda _: None
 
 
 def _count_artists(owner: Any) -> dict[str, int]:

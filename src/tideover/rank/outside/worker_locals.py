@@ -31,7 +31,7 @@ def create_worker_contents(trees: Mapping[str, ast.Module]) -> Iterator[tuple[Co
                 continue
             name = f"the locals of {code.co_qualname} in thread #{index}"
             local_names = {*code.co_varnames, *code.co_cellvars}
-            if names := sorted(_find_carried_names(loops[0]) & local_names):
+            if names := sorted(set().union(*map(_find_carried_names, loops)) & local_names):
                 get = functools.partial(_get_locals, code, names)
                 put = functools.partial(_put_locals, code, names)
                 yield Content(name, "", thread, get, put, _are_same_locals), names
@@ -79,6 +79,8 @@ def _note_uses(node: ast.AST, assigned: set[str], carried: set[str]) -> None:
             _note_uses(ast.Module(body, []), names, carried)
         assigned |= branches[0] & branches[1]
         return
+    if isinstance(node, ast.match_case | ast.ExceptHandler | ast.For | ast.While):
+        assigned = set(assigned)  # The block may not run.
     children = list(ast.iter_child_nodes(node))
     for child in reversed(children) if isinstance(node, ast.Assign | ast.NamedExpr) else children:
         _note_uses(child, assigned, carried)
