@@ -137,6 +137,7 @@ def test_other_log_may_not_be_moved_to_the_output_after_a_fault():
         MERGE,
         "read(f'{directory}/large')",
         "os.path.exists(path := f'{directory}/large') and read(path)",
+        "os.path.getsize(path := f'{directory}/large') and read(path)",
         "os.rename(directory, 'output/all')",
     ],
 )
@@ -205,6 +206,17 @@ def test_listing_that_lacks_the_file_of_another_rank_is_an_error(is_written_earl
     replacement.restore(piece)
     with pytest.raises(ProgramError, match="part' of another process"):
         replacement.return_and_run(MERGE)
+
+
+def test_repeated_step_may_list_a_directory_before_it_writes_a_file_again():
+    step = "os.listdir(directory); write(f'{directory}/a')"
+    original = RankProcess(DIRECTORY_SETUP)
+    piece = original.save()
+    original.run_steps(step)
+    replacement = RankProcess(DIRECTORY_SETUP, original=original)
+    replacement.restore(piece)
+    replacement.run_steps(step)
+    replacement.return_and_run(f"{MERGE}; assert result == b'data'")
 
 
 def test_dataset_that_stays_open_is_an_error_after_a_fault():

@@ -100,7 +100,7 @@ class TemporaryFiles:
         self._pending_roots: list[SavedRoot] = []
         self._lost_target = b""  # Of the rename that is being observed.
         self._unnamed_file_directories: set[bytes] = set()
-        self._has_started_steps = self._is_restored = False
+        self._has_started_steps = self._is_restored = self._has_returned = False
 
     @property
     def is_idle(self) -> bool:
@@ -185,6 +185,7 @@ class TemporaryFiles:
                 and root.listing_error
                 and not (is_lost or name in root.setup_files or os.path.isdir(path))
             ):
+                root.listing_error = self._describe_missing_file(root.saved.path, root)
                 return root.listing_error
         elif (aliased := self._find_earlier_root(path)) and aliased[1] not in aliased[0].aliases:
             own, earlier = _read_status(aliased[0].saved.path + aliased[1]), _read_status(path)
@@ -192,9 +193,10 @@ class TemporaryFiles:
         return self._describe_loss(path) if is_lost and not os.path.isdir(path) else None
 
     def check_listing(self, directory: bytes) -> None:
-        """Outside the temporary directory a listing may serve a clean-up, so only reads count."""
+        """A listing may serve a clean-up, so most losses are reported only at a read."""
         root = self._find_root(directory)
-        if root and root.saves_contents:
+        # Until the lost steps are repeated, an earlier directory has their files too.
+        if root and root.saves_contents and (self._has_returned or root.missing_path):
             self.check_directory(directory)
             return
         for path, item in self._roots.items():
@@ -285,6 +287,7 @@ class TemporaryFiles:
 
     def finish_steps(self) -> None:
         """Make the lost files visible. Raise `ProgramError` if one is open and has no name."""
+        self._has_returned = True
         for path in self.list_lost_open_paths():
             if path.startswith(b"/proc/"):
                 raise ProgramError(self._describe_loss(path))
@@ -478,11 +481,12 @@ def _is_stale(root: _Root, name: bytes, alias: bytes) -> bool:
 
 
 def _create_placeholders(root: _Root) -> None:
-    """A merge would skip a lost file that does not exist. The read of one is an error."""
+    """A merge would skip a lost file that is missing or empty. The read of one is an error."""
     _link_aliases(root)
     for name in root.lost_names:
-        with contextlib.suppress(OSError):
-            os.close(os.open(root.saved.path + name, os.O_CREAT | os.O_EXCL, 0o600))
+        with contextlib.suppress(OSError), open(root.saved.path + name, "xb") as file:
+            file.seek(MAX_SAVED_BYTES if root.saves_contents else 0)
+            file.write(b"\n")
 
 
 def _link_aliases(root: _Root) -> None:
