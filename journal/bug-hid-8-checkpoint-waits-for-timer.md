@@ -7,3 +7,6 @@
 - **Fix.** Such a thread is not awaited, and each process keeps its own, so that it can still cancel it. A subclass is saved with its attributes.
 - **Cost.** None.
 - **Test.** `test_checkpoint_does_not_wait_for_watchdog_timer` and `test_finished_instance_of_thread_subclass_survives_reclaim`.
+- **Second fix.** An independent tester (a language model) found that `while is_running: print(...)` in a thread of step 0 stalled each new
+  process for 30 s, since its function can return. A loop that only prints is now a timer.
+  Test: `test_thread_that_only_prints_until_a_flag_changes_is_a_timer`.

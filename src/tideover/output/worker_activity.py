@@ -88,11 +88,24 @@ def is_in_timer_loop(thread: threading.Thread) -> bool:
 
 
 def is_in_endless_loop(thread: threading.Thread) -> bool:
-    """Return whether the thread is in a timer loop, and in a function that has no `return`."""
+    """Return whether the thread is in a timer loop, in a function that only prints or never ends."""
     return is_in_timer_loop(thread) and not all(
         any(item.opname.startswith("RETURN_") for item in dis.get_instructions(frame.f_code))
+        and not _only_prints(frame)
         for frame in _list_examined_frames(thread)
     )
+
+
+def _only_prints(frame: types.FrameType) -> bool:
+    """A heartbeat such as `while is_running: print(...)` loses no output when it is not awaited."""
+    names, constants = frame.f_code.co_names, frame.f_code.co_consts
+    has_file_argument = any(type(item) is tuple and "file" in item for item in constants)
+    may_write = has_file_argument or any(
+        name.startswith((*_WRITER_PREFIXES, "open"))
+        or type(frame.f_globals.get(name)) is types.FunctionType
+        for name in names
+    )
+    return "print" in names and not may_write
 
 
 def polls_for_items(thread: threading.Thread) -> bool:
