@@ -12,3 +12,4 @@
   names. Still open: text that names a path outside the output directory, that may be a credential, or that also depends on the environment,
   a process id or a child. Restoring that would point to another process's files, or store a secret. Test:
   `test_text_and_date_from_clock_survive_reclaim`.
+  A tester then found that a restored run id no longer named its logger, so text in a key or in a logger's name stays each process's own too.

@@ -33,16 +33,21 @@ def test_k6_values_from_clock_and_process_id_survive_reclaim(sandbox):
 def test_text_and_date_from_clock_survive_reclaim(sandbox):
     sandbox.write_program(
         setup="""
-        import datetime, uuid
+        import datetime, logging, uuid
         created = datetime.datetime.now()
         stamp, options = created.strftime("%H%M%S_%f"), {"run": uuid.uuid4().hex}
         (directory := output_directory / f"run_{comm.rank}_{stamp}").mkdir()
+        label = uuid.uuid4().hex
+        rates = {label: 1}
+        run_id, case_id = uuid.uuid4().hex, uuid.uuid4().hex
+        logger, cases = logging.getLogger(run_id), {case_id: []}
         api_token = own_token = f"private-{time.time()}"
         """,
         step="""
         with open(directory / "history.log", "a") as log:
             print(created, stamp, options, directory.name, file=log)
-        assert api_token == own_token
+        assert api_token == own_token and label in rates and case_id in cases
+        assert logging.getLogger(run_id) is logger
         """,
     )
     launcher = sandbox.run_with_reclaim()

@@ -196,6 +196,18 @@ PROGRAMS = {
         )
         for array in ("argument", "np.zeros(4)")
     },
+    "field of a jitclass that is a view of another": (
+        """
+        import numba
+        @numba.experimental.jitclass(dict(field=numba.float64[:], inner=numba.float64[:]))
+        class Grid:
+            def __init__(self):
+                self.field = np.zeros(6)
+                self.inner = self.field[:4]
+        grid = Grid()
+        """,
+        'grid.inner[:] += step\nstate["u"] += grid.field.sum()',
+    ),
     "variables that xarray's objects share": (
         """
         import xarray

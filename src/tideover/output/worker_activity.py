@@ -88,7 +88,7 @@ def is_in_timer_loop(thread: threading.Thread) -> bool:
 
 
 def is_in_endless_loop(thread: threading.Thread) -> bool:
-    """Return whether the thread is in a timer loop, in a function that only prints or never ends."""
+    """Return whether the thread is in a timer loop of a function that only prints or never ends."""
     return is_in_timer_loop(thread) and not all(
         any(item.opname.startswith("RETURN_") for item in dis.get_instructions(frame.f_code))
         and not _only_prints(frame)

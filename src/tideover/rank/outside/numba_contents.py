@@ -76,13 +76,17 @@ def _is_numba_array(item: Any) -> bool:
     return type(item) is np.ndarray and type(item.base).__name__ == "_MemInfo"
 
 
+def _describe_layout(array: Any) -> str:
+    return str(array.__array_interface__)
+
+
 def _copy_items(items: Iterable[Any]) -> list[Any]:
     """Items that are one array get one copy."""
     copies: dict[str, Any] = {}
     content = []
     for item in items:
         if _is_numba_array(item):
-            content.append(copies.setdefault(str(item.__array_interface__), item.copy(order="K")))
+            content.append(copies.setdefault(_describe_layout(item), item.copy(order="K")))
         else:
             content.append([item] if type(item) is np.ndarray else item)
     return content
@@ -90,18 +94,18 @@ def _copy_items(items: Iterable[Any]) -> list[Any]:
 
 def _resolve_items(content: dict[Any, Any], current: dict[Any, Any]) -> dict[Any, Any]:
     """Write a copy into the `current` array if possible, since the program may have views of it."""
-    resolved, arrays, addresses = dict(content), dict[int, Any](), set[int]()
+    resolved, arrays, layouts = dict(content), dict[int, Any](), set[str]()
     for key, item in content.items():
         if type(item) is list:
             resolved[key] = item[0]
         elif type(item) is np.ndarray:
             if id(item) not in arrays:
                 target: Any = current.get(key)
-                is_reusable = _is_numba_array(target) and target.ctypes.data not in addresses
+                is_reusable = _is_numba_array(target) and _describe_layout(target) not in layouts
                 if not (is_reusable and target.shape == item.shape and target.flags.writeable):
                     target = np.empty_like(item)
                 np.copyto(target, item, "no")
                 arrays[id(item)] = target
-                addresses.add(target.ctypes.data)
+                layouts.add(_describe_layout(target))
             resolved[key] = arrays[id(item)]
     return resolved

@@ -7,6 +7,7 @@ The analysis ignores the order of statements, and a false positive only costs by
 import ast
 import copy
 import datetime
+import logging
 import numbers
 import os
 import re
@@ -47,6 +48,7 @@ class SetupValues:
         self._timestamps: set[str] = set()
         self._start_times: set[str] = set()
         self._operands: set[str] = set()
+        self._key_text = ""  # The names of loggers, and the keys of unrestored dicts.
         for node, _, _ in nodes:
             self._note_definition(node)
         for node, scope, function in nodes:
@@ -65,8 +67,17 @@ class SetupValues:
             reached |= self._targets[name]
         return {identifier for identifier, _ in reached}
 
-    def list_variables(self, holders: Iterable[Holder]) -> Iterator[Variable]:
+    def list_variables(self, holders: list[Holder]) -> Iterator[Variable]:
         """Yield the affected numbers, and the affected arrays, generators and containers."""
+        owners: list[Any] = [logging.Logger.manager.loggerDict]
+        owners += (
+            holder.owner
+            for holder in holders
+            if isinstance(holder, Content) and isinstance(holder.owner, dict)
+            if not any(map(self._is_restored, *self._list_items(Variable(holder, WHOLE))[1:]))
+        )
+        keys = (key for owner in owners for key in dict.keys(owner))
+        self._key_text = "\0".join(key for key in keys if type(key) is str)
         for holder in holders:
             if holder.package or (isinstance(holder, Content) and not holder.is_writable):
                 continue
@@ -104,6 +115,8 @@ class SetupValues:
         if type(value) is str or isinstance(value, Path):
             is_local = identifier in self._local_texts or _CREDENTIAL_NAME.search(identifier)
             has_digits = any(map(str.isdigit, text := str(value)))
+            if text in self._key_text:
+                return False
             return has_digits and not (is_local or "://" in text or setup_paths.is_named_by(text))
         if type(value) is int and value == os.getpid():
             return identifier in self._operands
