@@ -42,3 +42,13 @@ def test_pickle_of_received_arrays_has_the_same_bytes(sandbox):
         end='(output_directory / f"{comm.rank}.pkl").write_bytes(pickle.dumps(state["history"]))',
     )
     assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.xfail(reason="PY-40: the state and the other variables have separate tables")
+def test_pickle_of_string_in_and_outside_state_has_the_same_bytes(sandbox):
+    sandbox.write_program(
+        setup='import pickle; state["names"] = []; names = []',
+        step='names.append(f"step {step}"); state["names"].append(names[-1])',
+        end='(output_directory / f"{comm.rank}").write_bytes(pickle.dumps(names + state["names"]))',
+    )
+    assert_survives_reclaim(sandbox)

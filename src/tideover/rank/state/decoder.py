@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import struct
 from collections import Counter, OrderedDict
 from typing import Any
 
@@ -267,6 +268,8 @@ def _is_interchangeable(original: Any, value: Any) -> bool:
         return original is value
     if type(value) in (str, bytes, int):
         return bool(original == value)
+    if type(value) in (float, np.float64):
+        return struct.pack("d", original) == struct.pack("d", value)
     if type(value) is tuple:
         return len(original) == len(value) and all(map(_is_interchangeable, original, value))
     return _compute_fingerprint({"": original}) == _compute_fingerprint({"": value})
