@@ -236,6 +236,15 @@ PROGRAMS = {
             logger.handlers.clear()
         """,
     ),
+    "stream that only a handler holds": (
+        """
+        import logging
+        handler = logging.StreamHandler(io.StringIO())
+        def summarize():
+            return handler.stream.getvalue()
+        """,
+        'handler.handle(logging.makeLogRecord({"msg": step}))',
+    ),
     "function bound to an instance": (
         PHASE_SETUP + "model = Production()\ndef get_rate(self):\n    return self.rate",
         """

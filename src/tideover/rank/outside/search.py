@@ -6,6 +6,7 @@ import contextvars
 import copy
 import functools
 import gc
+import io
 import logging
 import logging.handlers
 import mmap
@@ -459,6 +460,8 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{name}[handler #{index}]", item) for index, item in enumerate(handlers))
     elif issubclass(kind, logging.handlers.BufferingHandler):
         yield f"{name}.buffer", value.buffer
+    elif issubclass(kind, logging.StreamHandler) and type(vars(value).get("stream")) is io.StringIO:
+        yield f"{name}.stream", value.stream
     elif kind is Element:
         yield from ((f"{name}[{index}]", child) for index, child in enumerate(value))
     elif kind is ElementTree:
