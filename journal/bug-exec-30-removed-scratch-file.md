@@ -4,9 +4,11 @@
 - **Symptom:** A correct job stopped if the model removed a file that it had appended to, in the first interval after a
   restart.
 - **Cause:** The first boundary cannot tell a removal by the start-up from one by a step.
-- **Fix:** The removal is an error only once the file is written again, and not if a step has removed the file before
-  or a trial restart has continued it exactly. A file that fails both tests, and that steps remove and write again,
+- **Fix:** The removal is an error only once the file is written again, and not if a step has removed the file before.
+  A file that steps remove and write again
   still stops the job if its first removal directly follows a restart.
+- **Failed attempts:** The first fix also trusted each file that a trial had continued exactly. A tester showed that
+  a recreated file passes that trial while it has only its header, and then loses its records.
 - **Cost:** A start-up that removes a file which is never written again is found only by the restart check (K15).
 - **Tests:** `test_model_may_remove_an_appended_file_in_the_step_after_a_restart`, and the last tests of
   `tests/compiled/test_run_directory.py`

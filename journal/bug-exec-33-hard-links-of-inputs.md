@@ -5,7 +5,7 @@
 - **Cause:** Only the output section recorded hard links, and it omits those two kinds of file.
 - **Fix:** Their entries name the path that a restore creates first. Links among the original inputs are kept too.
 - **Failed attempts:** With images, the first fix kept a link after the model had replaced its other name. A second
-  tester found that.
+  tester found that, and the same mistake after an upgrade or `--restart-from`.
 - **Cost:** One optional field in each kind of entry.
 - **Tests:** `test_hard_links_of_inputs_and_restart_files_survive_a_resume`,
   `test_input_keeps_its_content_when_its_hard_link_is_replaced`

@@ -5,8 +5,19 @@ import time
 import pytest
 
 from tests.compiled.test_inexact_restarts import assert_error, build_client_model
-from tests.compiled.test_working_directory import build_gated_model, run_with_resume
-from tests.sandbox.compiled_models import run_job, run_reference
+from tests.compiled.test_working_directory import (
+    CLIENT_SETUP,
+    CLIENT_STEP,
+    build_gated_model,
+    run_with_resume,
+)
+from tests.sandbox.compiled_models import (
+    build_model,
+    get_client_flags,
+    run_job,
+    run_reference,
+    start_job,
+)
 from tests.sandbox.harness import PYTHON, TIDEOVER
 from tideover.rank.compiled.log_comparison import has_equal_records
 
@@ -27,6 +38,24 @@ def test_trial_at_the_exit_repeats_no_outside_effect(sandbox, statement):
     launcher = run_with_resume(sandbox)
     assert launcher.returncode == 0, launcher.describe_result()
     assert path.read_text() == "x"
+
+
+def test_recreated_history_file_with_a_header_is_reported_after_an_equal_trial(sandbox):
+    setup = 'if (!rank) fputs("header", file = fopen("history", "w")), fclose(file);'
+    step = f"""
+    if (!rank && step > 1) fputs("x", file = fopen("history", "a")), fclose(file);
+    if (!access("{sandbox.root}/gate", F_OK)) usleep(20000);
+    """
+    step += CLIENT_STEP.replace("100", "5000")
+    flags = (*get_client_flags(), "-include", "tideover.h")
+    build_model(sandbox, "c", 5000, flags=flags, setup=CLIENT_SETUP + setup, step=step)
+    (sandbox.root / "gate").touch()
+    launcher = start_job(sandbox)
+    assert sandbox.wait_for_step(259)
+    sandbox.run_tideover("stop")
+    assert launcher.wait_for_exit() == 130, launcher.describe_result()
+    (sandbox.root / "gate").unlink()
+    assert_error(run_job(sandbox), "overwrote 'history'", "checkpoint is intact")
 
 
 def test_model_may_remove_an_appended_file_in_the_step_after_a_restart(sandbox):
@@ -82,6 +111,14 @@ def test_log_that_differs_in_no_result_is_accepted(sandbox, statement):
         ("run.log", "elapsed days 60.0", "elapsed days 1.0", False),
         ("run.log", "took 12 iterations", "took 15 iterations", False),
         ("run.txt", "Elapsed time: 0 h 1 min 5 s", "Elapsed time: 0 h 0 min 2 s", True),
+        ("run.txt", "Wall clock time: 0.2 hours", "Wall clock time: 0.1 hours", True),
+        ("run.txt", "Elapsed time of the loop: 5 s", "Elapsed time of the loop: 1 s", True),
+        pytest.param(
+            *("run.log", "elapsed time = 5184000.0 s", "elapsed time = 1728000.0 s", False),
+            marks=pytest.mark.xfail(
+                reason="EXEC-31: the model's time has a timer's label", strict=True
+            ),
+        ),
         ("run.log", "cpu 1.5 u 0.5", "cpu 0.5 u 0.6", False),
         ("run.log", "3 s elapsed, u 0.5", "0 s elapsed, u 0.6", False),
         ("run.log", "time 2.0 s", "time 1.0 s", False),

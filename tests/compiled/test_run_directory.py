@@ -148,3 +148,19 @@ def test_file_that_a_step_has_removed_before_may_be_removed_after_a_restart(tmp_
         if is_restarted:
             monitor.check_restart(tmp_path, ())
         monitor.record_tails(tmp_path, (), ())
+
+
+def test_new_input_is_not_linked_to_a_saved_file(tmp_path):
+    (tmp_path / "current").write_text("1")
+    os.link(tmp_path / "current", tmp_path / "initial")
+    root = tmp_path / "run"
+    run_directory = RunDirectory(
+        SimpleNamespace(rank=0, input_names=(), unchecked_input_names=(), output_directory=root),
+        ModelSettings(input_files=(f"{tmp_path}/current", f"{tmp_path}/initial")),
+        SimpleNamespace(output=OutputDirectory(root)),
+    )
+    (root / "current").write_text("2")
+
+    run_directory.prepare_launch(3, {})
+
+    assert (root / "initial").read_text() == "1"

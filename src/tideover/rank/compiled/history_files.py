@@ -40,27 +40,15 @@ class FileTail(msgspec.Struct, frozen=True, array_like=True):
     write_pattern: WritePattern
 
 
-class HistoryExemptions(msgspec.Struct):
-    """The files whose loss after a restart can be the work of a step.
-
-    Attributes:
-        transient_paths: A step has removed them before, so a removal is no loss.
-        verified_paths: A trial restart has continued them exactly, so no change is a loss.
-    """
-
-    transient_paths: set[str] = set()
-    verified_paths: set[str] = set()
-
-
 class HistoryMonitor:
-    """Follows the files of a run directory. `tails` and `exemptions` are saved in the piece.
+    """Follows the files of a run directory. `tails` and `transient_paths` are saved in the piece.
 
     `is_shared`: other ranks may be writing to the directory during `check_restart`.
     """
 
     def __init__(self, tails: Iterable[FileTail] = (), *, is_shared: bool, is_fatal: bool) -> None:
         self.tails = {tail.path: tail for tail in tails}
-        self.exemptions = HistoryExemptions()
+        self.transient_paths: set[str] = set()  # A step has removed them, so a removal is no loss.
         self._is_shared, self._is_fatal = is_shared, is_fatal
         self._signatures: dict[str, tuple[int, int]] = {}
         self._unchanged_paths: set[str] = set()
@@ -83,7 +71,7 @@ class HistoryMonitor:
             if pattern == "unknown" and root / path in open_paths:
                 pattern = "open"
             tails[path] = _read_tail(root, path, status.st_size, pattern)
-        self.exemptions.transient_paths.update(
+        self.transient_paths.update(
             path
             for path in self.tails.keys() - tails.keys()
             if self.tails[path].write_pattern == "appended" and path not in self._unchanged_paths
@@ -123,7 +111,7 @@ class HistoryMonitor:
         """The model may also have renamed or compressed a history file."""
         for path, tail in self.tails.items():
             is_missing = tail.write_pattern == "appended" and not (root / path).exists()
-            is_transient = path in self.exemptions.transient_paths
+            is_transient = path in self.transient_paths
             if is_missing and not (is_transient or self._has_successor(root, tail)):
                 self.tails[path] = msgspec.structs.replace(tail, write_pattern="removed")
 
@@ -140,8 +128,6 @@ class HistoryMonitor:
 
     def _classify(self, root: Path, previous: FileTail, size: int) -> WritePattern:
         path, pattern = previous.path, previous.write_pattern
-        if path in self.exemptions.verified_paths:
-            return "rewritten"
         if pattern == "removed":
             self._report_loss(
                 f"the restarted model removed {path!r} and has written it again; it must append to "

@@ -17,6 +17,7 @@ _TIMER = re.compile(
     rb"([][ _:=()]|time|seconds|secs?|m?s|so far|used|was|is)*+"
     rb"[0-9.][0-9.:]*+( ?(h|min|m) ?[0-9.]+)*+"
     rb"(?! ?(years?|months?|days?|hours?|steps|iterations)\b)"
+    rb"|\b(wall.?(clock.?)?|cpu.?)time[ :=]*[0-9.]+|\belapsed time of [a-z ]{1,30}: ?[0-9.]+ ?s\b"
     rb"|\bwall[ :=]*[0-9.]+ ?s\b"
     rb"|(?<![0-9.])[0-9.]++ ?(m?s|sec[a-z]*|min[a-z]*) elapsed(?![a-z :=]*[0-9])",
     re.IGNORECASE,

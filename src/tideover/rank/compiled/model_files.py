@@ -74,9 +74,9 @@ class ModelFiles:
         """Call at a launch's first boundary, or at its exit if there was none."""
         self._history.check_restart(self._link.output.path, self._list_open_paths(model))
 
-    def exempt_history_files(self, paths: set[str]) -> None:
-        """Note the files that a trial restart has continued exactly."""
-        self._history.exemptions.verified_paths |= paths
+    def add_transient_paths(self, paths: set[str]) -> None:
+        """Note the files that steps have removed."""
+        self._history.transient_paths |= paths
 
     def check_open_files(self, model: ModelProcess, step: int) -> None:
         """Refuse an open file whose data may be in a buffer that the driver cannot examine."""
@@ -129,7 +129,7 @@ class ModelFiles:
             inputs,
             self.restart_check,
             self.run_directory.copies.record,
-            self._history.exemptions,
+            tuple(sorted(self._history.transient_paths)),
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -142,7 +142,7 @@ class ModelFiles:
         """Call after `clear_restart_directory` and `restore_output`."""
         index = extract_files(piece.state, self._get_roots())
         self._history = self._create_history_monitor(index.tails)
-        self._history.exemptions = index.exemptions
+        self._history.transient_paths.update(index.transient_paths)
         # The job that `--restart-from` extends had other inputs.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.run_directory.input_states = None if is_import else index.inputs

@@ -154,7 +154,7 @@ class RestartCheck:
                 return
             paths = start.get_job_state().list_differences(first)
             paths = {path for path in paths if not self._is_exempt_name(path)}
-            self._runner.files.exempt_history_files(start.list_changed_paths() - paths)
+            self._runner.files.add_transient_paths(start.list_removed_paths())
             log_paths = start.get_job_state().list_logs(first, paths, start.creation_time)
             paths -= log_paths
             self._runner.check_model_waits()

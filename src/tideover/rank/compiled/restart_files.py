@@ -19,7 +19,7 @@ from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.manifest import is_valid_path
 from tideover.output.scanner import read_symbolic_link
 from tideover.rank.compiled.hard_links import create_hard_link
-from tideover.rank.compiled.history_files import FileTail, HistoryExemptions
+from tideover.rank.compiled.history_files import FileTail
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.restart_copies import CopyRecord
 from tideover.store.digests import PartDigests, fill_and_hash
@@ -53,7 +53,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     """`is_beginning`: the model starts without restart files. `is_final`: no step follows.
 
     `startup_searches` is `ModelSearches.startup_patterns`, `inputs` is
-    `RunDirectory.input_states`, and `exemptions` is that of `HistoryMonitor`.
+    `RunDirectory.input_states`, and `transient_paths` is that of `HistoryMonitor`.
     """
 
     is_beginning: bool
@@ -64,7 +64,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     inputs: dict[str, InputState] | None = None
     restart_check: PendingCheck = "none"
     copies: CopyRecord = msgspec.field(default_factory=CopyRecord)
-    exemptions: HistoryExemptions = msgspec.field(default_factory=HistoryExemptions)
+    transient_paths: tuple[str, ...] = ()
 
 
 def describe_files(

@@ -166,7 +166,14 @@ class RunDirectory:
     def _add_inputs(self, saved_paths: Collection[str], step: int) -> None:
         root = self.path
         if self.input_states is None:
-            self.input_states = self._supply.list_states(root)
+            states = self._supply.list_states(root)
+            # A saved file has replaced the input of its name.
+            hard_links = {
+                name: state.first_path
+                for name, state in states.items()
+                if state.first_path and state.first_path not in saved_paths
+            }
+            self.input_states = record_hard_links(states, hard_links)
         states = self.input_states
         restart_names = match_paths(states, self._settings.restart_patterns, step, self._rank)
         for name in (name for name in states if name not in saved_paths):

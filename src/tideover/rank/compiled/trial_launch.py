@@ -82,16 +82,12 @@ class SavedBoundary:
         run_directory = files.run_directory if self._has_run_directory else None
         return ModelState(run_directory, files.restart_directory)
 
-    def list_changed_paths(self) -> set[str]:
-        """Return the files with data that the job's own process has since resized or removed."""
+    def list_removed_paths(self) -> set[str]:
+        """Return the files that the job's own process has since removed."""
         if not self._has_run_directory:
             return set()
         tree = list_tree(self._runner.files.run_directory.path)
-        return {
-            path
-            for path, status in list_tree(self._run_root / "run").items()
-            if status.st_size and (path not in tree or tree[path].st_size != status.st_size)
-        }
+        return list_tree(self._run_root / "run").keys() - tree.keys()
 
     def run_trial(self, end_step: int | None, timeout_seconds: float) -> ModelState | str:
         """Run from the copy to the boundary of `end_step`, or to the exit. All ranks call this.
