@@ -169,7 +169,9 @@ class StateEncoder:
         return self._origins.values.get_label(value)
 
     def _encode_child(self, value: Any, key: Any, encoded_key: Value, parent_hash: int) -> Value:
-        if type(value) is float and value == value:
+        if type(value) is float:
+            if value != value:
+                self.immutables.append(value)
             return value
         path_hash = 0
         if self._assigns_labels:
