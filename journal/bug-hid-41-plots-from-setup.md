@@ -16,3 +16,6 @@
   stopped the job. Such programs get no placeholders, and each process removes its own artist. An `imshow` with fixed limits is repeated
   although its first data differ, if `set_data` follows.
   That tester also found that a removed artist came back, and that `tight_layout` started from step 0's margins. Both are saved.
+- **Fourth fix.** The third broke `axes.lines[-1].remove()`, and its exemption hid the lost lines of all axes. An artist is now removed only
+  if none of its class remains, and the exemption covers one axes. A survivor that has created a lazy artist is relaunched, since it
+  drew a second colorbar. Also still open: the position in the colour cycle, and lost artists if steps test `axes.lines`.

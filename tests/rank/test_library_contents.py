@@ -6,6 +6,7 @@ import pytest
 
 from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
+from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
 
 FIGURE_SETUP = """
@@ -373,6 +374,58 @@ def test_structure_of_figure_is_restored(start_process, step):  # noqa: F811
     checkpoint = original.save()
     (replacement := start_process(source)).restore(checkpoint)
     assert replacement.run_until(3) == expected
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "step and axes.lines[-1].remove()\naxes.plot([0, step], 'k')",
+        "step and axes.images[-1].remove()\naxes.imshow([[step]], vmin=0, vmax=9)",
+    ],
+    ids=["line", "image"],
+)
+def test_frame_removes_artist_of_previous_frame(start_process, step):  # noqa: F811
+    original = start_process(source := build_source(FIGURE_SETUP, step))
+    original.run_until(3)
+    checkpoint = original.save()
+    expected = original.run_until(5)
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(5) == expected
+
+
+def test_lazy_colorbar_hides_no_lost_line_and_is_not_created_twice(start_process):  # noqa: F811
+    step = """
+        global bar
+        if step:
+            if bar is None:
+                bar = figure.colorbar(image)
+            axes.axhline(step / 9)
+        """
+    source = build_source(FIGURE_SETUP + "image, bar = axes.imshow(np.eye(2)), None", step)
+    (survivor := start_process(source)).run_until(3)
+    checkpoint = survivor.save()
+    with pytest.raises(RelaunchRequiredError):
+        survivor.restore(checkpoint)
+    (replacement := start_process(source)).restore(checkpoint)
+    with pytest.raises(DivergenceError, match="added a Line2D"):
+        replacement.run_until(4)
+
+
+@pytest.mark.xfail(reason="HID-41: the mesh's first data may have set its limits", strict=True)
+def test_mesh_that_first_frame_creates_is_accepted(start_process):  # noqa: F811
+    step = """
+        global mesh
+        if step:
+            if mesh is None:
+                mesh = axes.pcolormesh([[step]], vmin=0, vmax=9)
+            mesh.set_array([[step]])
+        """
+    original = start_process(source := build_source(FIGURE_SETUP + "mesh = None", step))
+    original.run_until(3)
+    checkpoint = original.save()
+    expected = original.run_until(5)
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(5) == expected
 
 
 def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811

@@ -90,10 +90,7 @@ def get_plot_data(value: Any) -> dict[str, Any]:
     items = _iterate_attributes(value, _DATA_ATTRIBUTES)
     data = {key: _copy_data(item) for key, item in items if _is_savable(item)}
     fields, counts = vars(value), _count_artists(value)
-    if (
-        fields.get("_remove_method")
-        and fields.get("_parent_figure", fields.get("figure", 0)) is None
-    ):
+    if _is_removed_without_successor(value):
         data[_REMOVED_KEY] = True
     if "subplotpars" in fields and "_layout_engine" in fields:  # Not a subfigure.
         data[_MARGINS_KEY] = dict(vars(value.subplotpars))
@@ -123,6 +120,36 @@ def put_plot_data(value: Any, data: dict[str, Any]) -> None:
         value.invalidate()
     elif "Normalize" in class_names:
         value._changed()  # Updates a colorbar.
+
+
+def list_recreated_classes(owner: Any, artist: Any, *, is_cache: bool) -> list[str]:
+    """Return the classes of `owner`'s artists that the program creates again with `artist`.
+
+    The block of a cache may add any others to the same axes, and a colorbar to the figure.
+    """
+    kind: type = type(artist)
+    names = set(_count_artists(owner))
+    if not is_cache:
+        names.intersection_update(_list_class_names(kind))
+    return sorted(names if getattr(artist, "axes", None) is owner else names & {"Colorbar"})
+
+
+def get_figure(value: Any) -> Any:
+    """Return the figure that shows the artist or colorbar `value`, or None."""
+    kind: type = type(value)
+    return getattr(vars(value).get("ax", value), "figure", None) if is_plot_type(kind) else None
+
+
+def _is_removed_without_successor(artist: Any) -> bool:
+    """A restored process needs `artist` in place of a successor, which the next frame removes."""
+    fields = vars(artist)
+    siblings = getattr(remove := fields.get("_remove_method"), "__self__", [])
+    return bool(
+        remove
+        and fields.get("_parent_figure", fields.get("figure", 0)) is None
+        and type(siblings) is list
+        and not any(isinstance(item, type(artist)) for item in siblings)
+    )
 
 
 def _remove_artist(artist: Any) -> None:

@@ -84,7 +84,7 @@ class Substitution:
         values: What the checkpoint holds in place of the current values.
         omitted: The variables that a restore leaves alone.
         recomputations: What a restored process must verify.
-        recomputed_types: The types of the unsavable values that the program computes again.
+        recreated_artists: Those that the program creates again, and whether each is a cache.
     """
 
     def __init__(
@@ -98,7 +98,7 @@ class Substitution:
         self.values: dict[Location, Any] = {}
         self.omitted: list[Variable] = []
         self.recomputations: list[Recomputation] = []
-        self.recomputed_types: set[type] = set()
+        self.recreated_artists: list[tuple[Any, bool]] = []
         self._search, self._code, self._changed = search, search.code, changed
         self._list_state_names, self._known_ids, self._refuse = list_state_names, known_ids, refuse
 
@@ -131,14 +131,14 @@ class Substitution:
         elif is_plot_type(type(obstacle)) and is_replaced_in_each_frame(
             name, self._code.list_step_nodes_and_functions()
         ):
-            self.recomputed_types.add(type(obstacle))  # Each process removes its own artist.
+            self.recreated_artists.append((obstacle, False))  # Each process removes its own.
             if location.path:
                 self.values[location] = CurrentItem()
                 return
         else:
             values = self._invalidate_cache(location, name, obstacle)
-            if values:
-                self.recomputed_types.add(type(obstacle))
+            if values and is_plot_type(type(obstacle)):
+                self.recreated_artists.append((obstacle, True))
             if values and isinstance(obstacle, Comm):  # See `mpi.creations`.
                 self.omitted += (item.variable for item in (location, *values))
                 return

@@ -57,7 +57,12 @@ from tideover.rank.outside.placeholders import (
     TrueLostValue,
     enable_recomputation,
 )
-from tideover.rank.outside.plots import ARTIST_COUNTS_KEY, has_plot_data, is_plot_type
+from tideover.rank.outside.plots import (
+    ARTIST_COUNTS_KEY,
+    get_figure,
+    has_plot_data,
+    list_recreated_classes,
+)
 from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
 from tideover.rank.outside.search import (
@@ -427,8 +432,14 @@ class OutsideVariables:
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "setup": [variable.label for variable in setup_nodes],
-            "recreates_artists": any(map(is_plot_type, substitution.recomputed_types))
-            or self._search.code.tests_artists,
+            "recreates_artists": self._search.code.tests_artists,
+            "recreated_classes": [
+                (variable.label, name)
+                for artist, is_cache in substitution.recreated_artists
+                for variable in nodes
+                if has_plot_data(type(owner := variable.holder.owner))
+                for name in list_recreated_classes(owner, artist, is_cache=is_cache)
+            ],
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -566,6 +577,7 @@ class OutsideVariables:
             self.rehearsal_count = max(self.rehearsal_count, record["rehearsal_count"])
         saved_labels = {*record["values"], *record["omitted"], *record["scratch"]}
         changed = [] if self.are_unchanged else self.list_changed()
+        self._check_lazy_artists([item for item in changed if item.label not in record["omitted"]])
         unsaved = [item for item in changed if item.label not in saved_labels]
         caches = [item for item in changed if item.label in record.get("caches", ())]
         # A reset may release an object that a saved value refers to.
@@ -593,6 +605,17 @@ class OutsideVariables:
         del retained_values
         self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
+
+    def _check_lazy_artists(self, changed: list[Variable]) -> None:
+        """After a restore, `if bar is None` would add a second artist to a figure from set-up."""
+        for variable in (item for item in changed if item.key):
+            figure, name = get_figure(value := variable.read()), variable.identifier
+            if figure is None:
+                continue
+            encoder, guards = self._create_encoder(), self._search.code.list_guards(name)
+            is_added = id(figure) in encoder and id(value) not in encoder
+            if is_added and any(guard.list_triggers(name) for guard in guards):
+                raise RelaunchRequiredError(f"a step has added {variable} to a figure")
 
     def _list_discarded_labels(self) -> set[str]:
         """Return the labels of the arrays that steps pass to `job.discard` in turns."""
@@ -671,6 +694,9 @@ class OutsideVariables:
                 is_plot = not variable.key and has_plot_data(type(holder.owner))
                 if is_plot and (record.get("recreates_artists") or not self._is_strict):
                     value.pop(ARTIST_COUNTS_KEY, None)
+                for plot_label, name in record.get("recreated_classes", ()) if is_plot else ():
+                    if plot_label == label:
+                        value.get(ARTIST_COUNTS_KEY, {}).pop(name, None)
                 if is_import and label in record.get("setup", ()):
                     value = keep_current_text(variable, value)
                 values.append((variable, self._keep_current_items(variable, value)))
