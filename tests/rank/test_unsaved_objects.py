@@ -1,0 +1,107 @@
+"""Changes outside the state that a restore still loses. Each must be exact or refused."""
+
+import contextlib
+
+import pytest
+
+from tests.rank.test_library_contents import FIGURE_SETUP, build_source
+from tests.rank.test_outside_variables import start_process  # noqa: F401
+from tests.sandbox.fault_runs import assert_survives_reclaim
+from tideover.rank.failures import DivergenceError
+
+DATABASE_SETUP = """
+import sqlite3
+database = sqlite3.connect(":memory:")
+database.executescript("create table t(x); insert into t values (1), (2), (3), (4), (5), (6)")
+"""
+# Set-up code and the body of a step.
+PROGRAMS = {
+    "HID-40: cursor": (
+        DATABASE_SETUP + "cursor = database.execute('select x from t')",
+        "state['u'] += cursor.fetchone()",
+    ),
+    "HID-40: pending rollback": (
+        DATABASE_SETUP,
+        """
+        database.rollback() if step == 4 else database.execute("insert into t values (0)")
+        state["u"] += database.execute("select count(*) from t").fetchone()
+        """,
+    ),
+    "HID-40: compressor": (
+        "import zlib\ncompressor = zlib.compressobj(0)",
+        "compressor.compress(b'u')\nstate['u'] += len(compressor.copy().flush())",
+    ),
+    "HID-40: cache statistics": (
+        "get_rate = functools.cache(lambda: 1)",
+        "state['u'] += get_rate() + get_rate.cache_info().hits",
+    ),
+    "K1: DataTree": (
+        "import xarray\ntree = xarray.DataTree()",
+        "tree[f's{step}'] = xarray.Dataset()\nstate['u'] += len(tree.children)",
+    ),
+    "K1: global that numba freezes late": (
+        "import numba\nrate, get_rate = 0, numba.njit(lambda: rate)",
+        "global rate\nrate = step\nstate['u'] += step and get_rate()",
+    ),
+    "HID-44: column of a view": (
+        "import pandas\ndata = np.zeros((4, 2))\nframe = pandas.DataFrame(data, copy=False)",
+        """
+        global column
+        data[:] += 1
+        if step < 2:
+            column = frame[step]
+        state["u"] += column.to_numpy()
+        """,
+    ),
+    "HID-41: color cycle": (
+        FIGURE_SETUP,
+        "step and axes.lines[-1].remove()\naxes.plot([0, step])",
+    ),
+    "HID-41: tested lines": (
+        FIGURE_SETUP,
+        "axes.plot([0, step], 'k')\nif len(axes.lines) > 4:\n    axes.lines[0].remove()",
+    ),
+    "HID-41: one of two texts": (
+        FIGURE_SETUP + "note, label = axes.text(0, 0, 'spin-up'), axes.text(0, 0.5, 'u')",
+        "step == 1 and note.remove()",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=pytest.mark.xfail(reason=name, raises=AssertionError, strict=True))
+        for name in PROGRAMS
+    ],
+)
+def test_change_is_restored_or_refused(start_process, name):  # noqa: F811
+    with contextlib.suppress(DivergenceError):
+        original = start_process(source := build_source(*PROGRAMS[name]))
+        original.run_until(3)
+        checkpoint = original.save()
+        expected = original.run_until(5)
+        (replacement := start_process(source)).restore(checkpoint)
+        assert replacement.run_until(5) == expected
+
+
+@pytest.mark.xfail(reason="HID-10: the variables of a worker process are lost", strict=False)
+def test_count_of_worker_process_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        import multiprocessing
+        connection, worker_connection = multiprocessing.Pipe()
+
+        def count_tasks(count=0):
+            while worker_connection.recv():
+                worker_connection.send(count := count + 1)
+
+        multiprocessing.get_context("fork").Process(target=count_tasks, daemon=True).start()
+        """,
+        step="global last_count\nconnection.send(True)\nlast_count = connection.recv()",
+        end="""
+        connection.send(False)
+        (output_directory / f"count_{comm.rank}").write_text(str(last_count))
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
