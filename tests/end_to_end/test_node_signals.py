@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from tests.sandbox.harness import require_precondition, send_signal, wait_until
+from tests.sandbox.harness import list_process_tree, require_precondition, send_signal, wait_until
 from tests.sandbox.jobs import require_step
 
 WAIT_FOR_GATE = """
@@ -73,3 +73,34 @@ def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
         step_count=40,
     )
     assert_survives_node_signal(sandbox)
+
+
+def test_ranks_that_end_by_sigterm_to_their_nodes_do_not_fail_the_job(sandbox):
+    """Three nodes in turn get the signal in the same step. None of them coordinates."""
+    command = "echo $PPID > pid_{comm.rank}; while [ -e gate ]; do sleep 0.1; done"
+    sandbox.write_program(
+        step=f'if step == 10 and comm.rank: os.system(f"{command}")', step_count=20
+    )
+    expected = sandbox.run_reference()
+    (gate_path := sandbox.current_directory / "gate").touch()
+    first_agent = sandbox.start_agent()
+    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
+    for _ in range(3):
+        agent = sandbox.start_agent()
+
+        def has_child(agent=agent):
+            pids = {path.read_text().strip() for path in sandbox.current_directory.glob("pid_*")}
+            return any(str(item.pid) in pids for item in list_process_tree(agent.process))
+
+        assert wait_until(has_child), first_agent.describe_result()
+        failure_count = first_agent.stderr_path.read_text().count("signal 15")
+        send_signal(list_process_tree(agent.process), signal.SIGTERM)
+        assert wait_until(
+            lambda count=failure_count: (
+                first_agent.stderr_path.read_text().count("signal 15") > count
+            )
+        )
+        send_signal(list_process_tree(agent.process), signal.SIGKILL)
+    gate_path.unlink()
+    sandbox.start_agent()
+    sandbox.assert_output(first_agent, expected)

@@ -63,6 +63,7 @@ class Failures:
     _failure_epoch: Epoch = NO_EPOCH
     _slow_replay_count: int = 0
     _failure_counts: Counter[int] = field(default_factory=Counter)  # By the committed step.
+    _signalled_groups: set[tuple[str, int]] = field(default_factory=set)
     _busy_since: dict[tuple[str, str, int], float] = field(default_factory=dict)
     _stall: tuple[object, float] | None = None
     _broken_links: dict[LinkFailure, float] = field(default_factory=dict)
@@ -320,9 +321,19 @@ class Failures:
             and instance.generation != self._map.header.generation
         )
 
+    def _attribute_to_notice(self, group: int) -> bool:
+        """SIGTERM to all processes of a node explains one failure of each of its groups."""
+        owner = self._map.get_owner(group)
+        if owner is None or owner.state.notice_seconds is None:
+            return False
+        is_first = (owner.node_id, group) not in self._signalled_groups
+        self._signalled_groups.add((owner.node_id, group))
+        return is_first
+
     def _retry(self, message: str, lost_groups: tuple[int, ...]) -> None:
         """Roll back, unless the job has failed too often at one step or since one commit."""
-        if lost_groups and all(map(self._is_in_failed_attempt, lost_groups)):
+        counted_groups = [group for group in lost_groups if not self._attribute_to_notice(group)]
+        if lost_groups and all(map(self._is_in_failed_attempt, counted_groups)):
             self._environment.report_problem(message)
             self._recovery.roll_back(message, lost_groups)
             return
