@@ -15,6 +15,8 @@ SOURCE = "def run():\n  while not stop.wait(0.01):\n    started.set()\n    if it
         ("batch.append(items.pop())", True),
         ("items.append(0); items.pop(0)", False),
         ("np.empty(1)", False),
+        ("print(items.qsize(), items.empty())", False),
+        ("items.empty() or items.get()", True),
     ],
 )
 def test_thread_polls_unless_it_fills_the_container_itself(statement, expected):

@@ -25,9 +25,7 @@ _IDLE_FUNCTIONS = {
 # The kernel functions in which a thread waits for input.
 _INPUT_CHANNELS = re.compile("pipe_(read|wait)|poll|select|unix_|accept|sk_wait|sig|pause")
 _QUEUE_METHODS = frozenset(("get", "get_nowait", "pop", "popleft", "recv"))
-_POLLING_NAMES = frozenset(
-    ("Empty", "clear", "empty", "get_nowait", "pop", "popitem", "popleft", "qsize")
-)
+_POLLING_NAMES = frozenset(("Empty", "clear", "get_nowait", "pop", "popitem", "popleft"))
 # A library's thread may write output if its running code uses a name with one of these prefixes.
 _WRITER_PREFIXES = ("write", "save", "dump", "to_", "tofile", "Dataset", "File", "task_done")
 
@@ -114,7 +112,10 @@ def polls_for_items(thread: threading.Thread) -> bool:
         use for frame in _list_examined_frames(thread) for use in _list_attributes(frame.f_code)
     }
     # A monitor that keeps a window of samples fills it too.
-    owners = {owner for owner, name in uses if name in _POLLING_NAMES} - {"np", "numpy"}
+    owners = {owner for owner, name in uses if name in _POLLING_NAMES}
+    owners |= {
+        owner for owner, name in uses if name in ("empty", "qsize") and (owner, "get") in uses
+    }
     owners -= {owner for owner, name in uses if name in ("append", "appendleft", "insert")}
     return thread is not threading.current_thread() and bool(owners) and runs_own_code(thread)
 
