@@ -2,7 +2,7 @@
 
 import threading
 
-from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition
+from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, wait_until
 from tests.sandbox.jobs import UNBOUNDED_STEP_COUNT
 from tests.sandbox.loopback_s3 import OUTPUT_PREFIX
 
@@ -31,4 +31,30 @@ def test_publication_waits_for_the_upload_of_a_warned_node(sandbox, s3):
     is_published_early = has_output.wait(2)
     may_store_piece.set()
     assert not is_published_early
+    assert has_output.wait(TIMEOUT_SECONDS)
+
+
+def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(sandbox, s3):
+    has_output = threading.Event()
+
+    def handle_request(request):
+        if request.method == "PUT" and len(request.body) > 10**6:
+            has_output.wait(2 * TIMEOUT_SECONDS)
+        elif request.method in ("PUT", "POST") and OUTPUT_PREFIX in request.key:
+            has_output.set()
+        return s3.forward_request(request)
+
+    def are_nodes_warned():
+        return all("notice" in agent.stderr_path.read_text() for agent in agents)
+
+    s3.handle_request = handle_request
+    setup = 'state["field"] = np.random.default_rng(comm.rank).random(250_000)'
+    end = 'while not os.path.exists("gate"): time.sleep(0.01)'
+    sandbox.write_program(setup, end=end, step_count=3)
+    agents = [sandbox.start_agent("--nodes=2", "--notice=10m") for _ in range(2)]
+    require_precondition(sandbox.wait_for_step(3, "committed_step"), "the last commit")
+    for agent in agents:
+        agent.terminate()
+    require_precondition(wait_until(are_nodes_warned), "both nodes have a notice")
+    (sandbox.current_directory / "gate").touch()
     assert has_output.wait(TIMEOUT_SECONDS)

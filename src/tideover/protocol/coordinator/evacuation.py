@@ -19,6 +19,8 @@ from tideover.protocol.messages import EvacuationOrder
 COPY_MARGIN = 2
 # After this multiple of its measured time an upload is overdue, and delays no copy.
 UPLOAD_MARGIN = 1.25
+# A final output of at most this share of the state's bytes hardly delays the state's upload.
+SMALL_OUTPUT_SHARE = 0.05
 
 
 @dataclass(eq=False)
@@ -44,6 +46,8 @@ class Evacuation:
         members = self._members.by_node.values()
         seconds = min((member.deadline for member in members), default=0.0) - self._environment.now
         shares = self._find_unstored_shares() if self._needs_store(seconds) else {}
+        if shares and self._yields_to_output(min(shares.values()), seconds):
+            shares = {}
         self.pauses_publication = bool(shares) and self._are_copies_late(seconds)
         previous, self.order = self.order, None
         self.must_finish = (
@@ -80,13 +84,26 @@ class Evacuation:
     def _are_copies_late(self, seconds: float) -> bool:
         return COPY_MARGIN * self._costs.copy_seconds > seconds
 
-    def _needs_store(self, seconds: float) -> bool:
-        log, attempt = self._log, self._checkpoints.attempt
-        has_output = (log.pending or log.tail).output or (attempt and attempt.is_output)
-        # The final state goes ahead of the output only if the job needs both, and copies are late.
-        skips_final_flush = self._environment.parameters.skips_final_flush
-        if has_output and (skips_final_flush or not self._are_copies_late(seconds)):
+    def _yields_to_output(self, share: float, seconds: float) -> bool:
+        """The final state precedes only a large output, and only if it is needed and can fit."""
+        record, attempt = self._log.pending or self._log.tail, self._checkpoints.attempt
+        if attempt and attempt.is_output:
+            output_bytes = sum(summary.byte_count for summary in attempt.summaries.values())
+        elif record.output:
+            output_bytes = sum(record.output.group_bytes)
+        else:
             return False
+        state_bytes = sum(record.newest_commit.group_bytes) if record.newest_commit else 0
+        members = self._members.by_node.values()
+        notice_seconds = max(member.state.notice_seconds or 0.0 for member in members)
+        return (
+            self._environment.parameters.skips_final_flush
+            or not self._are_copies_late(seconds)
+            or output_bytes <= SMALL_OUTPUT_SHARE * state_bytes
+            or share * self._log.upload_seconds > notice_seconds
+        )
+
+    def _needs_store(self, seconds: float) -> bool:
         members = self._members.by_node.values()
         is_warned = any(member.state.notice_seconds for member in members)
         safe_count = sum(member.is_safe for member in members)
