@@ -8,7 +8,8 @@
   A file that steps remove and write again
   still stops the job if its first removal directly follows a restart.
 - **Failed attempts:** The first fix also trusted each file that a trial had continued exactly. A tester showed that
-  a recreated file passes that trial while it has only its header, and then loses its records.
+  a recreated file passes that trial while it has only its header, and then loses its records. It also missed a removal between
+  two checkpoints, so each marker now lists the directory.
 - **Cost:** A start-up that removes a file which is never written again is found only by the restart check (K15).
 - **Tests:** `test_model_may_remove_an_appended_file_in_the_step_after_a_restart`, and the last tests of
   `tests/compiled/test_run_directory.py`

@@ -1,10 +1,18 @@
 """The checks of a restart neither stop a correct model nor change its result."""
 
+import pickle
 import time
 
 import pytest
 
-from tests.compiled.test_inexact_restarts import assert_error, build_client_model
+from tests.compiled.test_inexact_restarts import (
+    MARKER_OPTIONS,
+    PRINT_MARKER,
+    READ_RESTART,
+    WRITE_RESTART,
+    assert_error,
+    build_client_model,
+)
 from tests.compiled.test_working_directory import (
     CLIENT_SETUP,
     CLIENT_STEP,
@@ -20,6 +28,7 @@ from tests.sandbox.compiled_models import (
 )
 from tests.sandbox.harness import PYTHON, TIDEOVER
 from tideover.rank.compiled.log_comparison import has_equal_records
+from tideover.rank.compiled.pickle_comparison import are_equal_pickles
 
 
 @pytest.mark.parametrize(
@@ -227,3 +236,35 @@ def test_restart_file_that_is_a_pickle_is_compared_by_value(sandbox, is_inexact)
     launcher = sandbox.start_command(TIDEOVER, "run", "--exec", PYTHON, "model.py", is_inexact)
     assert launcher.wait_for_exit() == is_inexact, launcher.describe_result()
     assert ("'client/state'" in launcher.stderr_path.read_text()) == is_inexact
+
+
+def test_pickles_with_references_to_different_ancestors_differ(tmp_path):
+    for index in range(2):
+        outer = [inner := []]
+        inner.append((outer, inner)[index])
+        (tmp_path / str(index)).write_bytes(pickle.dumps(outer))
+    assert not are_equal_pickles(tmp_path / "0", tmp_path / "1")
+
+
+@pytest.mark.xfail(reason="K14: a trial would start the program again", strict=True)
+def test_exit_is_checked_after_the_start_of_a_program(sandbox):
+    end = 'u = sum / step + system("true");'
+    build_gated_model(sandbox, uses_client=True, setup="double sum = 0;", step="sum += u;", end=end)
+    assert_error(run_with_resume(sandbox), "differ at the exit")
+
+
+_FIRST_REMOVAL = pytest.mark.xfail(reason="EXEC-30: the start-up may have removed it", strict=True)
+
+
+@pytest.mark.parametrize("first_step", [100, pytest.param(60, marks=_FIRST_REMOVAL)])
+def test_periodic_removal_of_an_appended_file_may_follow_a_restart(sandbox, first_step):
+    """`verify` restarts at the steps 20, 40, 140, 220 and later ones."""
+    step = f"""
+    sprintf(path, "spool.%d", rank);
+    if (step == {first_step} || step == 240) remove(path);
+    else if (step % 20 == 0) fputs("x", file = fopen(path, "a")), fclose(file);
+    """
+    build_model(sandbox, "c", 400, setup=READ_RESTART, step=step + WRITE_RESTART + PRINT_MARKER)
+    options = (*MARKER_OPTIONS, "--final-step", 400, "--exec", sandbox.root / "model")
+    command = sandbox.start_command(TIDEOVER, "verify", *options)
+    assert command.wait_for_exit() == 0, command.stdout_path.read_text()

@@ -1,5 +1,6 @@
 """A compiled rank's state, which is its files: checks them, saves them and restores them."""
 
+import contextlib
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -48,6 +49,7 @@ class ModelFiles:
         self._link = link
         self._history = self._create_history_monitor(())
         self.restart_check: PendingCheck = "early"
+        self._marker_paths: set[str] = set()  # The output files at the launch's last marker.
 
     def list_directories(self) -> list[str]:
         """Return the directories whose files the driver saves."""
@@ -77,6 +79,15 @@ class ModelFiles:
     def add_transient_paths(self, paths: set[str]) -> None:
         """Note the files that steps have removed."""
         self._history.transient_paths |= paths
+
+    def observe_marker(self, step: int, *, is_first: bool) -> None:
+        """Call at each marker. `is_first`: the launch has had no earlier one."""
+        self.run_directory.observe_marker(step)
+        previous_paths, self._marker_paths = set() if is_first else self._marker_paths, set()
+        with contextlib.suppress(FileNotFoundError):  # Another process has removed a file.
+            paths = list_tree(self._link.output.path).keys()
+            self.add_transient_paths(previous_paths - paths)
+            self._marker_paths = paths - self.run_directory.list_unpublished_paths(step)
 
     def check_open_files(self, model: ModelProcess, step: int) -> None:
         """Refuse an open file whose data may be in a buffer that the driver cannot examine."""

@@ -133,7 +133,7 @@ class ModelRunner:
             self.files.check_restart(model)
         if self._settings.restart_marker:
             self.files.check_open_files(model, boundary.step)
-            self.files.run_directory.observe_marker(boundary.step)
+            self.files.observe_marker(boundary.step, is_first=is_first)
         if self.is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
             self.files.record_history(model, boundary.step)

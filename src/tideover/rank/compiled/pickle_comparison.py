@@ -49,17 +49,17 @@ def _hash_pickles(path: Path) -> list[bytes]:
     return digests
 
 
-def _hash_value(value: object, digests: dict[int, bytes]) -> bytes:
+def _hash_value(value: object, digests: dict[int, bytes], depth: int = 0) -> bytes:
     """`digests` has the result for each object that has been visited, by its id."""
     if isinstance(value, int | float):
         return xxhash.xxh3_128_digest(pickle.dumps(value))
     if id(value) not in digests:
-        digests[id(value)] = b"cycle"
+        digests[id(value)] = b"%16d" % depth  # For references back to it.
         content = value.calls if isinstance(value, _Placeholder) else value
         if isinstance(content, dict):
             content = [*content, *content.values()]
         if isinstance(content, list | tuple | set | frozenset):
-            parts = [_hash_value(item, digests) for item in content]
+            parts = [_hash_value(item, digests, depth + 1) for item in content]
             data = b"".join(sorted(parts) if isinstance(content, set | frozenset) else parts)
         else:
             data = pickle.dumps(value.__name__ if isinstance(value, type) else value)
