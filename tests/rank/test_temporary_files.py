@@ -219,6 +219,26 @@ def test_repeated_step_may_list_a_directory_before_it_writes_a_file_again():
     replacement.return_and_run(f"{MERGE}; assert result == b'data'")
 
 
+def test_step_may_not_list_a_lost_large_file():
+    original = RankProcess(DIRECTORY_SETUP)
+    original.run_steps(LARGE_WRITE)
+    piece, replacement = original.save(), create_replacement(DIRECTORY_SETUP, original)
+    replacement.restore(piece)
+    with pytest.raises(ProgramError, match="large', which a fault has lost"):
+        replacement.run_steps("[item.stat().st_size for item in os.scandir(directory)]")
+
+
+@pytest.mark.xfail(reason="OUT-4: directories are matched by the length of the name", strict=True)
+def test_prefix_of_a_directory_may_have_another_length():
+    original = RankProcess("directory = tempfile.mkdtemp(prefix='node9_')")
+    original.run_steps("write(f'{directory}/a')")
+    piece = original.save()
+    replacement = create_replacement("directory = tempfile.mkdtemp(prefix='node10_')", original)
+    replacement.restore(piece)
+    replacement.return_and_run(MERGE)
+    assert replacement.evaluate("result") == b"data"
+
+
 def test_dataset_that_stays_open_is_an_error_after_a_fault():
     setup = f"{DIRECTORY_SETUP}; dataset = netCDF4.Dataset(f'{{directory}}/a.nc', 'w')"
     original = RankProcess(setup, "dataset.sync()")

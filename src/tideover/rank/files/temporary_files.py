@@ -196,7 +196,11 @@ class TemporaryFiles:
         """A listing may serve a clean-up, so most losses are reported only at a read."""
         root = self._find_root(directory)
         # Until the lost steps are repeated, an earlier directory has their files too.
-        if root and root.saves_contents and (self._has_returned or root.missing_path):
+        if (
+            root
+            and root.saves_contents
+            and (self._has_returned or root.missing_path or root.lost_names)
+        ):
             self.check_directory(directory)
             return
         for path, item in self._roots.items():
