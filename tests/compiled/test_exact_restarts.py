@@ -256,7 +256,7 @@ def test_exit_is_checked_after_the_start_of_a_program(sandbox):
 _FIRST_REMOVAL = pytest.mark.xfail(reason="EXEC-30: the start-up may have removed it", strict=True)
 
 
-@pytest.mark.parametrize("first_step", [100, pytest.param(60, marks=_FIRST_REMOVAL)])
+@pytest.mark.parametrize("first_step", [80, pytest.param(60, marks=_FIRST_REMOVAL)])
 def test_periodic_removal_of_an_appended_file_may_follow_a_restart(sandbox, first_step):
     """`verify` restarts at the steps 20, 40, 140, 220 and later ones."""
     step = f"""
