@@ -92,13 +92,19 @@ def test_deletion_refuses_a_linked_output_directory(sandbox, is_fresh, uses_serv
     assert (job_directory / "job.json").read_bytes() == expected
 
 
-def test_link_in_the_output_does_not_reach_the_next_job(sandbox):
+@pytest.mark.parametrize("uses_server", [False, True], ids=["directory", "server"])
+def test_link_in_the_output_does_not_reach_the_next_job(sandbox, uses_server):
     sandbox.write_program(step_count=5)
     require_success(sandbox.start_launcher(), "the job finishes")
     expected = sandbox.read_output()
     (target := sandbox.root / "moved.npy").write_text("stale")
     (sandbox.store / "job" / "output" / "final_2.npy").symlink_to(target)
-    sandbox.assert_output(sandbox.start_launcher("--fresh"), expected)
+    directory = sandbox.store
+    if uses_server:
+        start_file_server(sandbox)
+    launcher = sandbox.start_launcher("--fresh")
+    sandbox.store = directory
+    sandbox.assert_output(launcher, expected)
     assert target.exists()
 
 

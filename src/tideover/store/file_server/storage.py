@@ -11,7 +11,8 @@ from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 
-from tideover.errors import StoreError
+from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.store.commit_log import JOB_KEY, CommitLog
 from tideover.store.directory import DirectoryStore
 from tideover.store.heartbeats import HEARTBEAT_PREFIX
 from tideover.store.keys import (
@@ -20,6 +21,7 @@ from tideover.store.keys import (
     validate_job_name,
     validate_key,
 )
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 from tideover.store.s3_settings import PART_SIZE
 from tideover.store.staging import GUARDED_PREFIX, StagedFile
 
@@ -106,6 +108,10 @@ class Bucket:
     def delete_object(self, key: str) -> None:
         """Delete an object or a client's staged object."""
         store, key = self._resolve(key)
+        if key == JOB_KEY:
+            with suppress(ConfigurationError, CorruptDataError):
+                if (job := CommitLog(store, accepts_deleted=True).read_job()) and job.is_deleted:
+                    store.delete_prefix(OUTPUT_DIRECTORY_NAME)  # The client cannot list its links.
         store.delete(key)
 
     def list_page(
