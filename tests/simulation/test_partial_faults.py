@@ -316,3 +316,32 @@ def test_notice_to_all_nodes_revokes_no_commit_on_a_slow_store():
         forbidden_counts=("revocation_count",),
         seed_count=1,
     )
+
+
+@pytest.mark.parametrize(
+    "growth_factor",
+    [1, pytest.param(10, marks=pytest.mark.xfail(reason="CORE-27: a late hold", strict=True))],
+)
+def test_notice_to_all_nodes_repeats_no_step_if_the_pieces_grow(growth_factor):
+    """Output makes the hold's upload take 20 s of the notice's 60 s, instead of 2 s."""
+    scenario = Scenario(
+        faults=(Fault(9, "capacity_outage", duration=70), Fault(10, "reclaim", "all", 60)),
+        group_count=4,
+        spare_count=0,
+        step_count=200,
+        store_bundle_seconds=0.5,
+        time_spread=0.05,
+        settings={
+            **RARE_CHECKPOINTS,
+            "checkpoint_interval_seconds": 200.0,
+            "max_loss_seconds": 600,
+        },
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 0.5)
+    world._injector._fire(Fault(0, "save_request"))
+    run_until(world, lambda: world.now > 25)
+    world.scenario = replace(scenario, store_bundle_seconds=0.5 * growth_factor)
+    run_until(world, lambda: not world.get_live_hosts())
+    held_step = select_entries(world, history.Captured)[-1].step
+    assert world.store.records[-1].newest_store_commit.step == held_step
