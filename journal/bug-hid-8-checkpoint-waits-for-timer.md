@@ -10,3 +10,5 @@
 - **Second fix.** An independent tester (a language model) found that `while is_running: print(...)` in a thread of step 0 stalled each new
   process for 30 s, since its function can return. A loop that only prints is now a timer.
   Test: `test_thread_that_only_prints_until_a_flag_changes_is_a_timer`.
+- **Third fix.** Another tester found that the second lost the files of a `for` loop that moves them and prints. A timer now has no `for` loop,
+  and uses only modules such as `time`. A monitor's exemption also hid a poller whose `get` is in a function that it calls; those functions now count.

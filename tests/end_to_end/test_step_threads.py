@@ -1,11 +1,13 @@
 """Daemon threads that a step starts."""
 
+import os
+import queue
 import threading
 import time
 
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.harness import wait_until
-from tideover.output.worker_activity import is_in_endless_loop
+from tideover.output.worker_activity import is_in_endless_loop, is_in_timer_loop, polls_for_items
 
 
 def test_thread_that_sleeps_in_a_loop_before_it_writes_is_awaited(sandbox):
@@ -41,4 +43,47 @@ def test_thread_that_only_prints_until_a_flag_changes_is_a_timer():
         assert wait_until(lambda: is_in_endless_loop(thread), timeout_seconds=20)
     finally:
         flags.clear()
+        thread.join()
+
+
+def test_thread_that_prints_and_moves_files_is_no_timer(tmp_path):
+    is_released, paths = threading.Event(), [tmp_path / "frame"]
+    paths[0].touch()
+
+    def archive_files():
+        for path in paths:
+            is_released.wait()
+            os.replace(path, f"{path}.old")
+            print("archived")
+
+    (thread := threading.Thread(target=archive_files, daemon=True)).start()
+    try:
+        assert wait_until(lambda: is_in_timer_loop(thread))
+        assert not is_in_endless_loop(thread)
+    finally:
+        is_released.set()
+        thread.join()
+
+
+def test_thread_whose_helper_takes_the_items_polls():
+    has_started, is_released = threading.Event(), threading.Event()
+
+    class Writer(threading.Thread):
+        tasks = queue.Queue()
+
+        def run(self):
+            has_started.set()
+            while not is_released.wait():
+                if not self.tasks.empty():
+                    self.handle_task()
+
+        def handle_task(self):
+            self.tasks.get()
+
+    (thread := Writer(daemon=True)).start()
+    try:
+        has_started.wait()
+        assert polls_for_items(thread)
+    finally:
+        is_released.set()
         thread.join()

@@ -228,7 +228,6 @@ def test_step_may_not_list_a_lost_large_file():
         replacement.run_steps("[item.stat().st_size for item in os.scandir(directory)]")
 
 
-@pytest.mark.xfail(reason="OUT-4: directories are matched by the length of the name", strict=True)
 def test_prefix_of_a_directory_may_have_another_length():
     original = RankProcess("directory = tempfile.mkdtemp(prefix='node9_')")
     original.run_steps("write(f'{directory}/a')")

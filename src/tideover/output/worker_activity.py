@@ -3,6 +3,7 @@
 import contextlib
 import dis
 import enum
+import inspect
 import itertools
 import re
 import sys
@@ -28,6 +29,7 @@ _QUEUE_METHODS = frozenset(("get", "get_nowait", "pop", "popleft", "recv"))
 _POLLING_NAMES = frozenset(("Empty", "clear", "get_nowait", "pop", "popitem", "popleft"))
 # A library's thread may write output if its running code uses a name with one of these prefixes.
 _WRITER_PREFIXES = ("write", "save", "dump", "to_", "tofile", "Dataset", "File", "task_done")
+_HEARTBEAT_MODULES = frozenset(("datetime", "psutil", "resource", "sys", "time"))
 
 
 class Activity(enum.Enum):
@@ -103,19 +105,21 @@ def _only_prints(frame: types.FrameType) -> bool:
         or type(frame.f_globals.get(name)) is types.FunctionType
         for name in names
     )
-    return "print" in names and not may_write
+    modules = filter(inspect.ismodule, map(frame.f_globals.get, names))
+    may_write |= any(module.__name__ not in _HEARTBEAT_MODULES for module in modules)
+    is_finite = any(item.opname == "FOR_ITER" for item in dis.get_instructions(frame.f_code))
+    return "print" in names and not (may_write or is_finite)
 
 
 def polls_for_items(thread: threading.Thread) -> bool:
     """Return whether the thread runs the program's code, and takes items without blocking."""
-    uses = {
-        use for frame in _list_examined_frames(thread) for use in _list_attributes(frame.f_code)
-    }
+    frames = _list_examined_frames(thread)
+    uses = {use for frame in frames for use in _list_attributes(frame.f_code)}
+    callee_uses = {use for frame in frames for use in _list_callee_attributes(frame)}
+    sources = {owner for owner, name in uses | callee_uses if name in ("get", "get_nowait")}
     # A monitor that keeps a window of samples fills it too.
     owners = {owner for owner, name in uses if name in _POLLING_NAMES}
-    owners |= {
-        owner for owner, name in uses if name in ("empty", "qsize") and (owner, "get") in uses
-    }
+    owners |= {owner for owner, name in uses if name in ("empty", "qsize")} & sources
     owners -= {owner for owner, name in uses if name in ("append", "appendleft", "insert")}
     return thread is not threading.current_thread() and bool(owners) and runs_own_code(thread)
 
@@ -151,6 +155,16 @@ def _list_attributes(code: types.CodeType) -> list[tuple[str, str]]:
     uses = [(str(owner.argval), item.argval) for owner, item in pairs if item.opcode in dis.hasname]
     children = (item for item in code.co_consts if isinstance(item, types.CodeType))
     return [*uses, *(use for child in children for use in _list_attributes(child))]
+
+
+def _list_callee_attributes(frame: types.FrameType) -> list[tuple[str, str]]:
+    """Like `_list_attributes`, for the module's functions and the methods that `frame` names."""
+    owner, uses = frame.f_locals.get("self"), []
+    for name in frame.f_code.co_names:
+        callee = inspect.getattr_static(owner, name, frame.f_globals.get(name))
+        if type(callee) is types.FunctionType:
+            uses += _list_attributes(callee.__code__)
+    return uses
 
 
 def _get_frame(thread: threading.Thread) -> types.FrameType | None:

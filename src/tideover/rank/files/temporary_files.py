@@ -365,6 +365,13 @@ class TemporaryFiles:
         for _, saved_path, path in pairs if has_same_order else sorted(pairs, reverse=True):
             if saved_path not in matches and path in roots:
                 matches[saved_path] = roots.pop(path)
+        # A prefix with a process id or a host's name may have another length.
+        for saved in record:
+            for path, root in list(roots.items()):
+                is_private = not (saved.is_shared or root.saved.is_shared)
+                has_same_type = saved.key.split()[:1] == root.saved.key.split()[:1]
+                if saved.path not in matches and is_private and has_same_type:
+                    matches[saved.path] = roots.pop(path)
         return matches
 
     def _has_fixed_name(self, saved: SavedRoot) -> bool:
