@@ -9,3 +9,4 @@
 - **Cost.** Each checkpoint serialises a database in memory to compare it. A restore commits the changes of its open transaction.
 - **Test.** Their cases in `SAVED` of `tests/rank/test_outside_variables.py`, `test_globals_of_a_script_that_runpy_has_loaded` and
   `test_scheduler_of_the_standard_library`.
+- **Also open.** An independent tester found that a stream which a step passes to a handler's `setStream` is not saved. No fix was tried.

@@ -19,3 +19,6 @@
 - **Fourth fix.** The third broke `axes.lines[-1].remove()`, and its exemption hid the lost lines of all axes. An artist is now removed only
   if none of its class remains, and the exemption covers one axes. A survivor that has created a lazy artist is relaunched, since it
   drew a second colorbar. Also still open: the position in the colour cycle, and lost artists if steps test `axes.lines`.
+- **Fifth fix.** An independent tester found that the fourth stopped, after a reclaim, programs that replace bars or a list of artists, or
+  create a colorbar with `cax` lazily. The exemption covered only a variable's first artist. It now covers all, and a cache's covers the axes
+  of colorbars. Test: `test_group_of_recreated_artists_is_accepted`. Still open, with no fix tried: a test of `get_legend()` hides lost lines.

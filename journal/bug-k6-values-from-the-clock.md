@@ -13,3 +13,5 @@
   a process id or a child. Restoring that would point to another process's files, or store a secret. Test:
   `test_text_and_date_from_clock_survive_reclaim`.
   A tester then found that a restored run id no longer named its logger, so text in a key or in a logger's name stays each process's own too.
+  Another found that this split a history file whose stamp was also in the name of a logger. A logger's name now counts only if a step, or a
+  second call, passes the text to `getLogger`. The same test shows it.

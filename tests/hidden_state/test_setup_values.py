@@ -37,6 +37,7 @@ def test_text_and_date_from_clock_survive_reclaim(sandbox):
         created = datetime.datetime.now()
         stamp, options = created.strftime("%H%M%S_%f"), {"run": uuid.uuid4().hex}
         (directory := output_directory / f"run_{comm.rank}_{stamp}").mkdir()
+        stamped_logger = logging.getLogger(f"model.{stamp}")
         label = uuid.uuid4().hex
         rates = {label: 1}
         run_id, case_id = uuid.uuid4().hex, uuid.uuid4().hex

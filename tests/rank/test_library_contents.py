@@ -209,6 +209,20 @@ PROGRAMS = {
         """,
         'grid.inner[:] += step\nstate["u"] += grid.field.sum()',
     ),
+    "field of a jitclass that selects a row of another": (
+        """
+        import numba
+        @numba.experimental.jitclass(dict(series=numba.float64[:, :], row=numba.float64[:]))
+        class Forcing:
+            def __init__(self):
+                self.series = np.arange(16.0).reshape(4, 4)
+                self.select_row(0)
+            def select_row(self, index):
+                self.row = self.series[index]
+        forcing = Forcing()
+        """,
+        'state["u"] += forcing.row.sum()\nforcing.select_row(step % 4)',
+    ),
     "variables that xarray's objects share": (
         """
         import xarray
@@ -387,6 +401,32 @@ def test_structure_of_figure_is_restored(start_process, step):  # noqa: F811
 def test_frame_removes_artist_of_previous_frame(start_process, step):  # noqa: F811
     original = start_process(source := build_source(FIGURE_SETUP, step))
     original.run_until(3)
+    checkpoint = original.save()
+    expected = original.run_until(5)
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(5) == expected
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "if artists is not None:\n    artists.remove()\n"
+        "artists = axes.bar([0, 1], step, color='k')",
+        "for artist in artists:\n    artist.remove()\n"
+        "artists = [*axes.plot([0, step], 'k'), axes.text(0, 0, step)]",
+        "if artists is None:\n    artists = axes.imshow([[0]], vmin=0, vmax=9)\n"
+        "    figure.colorbar(artists, cax=bar_axes)\nartists.set_data([[step]])",
+    ],
+    ids=["bars", "list", "colorbar axes"],
+)
+def test_group_of_recreated_artists_is_accepted(start_process, step):  # noqa: F811
+    setup = FIGURE_SETUP + "axes.set(xlim=(0, 1), ylim=(0, 9))\n"
+    setup += f"artists = {None if 'None' in step else []}\n"
+    setup += "bar_axes = figure.add_axes((0.9, 0, 0.1, 1))\n"
+    setup += "def draw_frame(step):\n" + textwrap.indent(f"global artists\n{step}", "    ")
+    setup += "\n    figure.savefig(io.BytesIO(), format='raw')"
+    source = build_source(setup, "if step:\n    draw_frame(step)")
+    (original := start_process(source)).run_until(3)
     checkpoint = original.save()
     expected = original.run_until(5)
     (replacement := start_process(source)).restore(checkpoint)

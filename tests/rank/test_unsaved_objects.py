@@ -53,6 +53,20 @@ PROGRAMS = {
         state["u"] += column.to_numpy()
         """,
     ),
+    "HID-44: write to a selected row": (
+        """
+        import numba
+        @numba.experimental.jitclass(dict(series=numba.float64[:, :], row=numba.float64[:]))
+        class Table:
+            def __init__(self):
+                self.series = np.zeros((2, 4))
+                self.select_row(0)
+            def select_row(self, index):
+                self.row = self.series[index]
+        table = Table()
+        """,
+        "step == 1 and table.select_row(1)\ntable.row[:] += 1\nstate['u'] += table.series.sum()",
+    ),
     "HID-41: color cycle": (
         FIGURE_SETUP,
         "step and axes.lines[-1].remove()\naxes.plot([0, step])",
@@ -60,6 +74,22 @@ PROGRAMS = {
     "HID-41: tested lines": (
         FIGURE_SETUP,
         "axes.plot([0, step], 'k')\nif len(axes.lines) > 4:\n    axes.lines[0].remove()",
+    ),
+    "HID-41: tested legend": (
+        FIGURE_SETUP,
+        "if axes.get_legend() is None:\n    axes.legend([], [])\nstep == 1 and axes.axhline(0.5)",
+    ),
+    "HID-40: replaced stream of a handler": (
+        """
+        import logging
+        handler = logging.StreamHandler(io.StringIO())
+        def summarize():
+            return handler.stream.getvalue()
+        """,
+        """
+        step == 1 and handler.setStream(io.StringIO())
+        handler.handle(logging.makeLogRecord({"msg": step}))
+        """,
     ),
     "HID-41: one of two texts": (
         FIGURE_SETUP + "note, label = axes.text(0, 0, 'spin-up'), axes.text(0, 0.5, 'u')",

@@ -4,6 +4,7 @@ An array that NumPy has allocated is an object of the program, and has a holder 
 content refers to it, as the only item of a list. It has a copy of each array that numba allocated.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any
 
@@ -92,19 +93,36 @@ def _copy_items(items: Iterable[Any]) -> list[Any]:
     return content
 
 
+def _overwrite_array(target: Any, item: Any, restored: list[Any]) -> bool:
+    """Copy `item` into `target` unless that changes a `restored` array. Return whether it did."""
+    if target.shape != item.shape or not target.flags.writeable:
+        return False
+    overlapping = [array for array in restored if np.may_share_memory(array, target)]
+    if overlapping and target.tobytes() == item.tobytes():
+        return True
+    backups = [(array, array.copy()) for array in overlapping]
+    np.copyto(target, item, "no")
+    changed = [(array, backup) for array, backup in backups if array.tobytes() != backup.tobytes()]
+    for array, backup in changed:
+        np.copyto(array, backup)
+    return not changed
+
+
 def _resolve_items(content: dict[Any, Any], current: dict[Any, Any]) -> dict[Any, Any]:
     """Write a copy into the `current` array if possible, since the program may have views of it."""
     resolved, arrays, layouts = dict(content), dict[int, Any](), set[str]()
-    for key, item in content.items():
+    restored: defaultdict[int, list[Any]] = defaultdict(list)  # By the allocation's address.
+    for key, item in sorted(content.items(), key=lambda pair: -getattr(pair[1], "nbytes", 0)):
         if type(item) is list:
             resolved[key] = item[0]
         elif type(item) is np.ndarray:
             if id(item) not in arrays:
                 target: Any = current.get(key)
                 is_reusable = _is_numba_array(target) and _describe_layout(target) not in layouts
-                if not (is_reusable and target.shape == item.shape and target.flags.writeable):
-                    target = np.empty_like(item)
-                np.copyto(target, item, "no")
+                if not (is_reusable and _overwrite_array(target, item, restored[target.base.data])):
+                    target = item.copy(order="K")
+                else:
+                    restored[target.base.data].append(target)
                 arrays[id(item)] = target
                 layouts.add(_describe_layout(target))
             resolved[key] = arrays[id(item)]

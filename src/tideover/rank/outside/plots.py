@@ -131,7 +131,19 @@ def list_recreated_classes(owner: Any, artist: Any, *, is_cache: bool) -> list[s
     names = set(_count_artists(owner))
     if not is_cache:
         names.intersection_update(_list_class_names(kind))
-    return sorted(names if getattr(artist, "axes", None) is owner else names & {"Colorbar"})
+    is_owner = getattr(artist, "axes", None) is owner or (is_cache and "_colorbar" in vars(owner))
+    return sorted(names if is_owner else names & {"Colorbar"})
+
+
+def list_artists(value: Any) -> list[Any]:
+    """Return one artist in `value` for each class and axes. A `BarContainer` is a tuple."""
+    items, visited_ids = [value], set[int]()
+    for item in items:  # The list grows.
+        if issubclass(type(item), list | tuple | dict) and id(item) not in visited_ids:
+            visited_ids.add(id(item))
+            items += item.values() if isinstance(item, dict) else item
+    artists = (item for item in items if is_plot_type(type(item)))
+    return list({(type(item), id(getattr(item, "axes", None))): item for item in artists}.values())
 
 
 def get_figure(value: Any) -> Any:

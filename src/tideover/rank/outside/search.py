@@ -148,7 +148,7 @@ class Search:
         return modules
 
     def analyze_setup(self) -> SetupValues:
-        return SetupValues(self._trees.values())
+        return SetupValues(self._trees.values(), self.code.step_nodes)
 
     def add_worker_locals(self) -> list[_Child]:
         """Add holders for the local variables of waiting threads, and return those variables."""

@@ -11,7 +11,7 @@ import logging
 import numbers
 import os
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -40,7 +40,7 @@ _Name = tuple[str, ast.FunctionDef | None]
 class SetupValues:
     """The flow of values between the names of `trees`, which are the program's modules."""
 
-    def __init__(self, trees: Iterable[ast.Module]) -> None:
+    def __init__(self, trees: Iterable[ast.Module], step_nodes: Iterable[ast.AST]) -> None:
         nodes = [item for tree in trees for item in _walk_scopes(tree)]
         self._functions: defaultdict[str, list[ast.FunctionDef]] = defaultdict(list)
         self._targets: defaultdict[_Name, set[_Name]] = defaultdict(set)
@@ -48,7 +48,8 @@ class SetupValues:
         self._timestamps: set[str] = set()
         self._start_times: set[str] = set()
         self._operands: set[str] = set()
-        self._key_text = ""  # The names of loggers, and the keys of unrestored dicts.
+        self._key_text = ""  # The keys of unrestored dicts.
+        self._logger_text = "\0".join(logging.Logger.manager.loggerDict)
         for node, _, _ in nodes:
             self._note_definition(node)
         for node, scope, function in nodes:
@@ -57,10 +58,22 @@ class SetupValues:
         self._identifiers -= self._start_times
         self._local_texts = self._find_reached(_PROCESS_FUNCTIONS - _UUID_FUNCTIONS | {"getenv"})
         self._local_texts |= self._find_reached(["environ"], suffix="")
+        # A logger is looked up again by a step, or by a second call with the same identifier.
+        counts = Counter(_list_logger_identifiers([*(item[0] for item in nodes), *step_nodes]))
+        self._logger_identifiers = {name for name, count in counts.items() if count > 1}
         setup_paths.stop()
 
     def _find_reached(self, sources: Iterable[str], suffix: str = "()") -> set[str]:
-        pending: list[_Name] = [(name + suffix, None) for name in sources]
+        return self._follow_flow([(name + suffix, None) for name in sources])
+
+    def _is_logger_key(self, identifier: str, text: str) -> bool:
+        """Return whether `text` is in the name of a logger that the program looks up again."""
+        if text not in self._logger_text:
+            return False
+        reached = self._follow_flow([name for name in self._targets if name[0] == identifier])
+        return not self._logger_identifiers.isdisjoint({identifier, *reached})
+
+    def _follow_flow(self, pending: list[_Name]) -> set[str]:
         reached = set(pending)
         for name in pending:  # The list grows.
             pending += self._targets[name] - reached
@@ -69,8 +82,7 @@ class SetupValues:
 
     def list_variables(self, holders: list[Holder]) -> Iterator[Variable]:
         """Yield the affected numbers, and the affected arrays, generators and containers."""
-        owners: list[Any] = [logging.Logger.manager.loggerDict]
-        owners += (
+        owners = (
             holder.owner
             for holder in holders
             if isinstance(holder, Content) and isinstance(holder.owner, dict)
@@ -115,7 +127,7 @@ class SetupValues:
         if type(value) is str or isinstance(value, Path):
             is_local = identifier in self._local_texts or _CREDENTIAL_NAME.search(identifier)
             has_digits = any(map(str.isdigit, text := str(value)))
-            if text in self._key_text:
+            if text in self._key_text or self._is_logger_key(identifier, text):
                 return False
             return has_digits and not (is_local or "://" in text or setup_paths.is_named_by(text))
         if type(value) is int and value == os.getpid():
@@ -223,6 +235,13 @@ def keep_current_text(variable: Variable, value: Any) -> Any:
     current = variable.split_items(variable.read()).items()
     texts = {key: item for key, item in current if isinstance(item, str | Path)}
     return variable.join_items(variable.split_items(value) | texts)
+
+
+def _list_logger_identifiers(nodes: Iterable[ast.AST]) -> Iterator[str]:
+    """Yield the identifiers in the arguments of each `getLogger` call, once per call."""
+    for node in nodes:
+        if isinstance(node, ast.Call) and get_identifier(node.func) in ("getChild", "getLogger"):
+            yield from {x for item in (*node.args, *node.keywords) for x in list_identifiers(item)}
 
 
 def _walk_scopes(tree: ast.Module) -> Iterator[tuple[ast.AST, _Scope, ast.FunctionDef | None]]:

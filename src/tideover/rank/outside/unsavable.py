@@ -32,7 +32,7 @@ from tideover.rank.outside.placeholders import (
     create_lost_value,
 )
 from tideover.rank.outside.plot_uses import is_replaced_in_each_frame
-from tideover.rank.outside.plots import has_plot_data, is_plot_type
+from tideover.rank.outside.plots import has_plot_data, is_plot_type, list_artists
 from tideover.rank.outside.search import LOGGING_NAME, Search
 from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.state.value_digests import compute_value_digest
@@ -131,14 +131,17 @@ class Substitution:
         elif is_plot_type(type(obstacle)) and is_replaced_in_each_frame(
             name, self._code.list_step_nodes_and_functions()
         ):
-            self.recreated_artists.append((obstacle, False))  # Each process removes its own.
+            # Each process removes its own.
+            artists = list_artists([obstacle, location.read()])
+            self.recreated_artists += ((artist, False) for artist in artists)
             if location.path:
                 self.values[location] = CurrentItem()
                 return
         else:
             values = self._invalidate_cache(location, name, obstacle)
             if values and is_plot_type(type(obstacle)):
-                self.recreated_artists.append((obstacle, True))
+                artists = list_artists([obstacle, location.read()])
+                self.recreated_artists += ((artist, True) for artist in artists)
             if values and isinstance(obstacle, Comm):  # See `mpi.creations`.
                 self.omitted += (item.variable for item in (location, *values))
                 return
