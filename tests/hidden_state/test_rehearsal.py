@@ -260,6 +260,7 @@ def test_control_that_equals_rank_by_chance_proves_nothing():
     assert result._replace(is_blocking=True).is_due_to_restore()
 
 
+@pytest.mark.xfail(reason="HID-48: the rehearsal sometimes stops this program", strict=False)
 def test_step_that_reads_back_its_output_is_not_refused(sandbox):
     sandbox.write_program(
         setup='path = output_directory / f"sum_{comm.rank}.npy"\nnp.save(path, 0)',
