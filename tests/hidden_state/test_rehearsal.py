@@ -260,11 +260,29 @@ def test_control_that_equals_rank_by_chance_proves_nothing():
     assert result._replace(is_blocking=True).is_due_to_restore()
 
 
-@pytest.mark.xfail(reason="HID-48: the rehearsal sometimes stops this program", strict=False)
 def test_step_that_reads_back_its_output_is_not_refused(sandbox):
     sandbox.write_program(
         setup='path = output_directory / f"sum_{comm.rank}.npy"\nnp.save(path, 0)',
         step='np.save(path, np.load(path) + 1)\nstate["u"] += np.load(path) % 2',
+    )
+    assert_finishes_without_faults(sandbox)
+
+
+def test_difference_from_later_output_is_not_fatal_without_control(sandbox):
+    """The first replica raises, the second differs, and those with a control equal the rank."""
+    sandbox.write_program(
+        setup="""
+        path = output_directory / f"count_{comm.rank}.npy"
+        np.save(path, 0)
+        forks = []
+        os.register_at_fork(before=lambda: forks.append(None))
+        """,
+        step="""
+        lead = np.load(path) - step
+        np.save(path, step + 1)
+        assert len(forks) > 2 or lead == 0
+        state["u"] += lead * (len(forks) == 3)
+        """,
     )
     assert_finishes_without_faults(sandbox)
 

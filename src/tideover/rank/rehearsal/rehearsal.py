@@ -90,6 +90,13 @@ class _Result(NamedTuple):
         is_equal = bool(self.controls) and self.controls[0].states == self.expected.states
         return has_same_files and is_equal
 
+    def may_be_due_to_later_output(self) -> bool:
+        """Only a control that has read the same files, and computed another state, excludes it."""
+        if not self.is_blocking and self.controls:
+            return not self.is_due_to_restore()
+        has_different_control = any(_find_difference(i, self.restored) for i in self.controls[:1])
+        return self.restored.has_read_output and not has_different_control
+
 
 class ReceiveLog:
     """Appends one step's receive log to a file, until the log exceeds `max_bytes`."""
@@ -316,11 +323,7 @@ class Rehearsal:
                 f"{name} when another process repeated steps from a checkpoint of step "
                 f"{result.first_step}. {_describe_hidden_state(restored, controls[0])}"
             )
-        elif result.is_due_to_isolation() or (
-            # A file may have changed between the replays, and a repetition had no difference.
-            (controls or restored.has_read_output)
-            and not (result.is_blocking or result.is_due_to_restore())
-        ):
+        elif result.is_due_to_isolation() or result.may_be_due_to_later_output():
             return 0, "a step depends on files that it has written, or on when it runs"
         else:
             message = self._describe_divergence(result)

@@ -219,16 +219,16 @@ def _serve(
             try:
                 stepper.replay_isolated_step(step, data[offset : offset + size])
             except ReplayMismatchError:
-                send_update(states=[{CALLS_KEY: 0}])
+                send_update(states=[{CALLS_KEY: 0}], has_read_output=overlay.has_read_output)
                 break
             except UnsavedVariableError as error:
                 send_update(divergence=str(error))
                 break
-            send_update(states=[stepper.compute_key_digests()])
+            digests = stepper.compute_key_digests()
+            send_update(states=[digests], has_read_output=overlay.has_read_output)
             offset += size
         else:
             send_update(files=overlay.compute_digests() if threads.join_threads() else None)
-        send_update(has_read_output=overlay.has_read_output)
         send_update(obstacle="", opaque_objects=_compute_opaque_digests(variables))
     except BaseException as error:
         send_update(obstacle=describe_failure(error).strip().splitlines()[-1])
