@@ -1,24 +1,17 @@
-# HID-41: what steps changed in a plot from set-up was lost
+# HID-41: what steps changed in a lasting figure was lost
 
-- **Found by.** An independent tester (a language model).
-- **Symptom.** After a reclaim a growing line lacked its earlier points, colour limits were those of step 0, and curves that steps had added
-  were gone. The exit code was 0.
-- **Cause.** matplotlib's objects had no holders, and the source analysis knew only some ways to add to a plot.
-- **Fix.** A checkpoint holds the data, limits, positions and text of the artists from set-up, and each axes' number of artists. A restore
-  adds a placeholder for each missing one, which stops the job only if it is drawn. `figure(1)` no longer counts as clearing. Rejected
-  without a trial: saving every plain attribute, which restores a cache's key without its value, as in `Quiver`. Still open: other
-  properties, such as a colour map.
-- **Cost.** A copy of the plots' data in each rank. The placeholder stops the job late, after the curves are lost.
-- **Test.** `tests/rank/test_library_contents.py`.
-- **Second fix.** Legends and colorbars get placeholders too. The first version also refused artists that the program creates again, as in
-  `if bar is None`, so a checkpoint with such a cache gets none. That cache is no longer compared, since its digest covered the whole figure.
-- **Third fix.** A second tester found that `if not axes.lines` saw the placeholder, and that `contours.remove()` before each new frame
-  stopped the job. Such programs get no placeholders, and each process removes its own artist. An `imshow` with fixed limits is repeated
-  although its first data differ, if `set_data` follows.
-  That tester also found that a removed artist came back, and that `tight_layout` started from step 0's margins. Both are saved.
-- **Fourth fix.** The third broke `axes.lines[-1].remove()`, and its exemption hid the lost lines of all axes. An artist is now removed only
-  if none of its class remains, and the exemption covers one axes. A survivor that has created a lazy artist is relaunched, since it
-  drew a second colorbar. Also still open: the position in the colour cycle, and lost artists if steps test `axes.lines`.
-- **Fifth fix.** An independent tester found that the fourth stopped, after a reclaim, programs that replace bars or a list of artists, or
-  create a colorbar with `cax` lazily. The exemption covered only a variable's first artist. It now covers all, and a cache's covers the axes
-  of colorbars. Test: `test_group_of_recreated_artists_is_accepted`. Still open, with no fix tried: a test of `get_legend()` hides lost lines.
+- **Found by.** Three independent testers (language models).
+- **Symptom.** After a reclaim a growing line lacked its earlier points, colour limits and maps were those of step 0, and curves that steps
+  had added were gone. The exit code was 0.
+- **Cause.** matplotlib's objects had no holders.
+- **Failed attempts.** Five fixes saved a list of attributes, put placeholders in place of added artists, and guessed from the source which
+  artists the program creates again. Each left wrong pictures (styles, the colour cycle, `if not axes.lines`), and stopped ordinary
+  animations: contours replaced in a helper, a lazy `imshow` or `pcolormesh`, bars with contours.
+- **Fix.** The guesses are deleted. A checkpoint holds every object that the program's figures and pyplot's open figures reach, attribute by
+  attribute, and the canvas's pixels (`rank/outside/object_graph.py`). Objects from step 0 are filled in place, so all references stay valid.
+  An attribute that no step has changed keeps the restoring set-up's value, such as the limits of an extended run. A part that cannot be
+  saved is kept if it dates from step 0, and otherwise stops the job at its first use. xarray's `DataTree` is saved in the same way.
+- **Rejected.** `pickle`: it creates new objects, and matplotlib drops the canvas and most callbacks.
+- **Cost.** Each checkpoint holds the figures whole, changed or not. A block that fills an unsavable cache and also creates or adds to a
+  figure stops the job. Of the figures that only pyplot holds, those with labels and the 20 most recent are saved.
+- **Test.** `tests/rank/test_figures.py` and `tests/rank/test_library_contents.py`.

@@ -6,7 +6,6 @@ import pytest
 
 from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
 
 FIGURE_SETUP = """
@@ -149,6 +148,14 @@ PROGRAMS = {
             handler.setFormatter(logging.Formatter("production %(message)s"))
         logger.handlers[0].level or text.write("debug")
         handler.handle(logging.makeLogRecord({"msg": step}))
+        """,
+    ),
+    "nodes of a DataTree": (
+        "import xarray\ntree = xarray.DataTree.from_dict({'sum': xarray.Dataset({'h': 0.0})})",
+        """
+        tree[f"s{step}"] = xarray.Dataset({"u": ("x", state["u"].copy())}, {"x": range(4)})
+        tree["sum/h"] = tree["sum/h"] + tree[f"s{step // 2}/u"].sel(x=1, drop=True)
+        state["u"] += len(tree.children) + tree["sum/h"].item()
         """,
     ),
     "class of an instance": (
@@ -297,22 +304,6 @@ def test_assigned_class_that_step_defines_is_refused(start_process):  # noqa: F8
         process.save()
 
 
-@pytest.mark.parametrize(
-    "call", ["axes.axvline(step)", "figure.colorbar(image)", "axes.legend([], [])"]
-)
-def test_drawing_of_plot_with_lost_artists_is_refused(start_process, call):  # noqa: F811
-    setup = FIGURE_SETUP + "image = axes.imshow(np.eye(2))"
-    original = start_process(source := build_source(setup, f"step == 2 and {call}"))
-    original.run_until(3)
-    checkpoint = original.save()
-    (replacement := start_process(source)).restore(checkpoint)
-    checkpoint = replacement.save()
-    (replacement := start_process(source)).restore(checkpoint)
-    with pytest.raises(DivergenceError, match="steps have added a"):
-        replacement.run_until(4)
-
-
-@pytest.mark.xfail(reason="HID-41: only the listed properties of a plot are saved", strict=True)
 def test_colormap_that_step_selects_is_restored(start_process):  # noqa: F811
     setup = FIGURE_SETUP + "image = axes.imshow(np.eye(2))"
     original = start_process(source := build_source(setup, "step == 2 and image.set_cmap('gray')"))
@@ -433,25 +424,6 @@ def test_group_of_recreated_artists_is_accepted(start_process, step):  # noqa: F
     assert replacement.run_until(5) == expected
 
 
-def test_lazy_colorbar_hides_no_lost_line_and_is_not_created_twice(start_process):  # noqa: F811
-    step = """
-        global bar
-        if step:
-            if bar is None:
-                bar = figure.colorbar(image)
-            axes.axhline(step / 9)
-        """
-    source = build_source(FIGURE_SETUP + "image, bar = axes.imshow(np.eye(2)), None", step)
-    (survivor := start_process(source)).run_until(3)
-    checkpoint = survivor.save()
-    with pytest.raises(RelaunchRequiredError):
-        survivor.restore(checkpoint)
-    (replacement := start_process(source)).restore(checkpoint)
-    with pytest.raises(DivergenceError, match="added a Line2D"):
-        replacement.run_until(4)
-
-
-@pytest.mark.xfail(reason="HID-41: the mesh's first data may have set its limits", strict=True)
 def test_mesh_that_first_frame_creates_is_accepted(start_process):  # noqa: F811
     step = """
         global mesh
@@ -466,12 +438,6 @@ def test_mesh_that_first_frame_creates_is_accepted(start_process):  # noqa: F811
     expected = original.run_until(5)
     (replacement := start_process(source)).restore(checkpoint)
     assert replacement.run_until(5) == expected
-
-
-def test_numbered_figure_that_grows_is_refused(start_process):  # noqa: F811
-    step = "if step:\n    pyplot.figure(1)\n    pyplot.plot(state['u'])"
-    with pytest.raises(DivergenceError, match="add to the plot of `pyplot`"):
-        start_process(build_source("from matplotlib import pyplot", step)).save()
 
 
 def test_assigned_class_of_instance_in_state_survives_reclaim(sandbox):

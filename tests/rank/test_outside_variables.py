@@ -840,14 +840,12 @@ def test_value_that_a_replacement_could_not_compute_is_named(start_process, cond
             "if state['dt'] != 1: state['dt'] = 1; factors = create_factors()",
             "factors",
         ),
-        ("if step == 1000: axes.plot(state['u'])", "axes"),
         ("if step == 1000: state['u'] += next(signs)", "signs"),
     ],
 )
 def test_later_change_that_cannot_be_saved_is_refused_after_step_0(start_process, statement, name):
     process = start_process(
         f"""
-        axes = type("Axes", (), dict(__module__="matplotlib.axes"))()
         def create_factors():
             return operator.itemgetter(0)
         signs, factors, state['dt'] = itertools.cycle([1, -1]), create_factors(), 0

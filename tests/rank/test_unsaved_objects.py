@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from tests.rank.test_library_contents import FIGURE_SETUP, build_source
+from tests.rank.test_library_contents import build_source
 from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tideover.rank.failures import DivergenceError
@@ -35,10 +35,6 @@ PROGRAMS = {
         "get_rate = functools.cache(lambda: 1)",
         "state['u'] += get_rate() + get_rate.cache_info().hits",
     ),
-    "K1: DataTree": (
-        "import xarray\ntree = xarray.DataTree()",
-        "tree[f's{step}'] = xarray.Dataset()\nstate['u'] += len(tree.children)",
-    ),
     "K1: global that numba freezes late": (
         "import numba\nrate, get_rate = 0, numba.njit(lambda: rate)",
         "global rate\nrate = step\nstate['u'] += step and get_rate()",
@@ -67,18 +63,6 @@ PROGRAMS = {
         """,
         "step == 1 and table.select_row(1)\ntable.row[:] += 1\nstate['u'] += table.series.sum()",
     ),
-    "HID-41: color cycle": (
-        FIGURE_SETUP,
-        "step and axes.lines[-1].remove()\naxes.plot([0, step])",
-    ),
-    "HID-41: tested lines": (
-        FIGURE_SETUP,
-        "axes.plot([0, step], 'k')\nif len(axes.lines) > 4:\n    axes.lines[0].remove()",
-    ),
-    "HID-41: tested legend": (
-        FIGURE_SETUP,
-        "if axes.get_legend() is None:\n    axes.legend([], [])\nstep == 1 and axes.axhline(0.5)",
-    ),
     "HID-40: replaced stream of a handler": (
         """
         import logging
@@ -90,10 +74,6 @@ PROGRAMS = {
         step == 1 and handler.setStream(io.StringIO())
         handler.handle(logging.makeLogRecord({"msg": step}))
         """,
-    ),
-    "HID-41: one of two texts": (
-        FIGURE_SETUP + "note, label = axes.text(0, 0, 'spin-up'), axes.text(0, 0.5, 'u')",
-        "step == 1 and note.remove()",
     ),
 }
 

@@ -6,9 +6,9 @@ from tideover.mpi.communicator import Comm
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.holders import Variable
 from tideover.rank.outside.own_instances import list_own_instances
-from tideover.rank.outside.placeholders import create_lost_value
+from tideover.rank.outside.placeholders import UnsavableError, create_lost_value
 from tideover.rank.outside.unsavable import CurrentItem
-from tideover.rank.outside.values import UnsavableError, ValueEncoder
+from tideover.rank.outside.values import ValueEncoder
 
 
 def select_cache_entries(variable: Variable, encoder: ValueEncoder, code: StepCode) -> list[Any]:

@@ -16,16 +16,12 @@ from tideover.rank.outside.effects import (
     is_communication,
 )
 from tideover.rank.outside.lazy_forms import LazyFormRewriter
-from tideover.rank.outside.plot_uses import has_test_of_artists, list_refilled_images
 from tideover.rank.outside.syntax import get_identifier, get_key, is_report, list_identifiers
 
 # A block's analysis follows this many levels of calls, which bounds its time in a large program.
 MAX_CALL_DEPTH = 3
 _DRAWING_METHODS = frozenset(
     "bar errorbar fill_between hist loglog plot scatter semilogx semilogy".split()  # noqa: SIM905
-)
-_CLEARING_METHODS = frozenset(
-    "Figure add_subplot cla clear clf close figure remove subplots".split()  # noqa: SIM905
 )
 _MUTATING_PREFIXES = tuple(
     "add append dump extend insert integrate partial_fit pop print push put save send step to_ "  # noqa: SIM905
@@ -126,10 +122,7 @@ class Guard:
     def inputs(self) -> set[str]:
         """The names that the block reads, other than through a value that the condition tests."""
         keys = set(map(ast.dump, _list_operands(self._condition)))
-        calls = list_refilled_images(self.block, self._function)
-        roots = [*self.block, *(keyword for call in calls for keyword in call.keywords)]
-        excluded = keys.union(map(ast.dump, calls))
-        nodes = self._code.walk(roots, max_depth=MAX_CALL_DEPTH, excluded=excluded)
+        nodes = self._code.walk(self.block, max_depth=MAX_CALL_DEPTH, excluded=keys)
         names = list(set(_list_names(list(nodes))))
         for name in names:  # The list grows.
             nodes = self._code.walk(self._sources.get(name, ()), max_depth=0, excluded=keys)
@@ -213,7 +206,6 @@ class StepCode:
         memoized: Those of the dicts that get an item when it is missing.
         item_keys: The strings that steps use as in `cache["name"] = value`.
         state_names: The names of the step function's parameters for the state and the step.
-        drawn: Those through which steps add to a plot, if no step clears or creates one.
         advanced: Those that are passed to `next`.
         carried: Those that every step reads, but that not every step assigns.
     """
@@ -263,12 +255,6 @@ class StepCode:
             for call in calls
             if get_identifier(call.func) == "next" and call.args
         }
-        is_cleared = any(map(_is_clearing, calls))
-        self.drawn = {
-            get_identifier(call.func.value)
-            for call in (() if is_cleared else calls)
-            if isinstance(call.func, ast.Attribute) and call.func.attr in _DRAWING_METHODS
-        }
         unconditional = list(self.walk(roots, is_unconditional=True))
         self.carried = set(_list_names(unconditional)) - self.find_assigned(unconditional)
 
@@ -292,14 +278,6 @@ class StepCode:
             stored = (x for x in nodes if isinstance(x, ast.Subscript) and self._is_lasting(x))
             names |= tested.intersection(map(get_identifier, stored))
         return names
-
-    @functools.cached_property
-    def tests_artists(self) -> bool:
-        return has_test_of_artists(self.step_nodes)
-
-    def list_step_nodes_and_functions(self) -> list[ast.AST]:
-        """Return `step_nodes`, and the definitions whose statements are among them."""
-        return [*self.step_nodes, *(x for x in self._definitions if x.body[0] in self.step_nodes)]
 
     def list_library_names(self) -> set[str]:
         """Return the imported names, and those of the objects that no checkpoint holds."""
@@ -519,14 +497,6 @@ def _list_operands(nodes: list[ast.AST]) -> Iterator[ast.expr]:
 def _find_mutated(nodes: Iterable[ast.AST]) -> set[str]:
     methods = (call.func for call in _list_mutating_calls(nodes))
     return {get_key(item.value) for item in methods if isinstance(item, ast.Attribute)}
-
-
-def _is_clearing(call: ast.Call) -> bool:
-    """`figure` with a constant number or label returns the figure that an earlier step drew on."""
-    name, keywords = get_identifier(call.func), {item.arg: item.value for item in call.keywords}
-    number = call.args[0] if call.args else keywords.get("num")
-    is_reused = name == "figure" and isinstance(number, ast.Constant) and number.value is not None
-    return name in _CLEARING_METHODS and (not is_reused or "clear" in keywords)
 
 
 def _list_mutating_calls(nodes: Iterable[ast.AST]) -> Iterator[ast.Call]:

@@ -22,10 +22,10 @@ _AMBIGUOUS_NAMES = ("gather", "reduce", "scan", "scatter")
 _LOGGING_METHODS = ("critical", "debug", "error", "exception", "info", "log", "warning")
 _OPENERS = re.compile(r"open\w*|\w*File|Dataset|memmap|netcdf_file")
 _WRITE_MODE = re.compile(r"[wax][bt+-]*|rb?\+b?")
-# A library's functions that change the program's arrays, its files or the saved options.
+# A library's functions that change the program's arrays, files, figures or the saved options.
 _CHANGING_FUNCTIONS = re.compile(
     r"copy\w*|fill_diagonal|heap\w+|imsave|imwrite|move|next|place|rc|remove|rename|replace|rmtree"
-    r"|unlink"
+    r"|unlink|annotate|ax[hv](line|span)|colorbar|contourf?|imshow|pcolor\w*|quiver|text"
 )
 _IDEMPOTENT_METHODS = ("close", "flush", "mkdir")
 

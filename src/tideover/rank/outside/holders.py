@@ -168,7 +168,7 @@ class Namespace(Holder):
         super().__init__(name, identifier, owner)
         self._is_tracked = is_tracked
         kind: Any = type(owner)
-        self._initial_class, self._slots = kind, _find_slots(kind)
+        self._initial_class, self._slots = kind, find_slots(kind)
         self._initial = dict(self._read_all())
         self._key_count = len(self._initial)
 
@@ -240,7 +240,8 @@ class Namespace(Holder):
 
 
 @functools.lru_cache(maxsize=1024)
-def _find_slots(kind: type) -> dict[str, Any]:
+def find_slots(kind: type) -> dict[str, Any]:
+    """Return the descriptors of the `__slots__` of `kind` and its bases."""
     return {
         key: member
         for parent in reversed(kind.__mro__)

@@ -28,9 +28,10 @@ from tideover.rank.outside.holders import (
     resolve_value,
 )
 from tideover.rank.outside.package_search import get_package
+from tideover.rank.outside.placeholders import UnsavableError
 from tideover.rank.outside.search import SCALAR_TYPES, Search
 from tideover.rank.outside.unsavable import compute_number_digest
-from tideover.rank.outside.values import UnsavableError, ValueEncoder
+from tideover.rank.outside.values import ValueEncoder
 from tideover.rank.state.codec import encode_state
 from tideover.rank.state.memory import find_base
 

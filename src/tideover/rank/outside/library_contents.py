@@ -14,7 +14,6 @@ import numpy as np
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside import numba_contents as numba
 from tideover.rank.outside.pandas_views import are_same_tables, put_table
-from tideover.rank.outside.plots import get_plot_data, has_plot_data, put_plot_data
 from tideover.rank.state.value_digests import compute_value_digest
 
 # A read or a write of a lazy xarray variable replaces the `array` of these.
@@ -35,8 +34,6 @@ def find_content_access(value: Any) -> ContentAccess | None:
     package, name = str(kind.__module__).partition(".")[0], kind.__name__
     if package == "pandas" and name in ("DataFrame", "Series"):
         return ContentAccess(kind.copy, put_table, are_same_tables)
-    if has_plot_data(kind):
-        return ContentAccess(get_plot_data, put_plot_data, _have_same_digest)
     if package == "PIL" and hasattr(kind, "putpixel") and vars(value).get("fp") is None:
         return ContentAccess(_get_pixels, _put_pixels, operator.eq)
     if package == "xarray" and name in ("DataArray", "Dataset"):

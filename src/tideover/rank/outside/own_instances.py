@@ -9,6 +9,7 @@ import numpy as np
 import xxhash
 
 from tideover.rank.outside import search
+from tideover.rank.outside.plots import is_artist
 from tideover.rank.state.value_digests import compute_value_digest
 
 
@@ -19,6 +20,11 @@ def is_numeric(value: Any) -> bool:
 def list_own_instances(value: Any, known_ids: Container[int]) -> list[Any]:
     """Return those that `value` is or reaches, without the objects of `known_ids`."""
     return list(filter(_is_own_instance, _iterate_parts(value, known_ids)))
+
+
+def has_artist(value: Any, known_ids: Container[int]) -> bool:
+    """Return whether `value` is or reaches a part of a figure, other than one of `known_ids`."""
+    return any(map(is_artist, _iterate_parts(value, known_ids)))
 
 
 def compute_attribute_digest(value: Any, known_ids: Container[int]) -> int:

@@ -19,6 +19,14 @@ _DISPATCHING_MODULES = ("abc", "collections.abc", "dataclasses", "functools", "i
 _RELEASING_METHODS = ("Free", "cleanup", "close", "destroy", "free", "shutdown")
 
 
+class UnsavableError(Exception):
+    """No checkpoint can hold `value`."""
+
+    def __init__(self, value: object) -> None:
+        super().__init__(type(value).__qualname__)
+        self.value = value
+
+
 def _is_inspection(frame: FrameType) -> bool:
     while frame.f_back and frame.f_globals.get("__name__") in _DISPATCHING_MODULES:
         frame = frame.f_back
@@ -47,8 +55,11 @@ class LostValue:
             raise AttributeError(name)
         if name in _RELEASING_METHODS:  # This process has nothing to release.
             return lambda *arguments, **keywords: None
-        if name == "int" and sys._getframe(1).f_globals.get("__name__") == "matplotlib.pyplot":
-            raise AttributeError(name)  # `close` tests whether its argument is a UUID.
+        if sys._getframe(1).f_globals.get("__name__") == "matplotlib.pyplot":
+            if name == "int":  # `close` tests whether its argument is a UUID.
+                raise AttributeError(name)
+            if name == "get_label":  # A figure with a label is saved.
+                return str
         self._raise_error()
 
     @property  # type: ignore[misc]

@@ -29,6 +29,7 @@ from tideover.rank.libraries.packages import is_package_from_source
 from tideover.rank.mappings import AlignedMemory
 from tideover.rank.outside.cached_results import KEYWORD_MARKER, is_cached_function
 from tideover.rank.outside.caches import StepCode
+from tideover.rank.outside.graph_parts import is_graph_object
 from tideover.rank.outside.holders import (
     WHOLE,
     ArrayContent,
@@ -46,7 +47,6 @@ from tideover.rank.outside.library_contents import (
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
 from tideover.rank.outside.numba_contents import list_jitclass_fields, list_shared_arrays
-from tideover.rank.outside.plots import has_plot_data, list_plot_parts
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
@@ -252,7 +252,7 @@ class Search:
             _note_unlisted_module(vars(value) if kind is types.ModuleType else value.__globals__)
         if kind is types.ModuleType:
             self._module_dictionary_ids.add(id(vars(value)))
-        if _is_foreign_code(value) or has_plot_data(kind):
+        if _is_foreign_code(value) or is_graph_object(value):
             self.opaque_identifiers[name] = identifier
         content = create_content(name, identifier, value)
         if content is not None and id(value) not in self._state_ids:
@@ -479,8 +479,6 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
             yield from list_members(f"{name}[{key!r}].attrs", owner.attrs)
         for key, variable in list_loaded_variables(value).items():
             yield f"{name}[{key!r}].variable" if key else f"{name}.variable", variable
-    else:
-        yield from list_plot_parts(name, value)
 
 
 def _is_own_instance(value: Any) -> bool:

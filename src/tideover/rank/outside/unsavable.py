@@ -21,6 +21,7 @@ from tideover.rank.outside.caches import Guard, StepCode
 from tideover.rank.outside.holders import CLASS_KEY, UNBOUND, WHOLE, Namespace, Variable, WeakValue
 from tideover.rank.outside.own_instances import (
     compute_attribute_digest,
+    has_artist,
     is_numeric,
     list_own_instances,
 )
@@ -31,8 +32,7 @@ from tideover.rank.outside.placeholders import (
     StaleKey,
     create_lost_value,
 )
-from tideover.rank.outside.plot_uses import is_replaced_in_each_frame
-from tideover.rank.outside.plots import has_plot_data, is_plot_type, list_artists
+from tideover.rank.outside.plots import is_plot_type
 from tideover.rank.outside.search import LOGGING_NAME, Search
 from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.state.value_digests import compute_value_digest
@@ -84,7 +84,6 @@ class Substitution:
         values: What the checkpoint holds in place of the current values.
         omitted: The variables that a restore leaves alone.
         recomputations: What a restored process must verify.
-        recreated_artists: Those that the program creates again, and whether each is a cache.
     """
 
     def __init__(
@@ -98,7 +97,6 @@ class Substitution:
         self.values: dict[Location, Any] = {}
         self.omitted: list[Variable] = []
         self.recomputations: list[Recomputation] = []
-        self.recreated_artists: list[tuple[Any, bool]] = []
         self._search, self._code, self._changed = search, search.code, changed
         self._list_state_names, self._known_ids, self._refuse = list_state_names, known_ids, refuse
 
@@ -128,20 +126,8 @@ class Substitution:
                 return
         elif not (variable.key or location.path):
             self._refuse(message)
-        elif is_plot_type(type(obstacle)) and is_replaced_in_each_frame(
-            name, self._code.list_step_nodes_and_functions()
-        ):
-            # Each process removes its own.
-            artists = list_artists([obstacle, location.read()])
-            self.recreated_artists += ((artist, False) for artist in artists)
-            if location.path:
-                self.values[location] = CurrentItem()
-                return
         else:
             values = self._invalidate_cache(location, name, obstacle)
-            if values and is_plot_type(type(obstacle)):
-                artists = list_artists([obstacle, location.read()])
-                self.recreated_artists += ((artist, True) for artist in artists)
             if values and isinstance(obstacle, Comm):  # See `mpi.creations`.
                 self.omitted += (item.variable for item in (location, *values))
                 return
@@ -248,6 +234,9 @@ class Substitution:
         evolving_names = self._code.accumulated | self._code.mutated
         if any(evolving_names.intersection(vars(item)) for item in instances):
             return False  # A new instance would lack a sum or a count.
+        assigned = [x.read() for key in guard.assigned for x in self._locations.get(key, ())]
+        if has_artist([location.read(), assigned], self._known_ids):
+            return False  # A new figure would lack what steps have drawn.
         if not keys and self._code.is_reset({name, *guard.list_triggers(name)}, guard):
             return True  # A difference could as well come from the program's own invalidation.
         digest = compute_attribute_digest(location.read(), self._known_ids)
@@ -260,11 +249,7 @@ class Substitution:
         compute_digest = functools.partial(compute_number_digest, known_ids=self._known_ids)
         values = {item: compute_digest(item.read()) for item in members if is_numeric(item.read())}
         # Also without changing inputs, since the object may have a position of its own.
-        kind: type = type(location.read())
-        if (
-            not is_plot_type(kind)
-            and (digest_of_value := compute_digest(location.read())) is not None
-        ):
+        if (digest_of_value := compute_digest(location.read())) is not None:
             values[location] = digest_of_value
         elif self._is_evolving(guard):
             return False
@@ -326,8 +311,6 @@ class Substitution:
         locations = defaultdict(list)
         for variable in self._changed:
             owner = variable.holder.owner
-            if has_plot_data(type(owner)):  # It is restored before a block draws on it again.
-                continue
             path = (0,) if type(owner) is types.CellType else ()
             locations[variable.identifier].append(Location(variable, path))
             if isinstance(owner, dict) and not variable.key:
@@ -371,8 +354,10 @@ class _NumberHasher(pickle.Pickler):
         self.hasher, self._known_ids = xxhash.xxh3_64(), known_ids
 
     def persistent_id(self, value: Any) -> Any:
-        kind = type(value)
+        kind: type = type(value)
         if id(value) in self._known_ids or isinstance(value, type | types.ModuleType):
+            return ""
+        if is_plot_type(kind):  # Its pickle has addresses, and the whole figure.
             return ""
         if is_numeric(value) or kind is bytes:
             self.hasher.update(compute_value_digest(value).to_bytes(8))

@@ -17,6 +17,7 @@ import logging
 import os
 import sys
 import types
+import weakref
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Container, Mapping
 from pathlib import Path
@@ -33,9 +34,12 @@ from tideover.output.streams import (
     reopen_stream,
 )
 from tideover.rank.libraries.handles import NativeHandles
+from tideover.rank.outside.graph_origins import GraphOrigins
+from tideover.rank.outside.graph_parts import has_own_reduction, is_graph_object
 from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve_value
 from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
+from tideover.rank.outside.object_graph import GraphDecoder, GraphEncoder
 from tideover.rank.outside.pandas_views import get_blocks, has_pandas_sibling, is_view_of
 from tideover.rank.outside.placeholders import (
     STALE_KEY_TYPES,
@@ -43,6 +47,7 @@ from tideover.rank.outside.placeholders import (
     LostProperty,
     LostValue,
     TrueLostValue,
+    UnsavableError,
     create_lost_value,
 )
 from tideover.rank.outside.process_values import wait_for_task
@@ -74,14 +79,6 @@ _LOST_TYPES = {kind.__name__: kind for kind in (LostKey, LostProperty, LostValue
 _MAPPING_TYPES = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 
 
-class UnsavableError(Exception):
-    """No checkpoint can hold `value`."""
-
-    def __init__(self, value: object) -> None:
-        super().__init__(type(value).__qualname__)
-        self.value = value
-
-
 class ValueEncoder:
     """Converts the values of one checkpoint.
 
@@ -92,6 +89,7 @@ class ValueEncoder:
         packages: The libraries that any process of the rank has imported or may import.
 
     Attributes:
+        graph: Has the figures and trees among the values.
         has_waited: A thread or a process was awaited, so that values may have changed since.
     """
 
@@ -102,7 +100,10 @@ class ValueEncoder:
         output_directory: Path,
         packages: Container[str],
         handles: NativeHandles | None,
+        graph_origins: GraphOrigins,
     ) -> None:
+        # Without the proxy, a cycle would keep the encoded values alive after the checkpoint.
+        self.graph = GraphEncoder(graph_origins, weakref.proxy(self), packages)
         self._packages = packages
         self._objects, self._handles = objects, handles
         self._list_state_objects = list_state_objects
@@ -134,6 +135,8 @@ class ValueEncoder:
             return ("unbound",)
         if reference := self._find_reference(value):
             return reference
+        if is_graph_object(value) or value in self.graph:
+            return ("graph", self.graph.add_value(value))
         if len(self._pending_ids) > MAX_DEPTH and id(value) not in self._nodes:
             raise UnsavableError(value)
         if id(value) in self._pending_ids:
@@ -163,7 +166,8 @@ class ValueEncoder:
     def can_encode_copy(self, value: Any) -> bool:
         """Return whether a checkpoint could hold an object like `value` that a step creates."""
         try:
-            if self._find_reference(value) and type(value) not in SCALAR_TYPES:
+            is_savable = type(value) in SCALAR_TYPES or is_graph_object(value)
+            if self._find_reference(value) and not is_savable:
                 self._encode_object(value)
         except UnsavableError as error:
             is_recorded_later = type(error.value).__name__ == "SuperLU"
@@ -174,6 +178,10 @@ class ValueEncoder:
     def __contains__(self, value_id: object) -> bool:
         """Return whether the object with this id is saved as a reference."""
         return value_id in self._names or value_id in self._state_objects
+
+    def has_node(self, value: Any) -> bool:
+        """Return whether `value` is saved as a reference, or was encoded."""
+        return id(value) in self._nodes or id(value) in self
 
     def is_in_state(self, value: Any) -> bool:
         """Return whether `value` is one of the state's arrays or other mutable values."""
@@ -274,6 +282,7 @@ class ValueEncoder:
         elif (
             package in self._packages
             and is_data_class(kind)
+            and not has_own_reduction(kind)
             and not (isinstance(value, enum.Enum) or has_state_dict(value))
         ):
             attributes = dict(Namespace("", "", value, lambda key: True).list_items())
@@ -288,6 +297,8 @@ class ValueEncoder:
                 raise UnsavableError(value)
             encode_state({"value": value})
         except ProgramError:
+            if (index := self.graph.add_reduced_value(value)) is not None:
+                return ("reduced", index)
             exclude_held_streams(value)
             raise UnsavableError(value) from None
         return ("leaf", value)
@@ -352,6 +363,12 @@ class ValueDecoder:
         self._list_state_objects = functools.cache(list_state_objects)
         self._output_directory = str(output_directory)
         self._values: dict[int, Any] = {}
+        self._graph: GraphDecoder | None = None
+
+    def restore_graph(self, record: dict[str, Any], origins: GraphOrigins) -> None:
+        """Invert `GraphEncoder.finish`. Call this before `decode`."""
+        self._graph = GraphDecoder(record, origins, weakref.proxy(self), self._packages)
+        self._graph.restore()
 
     def decode(self, node: Any) -> Any:
         """Return the value of `node`."""
@@ -362,6 +379,8 @@ class ValueDecoder:
                 return (self._handles.restored if self._handles else {})[address]
             case ("unbound",):
                 return UNBOUND
+            case ("graph", index) if self._graph:
+                return self._graph.get_value(index)
             case ("state", index):
                 return self._list_state_objects()[index]
             case ("known", name):
@@ -386,6 +405,8 @@ class ValueDecoder:
                 return STALE_KEY_TYPES[type(value := self.decode(node))](value)
             case ["pointer", address]:
                 return ctypes.c_void_p(self.decode(address))
+            case ["reduced", index]:
+                return self.decode(("graph", index))
             case ["current"]:
                 return CurrentItem()
             case ["cell", items]:

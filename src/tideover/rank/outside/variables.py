@@ -13,7 +13,7 @@ import logging
 import queue
 import sys
 import weakref
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,8 @@ from tideover.rank.libraries.native_memory import NativeMemory
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.factorizations import record_factorizations
+from tideover.rank.outside.graph_origins import GraphOrigins
+from tideover.rank.outside.graph_parts import is_graph_object
 from tideover.rank.outside.holders import (
     UNBOUND,
     WHOLE,
@@ -55,13 +57,8 @@ from tideover.rank.outside.placeholders import (
     LostProperty,
     LostValue,
     TrueLostValue,
+    UnsavableError,
     enable_recomputation,
-)
-from tideover.rank.outside.plots import (
-    ARTIST_COUNTS_KEY,
-    get_figure,
-    has_plot_data,
-    list_recreated_classes,
 )
 from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
@@ -82,7 +79,7 @@ from tideover.rank.outside.unsavable import (
     create_stale_key,
     is_saved_elsewhere,
 )
-from tideover.rank.outside.values import UnsavableError, ValueDecoder, ValueEncoder, is_bound_method
+from tideover.rank.outside.values import ValueDecoder, ValueEncoder, is_bound_method
 from tideover.rank.state.codec import EncodedState, StateOrigins, encode_state, read_state
 from tideover.rank.state.constants import Identities
 from tideover.rank.state.encoder import (
@@ -158,7 +155,10 @@ class OutsideVariables:
         roots.append((LOGGING_NAME, "logging", logging.Logger.manager))
         roots.append(("atexit handlers", "atexit", STEP_HANDLERS))
         self._packages: set[str] = set()
+        self._graph_origins = GraphOrigins()
         self._add_objects(roots, self._walk_state())
+        encoder = self._create_encoder()
+        encoder.graph.record_origins(self._list_graph_roots())
         self._setup_values = search.analyze_setup()
         self._setup_variables = list(self._setup_values.list_variables(self._holders))
         record_factorizations()
@@ -214,6 +214,16 @@ class OutsideVariables:
         for holder in holders:
             holder.weaken_references(weaken)
 
+    def _list_graph_roots(self) -> dict[str, Any]:
+        """A package such as cmocean has hundreds of constant colour maps."""
+        values = {name: resolve_value(value) for name, value in self._objects.items()}
+        return {
+            name: value
+            for name, value in values.items()
+            if is_graph_object(value)
+            if not (name.startswith("package ") and type(value).__name__.endswith("Colormap"))
+        }
+
     def list_step_objects(self) -> list[Any]:
         """Return the objects that steps have created. A step may be running."""
         encoder = self._walk_state_in_step()
@@ -246,19 +256,22 @@ class OutsideVariables:
         """Invert `save_import_context`. Values that it omits come from the section `data`."""
         self.are_unchanged = False
         fields = read_state(memoryview(context))
-        self._restore_available_values(fields["values"], ())
+        self._restore_available_values(fields["values"], {})
         if fields["labels"]:
             record = read_state(data, has_program=True)
             nodes = {x: record["values"][x] for x in fields["labels"] if x in record["values"]}
-            self._restore_available_values(nodes, record["resized"])
+            self._restore_available_values(nodes, record)
 
-    def _restore_available_values(self, nodes: dict[str, Any], resized: Container[str]) -> None:
+    def _restore_available_values(self, nodes: dict[str, Any], record: dict[str, Any]) -> None:
         """Skip each value that refers to an object of a module that is not imported yet."""
         decoder, holders = self._create_decoder(), self._index_holders()
+        errors = LookupError, ReferenceError, ImportError, ProgramError
+        with contextlib.suppress(*errors):
+            decoder.restore_graph(record["graph"], self._graph_origins)
         for label, node in nodes.items():
-            with contextlib.suppress(LookupError, ReferenceError, ImportError, ProgramError):
+            with contextlib.suppress(*errors):
                 variable = _find_variable(holders, label)
-                _check_layout(variable, node, is_resized=label in resized)
+                _check_layout(variable, node, is_resized=label in record.get("resized", ()))
                 value = self._keep_current_items(variable, decoder.decode(node))
                 variable.holder.write(variable.key, value)
 
@@ -363,6 +376,7 @@ class OutsideVariables:
             Variable(holder, key)
             for holder in self._list_holders(Holder)
             if id(holder.owner) not in covered_ids
+            if id(holder.owner) not in self._graph_origins.instance_ids
             for key in holder.list_changed_keys()
         ]
 
@@ -432,14 +446,6 @@ class OutsideVariables:
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "setup": [variable.label for variable in setup_nodes],
-            "recreates_artists": self._search.code.tests_artists,
-            "recreated_classes": [
-                (variable.label, name)
-                for artist, is_cache in substitution.recreated_artists
-                for variable in nodes
-                if has_plot_data(type(owner := variable.holder.owner))
-                for name in list_recreated_classes(owner, artist, is_cache=is_cache)
-            ],
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -457,6 +463,7 @@ class OutsideVariables:
             "reported": sorted(self._reported_labels),
             "rehearsal_count": self.rehearsal_count,
             "is_unverified": self.is_unverified,
+            "graph": encoder.graph.finish(),
             "native_memory": self._save_native_memory(),
         }
         return encode_state(fields)
@@ -524,6 +531,7 @@ class OutsideVariables:
             self._output_directory,
             self._search.packages,
             self._get_handles(),
+            self._graph_origins,
         )
 
     def _create_substitution(
@@ -577,7 +585,6 @@ class OutsideVariables:
             self.rehearsal_count = max(self.rehearsal_count, record["rehearsal_count"])
         saved_labels = {*record["values"], *record["omitted"], *record["scratch"]}
         changed = [] if self.are_unchanged else self.list_changed()
-        self._check_lazy_artists([item for item in changed if item.label not in record["omitted"]])
         unsaved = [item for item in changed if item.label not in saved_labels]
         caches = [item for item in changed if item.label in record.get("caches", ())]
         # A reset may release an object that a saved value refers to.
@@ -605,17 +612,6 @@ class OutsideVariables:
         del retained_values
         self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
-
-    def _check_lazy_artists(self, changed: list[Variable]) -> None:
-        """After a restore, `if bar is None` would add a second artist to a figure from set-up."""
-        for variable in (item for item in changed if item.key):
-            figure, name = get_figure(value := variable.read()), variable.identifier
-            if figure is None:
-                continue
-            encoder, guards = self._create_encoder(), self._search.code.list_guards(name)
-            is_added = id(figure) in encoder and id(value) not in encoder
-            if is_added and any(guard.list_triggers(name) for guard in guards):
-                raise RelaunchRequiredError(f"a step has added {variable} to a figure")
 
     def _list_discarded_labels(self) -> set[str]:
         """Return the labels of the arrays that steps pass to `job.discard` in turns."""
@@ -678,6 +674,9 @@ class OutsideVariables:
             }
 
         values, self._recomputations = [], []
+        if "graph" in record:
+            with self._report_missing_objects():
+                decoder.restore_graph(record["graph"], self._graph_origins)
         for label, node in record["values"].items():
             with self._report_missing_objects():
                 holder = (variable := find_variable(label)).holder
@@ -691,12 +690,6 @@ class OutsideVariables:
                 value = decoder.decode(node)
                 if is_import and (constants := record.get("constants", {}).get(label)) is not None:
                     value = merge_constants(variable, value, constants)
-                is_plot = not variable.key and has_plot_data(type(holder.owner))
-                if is_plot and (record.get("recreates_artists") or not self._is_strict):
-                    value.pop(ARTIST_COUNTS_KEY, None)
-                for plot_label, name in record.get("recreated_classes", ()) if is_plot else ():
-                    if plot_label == label:
-                        value.get(ARTIST_COUNTS_KEY, {}).pop(name, None)
                 if is_import and label in record.get("setup", ()):
                     value = keep_current_text(variable, value)
                 values.append((variable, self._keep_current_items(variable, value)))
@@ -817,16 +810,6 @@ class OutsideVariables:
     def _check_future_changes(self, encoder: ValueEncoder) -> None:
         """Refuse after step 0 what the source shows that a later checkpoint would refuse."""
         code = self._search.code
-        plot_identifiers = {
-            self._search.identifiers[name]
-            for name, value in self._objects.items()
-            if code.drawn and get_package(resolve_value(value)) == "matplotlib"
-        }
-        for identifier in sorted(code.drawn & plot_identifiers):
-            self._refuse(
-                f"steps add to the plot of `{identifier}`, which no checkpoint can hold. Keep the "
-                "data in the state, and plot it after job.run or into a cleared figure"
-            )
         for holder in self._list_holders(Content):
             is_endless = type(holder.owner) in (itertools.count, itertools.cycle)
             if is_endless and not holder.is_writable and holder.identifier in code.advanced:
