@@ -1,8 +1,8 @@
-# OPS-23: the ranks' logs are never merged (open)
+# OPS-23: the ranks' logs were never merged
 
 - **Found by:** An independent tester (a language model), as a lead.
-- **Symptom:** A rank 0 that prints each second leaves 432,000 objects in five days, and 64 agents that all print leave a projected 9 million. That can exhaust a quota of files.
-- **Measurement:** With 432,000 batches on a busy machine, `logs` took 66 s and 204 MB from a tmpfs. Through the file server nothing timed out: `logs` took 480 s, `clean --delete-job` 368 s, `logs --since 1h` 4 s, and `status` and `clean` under 1 s. The job itself never lists the batches.
+- **Symptom:** A rank 0 that prints each second left 432,000 objects in five days, and 64 agents that all print a projected 9 million. That can exhaust a quota of files. With 432,000 batches, `logs` took 480 s through the file server.
 - **Cause:** A batch is immutable, and a follower knows what it has read by the batches' names.
-- **Fix:** None, and none was tried. A merge that deletes batches during a read needs a new format with ranges, as the event log has. No data is lost, and `clean --logs-older-than` bounds the count.
-- **Test:** `test_object_count_stays_below_the_flush_count`, expected to fail
+- **Fix:** Each writer merges its own batches of 15 minutes into one object that keeps their names, so no writers coordinate and a follower repeats nothing. It then deletes two batches with each new one. A reader that finds a batch gone lists again.
+- **Cost:** Each line is uploaded twice, and each write of a log is followed by up to two deletions. A writer that exits leaves up to 15 minutes of batches unmerged.
+- **Test:** `test_object_count_stays_below_the_flush_count`, and the tests of merges beside it

@@ -1,4 +1,5 @@
 import time
+import types
 
 import pytest
 
@@ -125,10 +126,75 @@ def test_corrupt_batch_is_named_only_if_its_ranks_are_read(log_store):
         read_lines(log_store)
 
 
-@pytest.mark.xfail(reason="OPS-23: small batches are never merged", strict=True)
-def test_object_count_stays_below_the_flush_count(log_store):
-    writer = RankLogWriter(log_store, "id")
-    for step in range(100):
-        writer.add(OutputLines(step, 0, step, 0, [b"line"]))
-        writer.flush()
-    assert len(log_store.list_keys("")) < 100
+@pytest.fixture
+def write_lines(log_store, monkeypatch):
+    """Return a function that flushes one line per step, `period_seconds` apart."""
+    clock = types.SimpleNamespace(seconds=1e9)
+    monkeypatch.setattr(rank_logs, "time", types.SimpleNamespace(time=lambda: clock.seconds))
+    writers = [RankLogWriter(log_store, "id") for _ in range(2)]
+
+    def write(steps, period_seconds=10):
+        for step in steps:
+            clock.seconds += period_seconds
+            writers[step % 2].add(OutputLines(clock.seconds, step % 2, step, 0, [b"line"]))
+            writers[step % 2].flush()
+
+    return write
+
+
+def read_steps(reader):
+    return [record.step for record in reader.read_new_records()]
+
+
+def test_object_count_stays_below_the_flush_count(log_store, write_lines):
+    write_lines(range(1000))
+    assert len(log_store.list_keys("")) < 150
+    assert read_steps(RankLogReader(log_store, "id")) == list(range(1000))
+    assert read_steps(RankLogReader(log_store, "id", [1])) == list(range(1, 1000, 2))
+    assert read_steps(RankLogReader(log_store, "id", (), 1e9 + 2005)) == list(range(200, 1000))
+
+
+@pytest.mark.parametrize("period_seconds", [10, 400, 4000])
+@pytest.mark.parametrize("lines_per_read", [1, 150])
+def test_follower_yields_merged_records_once(
+    log_store, write_lines, period_seconds, lines_per_read
+):
+    reader, steps = RankLogReader(log_store, "id"), []
+    for start in range(0, 300, lines_per_read):
+        write_lines(range(start, start + lines_per_read), period_seconds)
+        steps += read_steps(reader)
+    assert steps == list(range(300))
+
+
+def test_merge_during_a_read_loses_no_record(log_store, write_lines):
+    write_lines(range(80))
+    records = RankLogReader(log_store, "id").read_new_records()
+    assert next(records).step == 0
+    write_lines(range(80, 300))
+    steps = [record.step for record in records]
+    assert steps[:79] == list(range(1, 80))
+    assert steps == sorted(set(steps))
+
+
+def test_merge_does_not_restore_deleted_batches(log_store, write_lines):
+    write_lines(range(50))
+    log_store.delete_prefix("rank-logs")
+    write_lines(range(50, 300))
+    assert read_steps(RankLogReader(log_store, "id")) == list(range(50, 300))
+
+
+@pytest.mark.parametrize("takes_effect", [False, True])
+def test_failed_merge_loses_and_repeats_no_record(
+    log_store, write_lines, monkeypatch, takes_effect
+):
+    put = log_store.put
+
+    def fail_merge(key, data):
+        if takes_effect or "merged" not in key:
+            put(key, data)
+        if "merged" in key:
+            raise StoreError("timeout")
+
+    monkeypatch.setattr(log_store, "put", fail_merge)
+    write_lines(range(200))
+    assert read_steps(RankLogReader(log_store, "id")) == list(range(200))

@@ -8,17 +8,24 @@ lists only the last few. TIME is that of the first record, in milliseconds. RANK
 import heapq
 import itertools
 import math
-import re
-import secrets
 import threading
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.store.base import Store
+from tideover.store.rank_log_merger import (
+    MERGED_PREFIX,
+    OBJECT_NAME,
+    BatchMerger,
+    MergedBatches,
+    create_object_name,
+    parse_milliseconds,
+    parse_rank_range,
+)
 
 MAX_BUFFERED_BYTES = 64 << 20
 # A batch ends with the record that passes this size, so that another node can receive it.
@@ -29,7 +36,6 @@ MAX_CLOCK_SKEW_SECONDS = 1800.0
 WIDE_LISTING_PERIOD_SECONDS = 30.0
 READER_THREAD_COUNT = 16
 _RECORD_OVERHEAD_BYTES = 32
-_BATCH_NAME = re.compile(r"[0-9]+-(?:all|([0-9]+)_([0-9]+))-[0-9a-f]+")
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -81,6 +87,7 @@ class RankLogWriter:
         self._records_lock = threading.Lock()
         self._flush_lock = threading.Lock()
         self._pending_batches: dict[str, bytes] = {}
+        self._merger = BatchMerger(store, self._prefix)
 
     @property
     def is_empty(self) -> bool:
@@ -132,9 +139,11 @@ class RankLogWriter:
     def _write_pending_batches(self) -> None:
         """A failed write may still take effect. Its retry has the same name, in any minute."""
         for name, data in self._pending_batches.copy().items():
-            self._store.put(f"{self._prefix}/{_get_minute(time.time())}/{name}", data)
+            minute = _get_minute(time.time())
+            self._store.put(f"{self._prefix}/{minute}/{name}", data)
             with self._records_lock:
                 del self._pending_batches[name]
+            self._merger.add_written_batch(minute, name, data)
 
 
 class RankLogReader:
@@ -155,6 +164,8 @@ class RankLogReader:
         self._listed_at: float | None = None
         self._widely_listed_at = 0.0
         self._read_names: set[str] = set()
+        # The batches of earlier minutes count as read, although `_read_names` may lack them.
+        self._first_minute = _get_minute(start_time)
         self._heap: list[tuple[float, int, LogRecord]] = []
         self._errors: list[str] = []
         self._serials = itertools.count()
@@ -166,57 +177,86 @@ class RankLogReader:
         """
         now = time.time()
         is_wide = is_last or now - self._widely_listed_at >= WIDE_LISTING_PERIOD_SECONDS
-        keys = {key.rpartition("/")[2]: key for key in self._list_keys(now, is_wide=is_wide)}
-        if is_wide:
-            self._read_names.intersection_update(keys)
-        names = sorted(filter(self._is_selected_batch, keys.keys() - self._read_names))
-        with ThreadPoolExecutor(READER_THREAD_COUNT) as executor:
-            for start in range(0, len(names), 2 * READER_THREAD_COUNT):
-                window = names[start : start + 2 * READER_THREAD_COUNT]
-                contents = executor.map(self._store.get, (keys[name] for name in window))
-                for name, data in zip(window, contents, strict=True):
-                    yield from self._pop_records(int(name.partition("-")[0]) / 1000)
-                    self._push_records(keys[name], data)
-                    self._read_names.add(name)
+        earliest_time = max(self._start_time, self._widely_listed_at - MAX_CLOCK_SKEW_SECONDS)
+        first_minute = _get_minute(earliest_time)
+        keys = self._list_objects(now, first_minute, is_wide=is_wide)
+        missing_names: set[str] = set()
+        while missing_name := (yield from self._read_objects(keys)):
+            # Its writer has merged it. Newer batches are left out, so that the loop ends.
+            missing_names.add(missing_name)
+            keys = {
+                name: key
+                for name, key in self._list_objects(now, first_minute, is_wide=True).items()
+                if name not in missing_names and (name in keys or name.startswith(MERGED_PREFIX))
+            }
         yield from self._pop_records(math.inf)
         self._listed_at = now
         if is_wide:
-            self._widely_listed_at = now
+            self._read_names.intersection_update(keys)
+            self._widely_listed_at, self._first_minute = now, first_minute
 
     def check_batches(self) -> None:
         """Raise `CorruptDataError` if a marker has replaced an invalid batch."""
         if self._errors:
             raise CorruptDataError(f"{self._errors[0]} (invalid batches: {len(self._errors)})")
 
-    def _list_keys(self, now: float, *, is_wide: bool) -> list[str]:
+    def _list_objects(self, now: float, first_minute: int, *, is_wide: bool) -> dict[str, str]:
+        keys = self._list_keys(now, first_minute, is_wide=is_wide)
+        return {key.rpartition("/")[2]: key for key in keys}
+
+    def _list_keys(self, now: float, first_minute: int, *, is_wide: bool) -> list[str]:
         if self._listed_at is None and not self._start_time:
-            return self._store.list_keys(self._prefix)
+            # A directory is listed in any order, so one listing can miss both sides of a merge.
+            return self._store.list_keys(self._prefix) + self._store.list_keys(self._prefix)
         if self._listed_at is None or is_wide:
-            earliest_time = max(self._start_time, self._widely_listed_at - MAX_CLOCK_SKEW_SECONDS)
-            first_minute = _get_minute(earliest_time)
-            minutes = _list_minutes(self._store, self._prefix)
+            minutes = sorted(_list_minutes(self._store, self._prefix))
             minutes = [minute for minute in minutes if minute >= first_minute]
         else:
             first_minute = _get_minute(self._listed_at - USUAL_CLOCK_SKEW_SECONDS)
             minutes = list(range(first_minute, _get_minute(now + USUAL_CLOCK_SKEW_SECONDS) + 1))
         return [key for item in minutes for key in self._store.list_keys(f"{self._prefix}/{item}")]
 
+    def _read_objects(self, keys: dict[str, str]) -> Generator[LogRecord, None, str | None]:
+        """`keys` are by name. Stop at the first object that is gone, and return its name."""
+        names = sorted(filter(self._is_selected_batch, keys))
+        names.sort(key=parse_milliseconds)
+        with ThreadPoolExecutor(READER_THREAD_COUNT) as executor:
+            for start in range(0, len(names), 2 * READER_THREAD_COUNT):
+                window = names[start : start + 2 * READER_THREAD_COUNT]
+                window = [name for name in window if name not in self._read_names]
+                contents = executor.map(self._store.get, (keys[name] for name in window))
+                for name, data in zip(window, contents, strict=True):
+                    if name in self._read_names:
+                        continue
+                    if data is None:
+                        return name
+                    yield from self._pop_records(parse_milliseconds(name) / 1000)
+                    self._push_object(keys[name], name, data)
+        return None
+
     def _is_selected_batch(self, name: str) -> bool:
-        if (match := _BATCH_NAME.fullmatch(name)) is None:
+        if name in self._read_names or not OBJECT_NAME.fullmatch(name):
             return False
-        low, high = match.groups()
-        return not (self._ranks and high) or any(
-            int(low) <= rank <= int(high) for rank in self._ranks
+        bounds = parse_rank_range(name)
+        return not (self._ranks and bounds) or any(
+            bounds[0] <= rank <= bounds[1] for rank in self._ranks
         )
 
-    def _push_records(self, key: str, data: bytes | None) -> None:
+    def _push_object(self, key: str, name: str, data: bytes) -> None:
         try:
-            records = _decoder.decode(data) if data is not None else []
+            if name.startswith(MERGED_PREFIX):
+                for minute, batch_name, batch in msgspec.msgpack.decode(data, type=MergedBatches):
+                    if minute >= self._first_minute and self._is_selected_batch(batch_name):
+                        self._push_object(key, batch_name, batch)
+            else:
+                self._push_records(_decoder.decode(data))
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             self._errors.append(f"{key} is not a valid log batch: {error}")
-            batch_time = int(key.rpartition("/")[2].partition("-")[0]) / 1000
-            text = f"lines are missing: {self._errors[-1]}"
-            records = [Marker(max(batch_time, self._start_time), text)]
+            marker_time = max(parse_milliseconds(name) / 1000, self._start_time)
+            self._push_records([Marker(marker_time, f"lines are missing: {self._errors[-1]}")])
+        self._read_names.add(name)
+
+    def _push_records(self, records: list[LogRecord]) -> None:
         latest_time = 0.0
         for record in records:
             latest_time = max(latest_time, record.time)  # A clock that steps back reorders nothing.
@@ -246,8 +286,8 @@ def _estimate_size(record: LogRecord) -> int:
 
 def _create_batch_name(records: list[LogRecord]) -> str:
     ranks = [record.rank for record in records if not isinstance(record, Marker)]
-    rank_range = f"{min(ranks)}_{max(ranks)}" if len(ranks) == len(records) else "all"
-    return f"{int(records[0].time * 1000):013d}-{rank_range}-{secrets.token_hex(8)}"
+    has_marker = len(ranks) < len(records)
+    return create_object_name(int(records[0].time * 1000), [] if has_marker else ranks)
 
 
 def _list_minutes(store: Store, prefix: str) -> list[int]:
