@@ -39,6 +39,25 @@ MISSES = {
         "    if path.suffix == '.npy': np.load(path)",
         "did not find 'tile_",
     ),
+    "of a listing that a function returns": (
+        "def list_tiles(root):\n"
+        "    return [root / name for name in os.listdir(root) if 'tile' in name]\n"
+        "def load_tile(path): return np.load(path)",
+        f"{TILE}comm.Barrier()\nfor index, path in enumerate(list_tiles(output_directory)):\n"
+        "    load_tile(path)",
+        "did not find 'tile_",
+    ),
+    "by scandir": (
+        "",
+        f"{TILE}comm.Barrier()\nwith os.scandir(output_directory) as entries:\n"
+        "    list(map(np.load, [entry.path for entry in entries if 'tile' in entry.name]))",
+        "did not find 'tile_",
+    ),
+    "by native code's access": (
+        "import ctypes; libc = ctypes.CDLL(None)",
+        f"{TILE}comm.Barrier(); libc.access(bytes(output_directory / 'tile_1.npy'), 0)",
+        "'tile_1.npy' of rank 1",
+    ),
     "set-up after a call on another communicator": (
         f"grid = comm.Create_cart([2]); {TILE}grid.allreduce(0)\n"
         "(output_directory / 'tile_1.npy').exists()",
@@ -92,7 +111,6 @@ def test_merge_of_a_listing_on_all_ranks_stops_the_job(sandbox):
     sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
 
 
-@pytest.mark.xfail(reason="K7: a listing that is passed to a function is not followed", strict=True)
 def test_merge_of_a_listing_in_another_function_stops_the_job(sandbox):
     step = f"{TILE}comm.Barrier(); state['u'] += count(os.listdir(output_directory))\n"
     step += "comm.Barrier()"
@@ -105,6 +123,17 @@ def test_ranks_may_select_their_own_files_from_a_search(sandbox):
     sandbox.write_program(
         setup=f"""
         import glob
+
+        def load_own(names, suffix):
+            return sum(np.load(output_directory / name) for name in names if name.endswith(suffix))
+
+        def count_names(names):
+            return len(names)
+
+        def list_names():
+            return os.listdir(output_directory)
+
+        suffix = ".npy"
         comm.sendrecv(0, 1 - comm.rank)
         earlier_tiles = list(output_directory.glob("tile_*"))
         comm.sendrecv(0, 1 - comm.rank)
@@ -121,8 +150,10 @@ def test_ranks_may_select_their_own_files_from_a_search(sandbox):
             state["u"] += np.load(name)
         names = os.listdir(output_directory)
         state["u"] += sum(name.endswith(f"_{comm.rank}.npy") for name in names)
-        print(len([name for name in names if "tile" in name]))
+        print(len([name for name in names if "tile" in name]), count_names(names))
+        state["u"] += load_own(list_names(), f"_{comm.rank}.npy")
         """,
+        end="len(list_names())",
         step_count=5,
     )
     expected = sandbox.run_reference()

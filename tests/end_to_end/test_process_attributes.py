@@ -218,3 +218,11 @@ def test_exit_handlers_registered_by_step(sandbox):
         end='atexit.register(append_line, "end")',
     )
     assert_survives_reclaim(sandbox, step=20)
+
+
+@pytest.mark.parametrize("call", ["comm.allreduce(0)", "comm.Barrier()", "comm.Send(b'', 0)"])
+def test_until_that_communicates_is_named(sandbox, call):
+    sandbox.write_program(step_count=f"9, until=lambda state: state['u'][0] > 5 and {call}")
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 1
+    assert "until communicates" in launcher.stderr_path.read_text()

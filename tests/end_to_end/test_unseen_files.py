@@ -8,6 +8,7 @@ import pytest
 
 from tests.end_to_end.test_library_files import stop_and_resume_job
 from tests.sandbox.fault_runs import DELAY_SETUP, assert_survives_node_loss, assert_survives_reclaim
+from tests.sandbox.harness import wait_until
 
 
 def test_k8_outside_log_after_rollback(sandbox):
@@ -71,7 +72,6 @@ def run_with_input_change(sandbox, change_input, error_pattern):
     sandbox.assert_output_or_error(launcher, expected, f"failed: .*{error_pattern}")
 
 
-@pytest.mark.xfail(reason="K9", strict=False)
 def test_k9_growing_file_read_to_its_end(sandbox):
     path = sandbox.current_directory / "forcing.bin"
     np.ones(4).tofile(path)
@@ -84,10 +84,32 @@ def test_k9_growing_file_read_to_its_end(sandbox):
     run_with_input_change(sandbox, append_record, "forcing.bin")
 
 
-@pytest.mark.xfail(reason="K9", strict=False)
 def test_k9_existence_test_in_step(sandbox):
     sandbox.write_program(step='state["u"] += step > 0 and os.path.exists("storm.flag")')
     run_with_input_change(sandbox, (sandbox.current_directory / "storm.flag").touch, "storm.flag")
+
+
+def test_steps_may_test_for_files_of_the_job_and_wait_for_an_input(sandbox):
+    sandbox.write_program(
+        setup="from pathlib import Path",
+        step="""
+        print([os.path.exists(name) for name in ("flag", "link", "directory", "none")])
+        comm.Barrier()
+        if comm.rank == 0 and step == 6:
+            Path("flag").touch(), os.symlink("model.py", "link"), os.mkdir("directory")
+        if comm.rank == 0 and step == 8:
+            os.remove("flag"), Path("request").touch()
+        while step == 9 and not os.path.exists("reply") and float(sys.argv[1]) > 0.003:
+            time.sleep(0.01)
+        comm.Barrier()
+        """,
+        step_count=12,
+    )
+    expected = sandbox.run_reference()
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert wait_until((sandbox.current_directory / "request").exists)
+    (sandbox.current_directory / "reply").touch()
+    sandbox.assert_output(launcher, expected)
 
 
 def test_k9_edit_between_reads_of_two_ranks(sandbox):

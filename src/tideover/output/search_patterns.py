@@ -25,7 +25,7 @@ def extract_pattern(event: str, arguments: tuple[Any, ...]) -> Path | None:
     """Return the absolute pattern of an audit event in `SEARCH_EVENTS`, if it has one."""
     if event == "glob.glob/2":
         parts = [arguments[2] or "", arguments[0]]
-    elif event in _LISTING_EVENTS:
+    elif event in (*_LISTING_EVENTS, "os.scandir"):
         parts = [arguments[0] or "", "**/*" if event == "os.walk" else "*"]
     else:
         parts = [arguments[0], "**" if event.endswith("rglob") else "", arguments[1]]

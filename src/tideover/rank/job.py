@@ -1,5 +1,6 @@
 """The `Job` that `tideover.init` returns, and its unprotected form for `python` and `mpiexec`."""
 
+import contextlib
 import functools
 import importlib
 import importlib.util
@@ -20,9 +21,14 @@ State = TypeVar("State")
 class EndCondition:
     """Calls `until` once per step boundary, since it may compare with its previous call."""
 
-    def __init__(self, step_count: int | None, until: Callable[[], object] | None) -> None:
+    def __init__(
+        self,
+        step_count: int | None,
+        until: Callable[[], object] | None,
+        guard: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
+    ) -> None:
         self._last_result: tuple[int, bool] | None = None  # The step, and the answer before it.
-        self._step_count, self._until = step_count, until
+        self._step_count, self._until, self._guard = step_count, until, guard
 
     def is_ended(self, step: int) -> bool:
         """Return whether the run ends before `step`."""
@@ -31,7 +37,8 @@ class EndCondition:
         if self._until is None:
             return False
         if (result := self.get_result(step)) is None:
-            result = bool(self._until())
+            with self._guard():
+                result = bool(self._until())
             self._last_result = step, result
         return result
 
@@ -123,7 +130,9 @@ class Job:
             step_count = operator.index(step_count)
         self._has_run = True
         self._end_condition = EndCondition(
-            step_count, None if until is None else functools.partial(until, state)
+            step_count,
+            None if until is None else functools.partial(until, state),
+            self._guard_until,
         )
 
         @functools.wraps(advance, assigned=(), updated=())
@@ -138,6 +147,9 @@ class Job:
 
         self._run_steps(advance_and_verify, state, step_count, self._end_condition.is_ended)
         self._end_condition = EndCondition(None, None)  # Releases the state.
+
+    def _guard_until(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext()
 
     def _prepare_pages(self, array: Array, step: int) -> None:
         pass

@@ -22,11 +22,13 @@ from tideover.rank.audit_hooks import add_audit_handler
 from tideover.rank.listing_filters import find_listing_filter
 from tideover.rank.messages import OutputSearched
 from tideover.rank.output_lookups import wrap_lookups
+from tideover.rank.outside.search import is_own_module
 from tideover.rank.search_uses import classify_search
 from tideover.transport.endpoint import Endpoint
 from tideover.transport.messages import SETUP_STEP
 
-_WATCHED_EVENTS = SEARCH_EVENTS | {"open", "os.remove", "os.rename", "shutil.rmtree"}
+_STEP_SEARCH_EVENTS = SEARCH_EVENTS | {"os.scandir"}
+_WATCHED_EVENTS = _STEP_SEARCH_EVENTS | {"open", "os.remove", "os.rename", "shutil.rmtree"}
 _SPAWN_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"))
 
 
@@ -88,7 +90,7 @@ class OutputSearches(ReportedSearches):
         self._has_spawned |= event in _SPAWN_EVENTS
         if event not in _WATCHED_EVENTS or self._endpoint.step == SETUP_STEP:
             return
-        if event in SEARCH_EVENTS:
+        if event in _STEP_SEARCH_EVENTS:
             for pattern in describe_search(event, arguments, self._directory, self._endpoint):
                 self._add_search(pattern)
         elif event == "open":
@@ -132,6 +134,8 @@ def describe_search(
     pattern = extract_pattern(event, arguments)
     if not (pattern and directory in pattern.parents):
         return []
+    if event == "os.scandir" and not _is_called_by_program():
+        return []  # It is a checkpoint's, or a part of another search.
     if event == "os.listdir":
         pattern = pattern.with_name(find_listing_filter() or pattern.name)
     is_setup = endpoint.step == SETUP_STEP
@@ -157,6 +161,13 @@ def watch_failed_lookups(note_lookup: Callable[[Any], None]) -> None:
         return result
 
     wrap_lookups(("stat", "access"), look_up)
+
+
+def _is_called_by_program() -> bool:
+    """Return whether the program's own code has raised the running audit event."""
+    names = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
+    callers = itertools.dropwhile(add_audit_handler.__module__.__ne__, names)
+    return any(map(is_own_module, itertools.islice(callers, 1, 2)))
 
 
 def _is_called_by(function_name: str) -> bool:

@@ -34,6 +34,9 @@ from tideover.rank.stepper import Stepper
 from tideover.transport.messages import SETUP_STEP
 from tideover.transport.shared_memory import fence_memory
 
+# A file that appears at most this many steps before `until` is true has ended the run.
+_STOP_FILE_STEP_COUNT = 2
+
 
 @contextlib.contextmanager
 def _suspend_garbage_collection() -> Iterator[None]:
@@ -120,6 +123,14 @@ class ProtectedJob(Job):
             self._link.send(messages.Failed("error", message + note))
         os._exit(1)
 
+    def _guard_until(self) -> contextlib.AbstractContextManager[None]:
+        if self._specification.rank_count == 1:
+            return super()._guard_until()
+        return self._link.endpoint.refuse_calls(
+            "until communicates, but it runs between two steps. Make that call at the end of "
+            "advance, keep its result in the state, and test the result in until"
+        )
+
     def _prepare_pages(self, array: Array, step: int) -> None:
         self._pins.discard(array, step)
         if self._stepper.variables is not None:
@@ -185,15 +196,27 @@ class ProtectedJob(Job):
         )
         self._link.endpoint.begin_step(stepper.step)
         if self._may_filter_system_calls:
-            self._compare_inputs(versions)
+            self._compare_inputs(versions, is_ended_by_until=stepper.step != step_count)
 
-    def _compare_inputs(self, versions: dict[int, object]) -> None:
+    def _compare_inputs(self, versions: dict[int, object], *, is_ended_by_until: bool) -> None:
         try:
             endpoint, files = self._link.endpoint, self._stepper.files
-            if versions := reduce_over_job(endpoint, "job.run", versions, operator.or_):
-                written = versions.keys() & files.list_written_hashes()
+            end_step = self._stepper.step - _STOP_FILE_STEP_COUNT * is_ended_by_until
+            changes = [item for item in files.list_presence_changes() if item.step < end_step]
+            own = versions, {key for item in changes for key in item.hashes}
+            versions, hashes = reduce_over_job(
+                endpoint,
+                "job.run",
+                own,
+                lambda left, right: (left[0] | right[0], left[1] | right[1]),
+            )
+            if hashes := hashes | versions.keys():
+                written = hashes & files.list_written_hashes()
                 written = reduce_over_job(endpoint, "job.run", written, operator.or_)
                 files.check_versions({key: versions[key] for key in versions.keys() - written})
+                for change in changes:
+                    if written.isdisjoint(change.hashes):
+                        raise DivergenceError(change.message)
         except ProgramError as error:
             self.fail(error)
 

@@ -83,6 +83,7 @@ class Endpoint:
         self._describe_wait: Callable[[], str] = str
         self._detach_count = 0
         self._thread_error: ProgramError | None = None
+        self._refusal_message = ""
         self.engine = self._create_engine()
 
     def _create_engine(self) -> Engine:
@@ -249,6 +250,15 @@ class Endpoint:
         finally:
             self.log, self.engine.allows_fast_calls = log, allows_fast_calls
 
+    @contextlib.contextmanager
+    def refuse_calls(self, message: str) -> Iterator[None]:
+        """Make communication in the block raise `ProgramError(message)`."""
+        thread_id, self.engine.thread_id, self._refusal_message = self.engine.thread_id, 0, message
+        try:
+            yield
+        finally:
+            self.engine.thread_id, self._refusal_message = thread_id, ""
+
     def start_replay(self, read_into: Callable[[memoryview], None]) -> None:
         """Take the results of all calls from a log, and discard sends."""
         self._start_log(Replayer(read_into))
@@ -305,8 +315,10 @@ class Endpoint:
         """The engine calls this while it waits for the operation `handle`, if that is not 0."""
         if handle == bindings.FOREIGN_THREAD:
             self._thread_error = ProgramError(
-                f"Rank {self.rank} communicates in the thread {threading.current_thread().name!r}. "
-                "Only the main thread may communicate (MPI.THREAD_FUNNELED)."
+                self._refusal_message
+                or f"Rank {self.rank} communicates in the thread "
+                f"{threading.current_thread().name!r}. Only the main thread may communicate "
+                "(MPI.THREAD_FUNNELED)."
             )
             raise self._thread_error
         engine, detach_count = self.engine, self._detach_count

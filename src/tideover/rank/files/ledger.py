@@ -19,7 +19,8 @@ from tideover.rank.files.messages import REPLICA_NAME
 from tideover.rank.files.original_inputs import OriginalInputs, read_contents
 from tideover.rank.files.outside_logs import LogRecord, OutsideLogs
 from tideover.rank.files.outside_writes import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
-from tideover.rank.files.record import FileRecord, hash_name_pattern, hash_path
+from tideover.rank.files.presence import PresenceChange, TestedPaths
+from tideover.rank.files.record import FileRecord, hash_name_pattern, hash_path, hash_series
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.step_directories import StepDirectories
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, FileRequest
@@ -72,6 +73,7 @@ class FileLedger:
         self._is_strict = is_strict
         self.journal = WriteJournal()
         self.new_versions: dict[int, Fingerprint] = {}
+        self._tested_paths = TestedPaths(scope)
         self._directories = StepDirectories(scope)
         self._step = -1
         self._restored_step: int | None = None
@@ -93,6 +95,7 @@ class FileLedger:
             logs=self.logs.record,
             temporary_files=self.temporary_files.record,
             directories=self._directories.record,
+            presence=self._tested_paths.record,
         )
 
     @property
@@ -161,6 +164,8 @@ class FileLedger:
             real_path = os.path.join(os.path.realpath(directory), name)
             if self._scope.is_excluded(real_path):
                 continue
+            if not (self._writes.is_unique(real_path) or self._scope.is_optional(real_path)):
+                self._tested_paths.observe_change(real_path)
             if request.action == "create":
                 self._observe_creation(request.mode, real_path)
                 continue
@@ -243,6 +248,26 @@ class FileLedger:
         """Note the inputs that set-up has left open before their end."""
         self._inputs.allow_growth(real_paths)
 
+    def refuse_growth(self, paths: list[bytes]) -> None:
+        """Note the inputs on whose end a step's result depends."""
+        self._inputs.record.growing_paths.difference_update(paths)
+
+    def add_test_results(self, results: dict[bytes, bool], step: int) -> None:
+        """Note whether the paths for which `step` has tested existed."""
+        self._tested_paths.add_results(results, step, self._writes)
+
+    def list_presence_changes(self) -> list[PresenceChange]:
+        """Return the paths that have appeared or vanished between the tests of two steps."""
+        return self._tested_paths.list_changes() if self._is_strict else []
+
+    def list_written_hashes(self) -> list[int]:
+        """Return `hash_path` of the files that steps have written, and the `own_patterns`.
+
+        The latter include the files of set-up.
+        """
+        record, patterns = self._writes.record, self._tested_paths.record.own_patterns
+        return [*record.step_files, *patterns, *map(hash_series, record.setup_paths)]
+
     def add_lookups(self, patterns: list[bytes]) -> None:
         """Note what set-up has looked for; see `LookupRecorder`."""
         self._inputs.add_lookups(patterns)
@@ -315,6 +340,7 @@ class FileLedger:
         if original is not None:
             self._writes.restore(original.writes)
             self._directories.restore(original.directories)
+            self._tested_paths.record = original.presence
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
         self.temporary_files.restore(original.temporary_files if original else [])

@@ -10,7 +10,7 @@ from tideover.rank.files.system_call_filter import FileRequest
 
 
 class MissTracker:
-    """Finds the paths below `directory` that steps open for reading, and that do not exist.
+    """Finds the paths below `directory` that steps read or test for, and that do not exist.
 
     It also finds those that are opened for appending.
     """
@@ -22,7 +22,7 @@ class MissTracker:
 
     def observe(self, request: FileRequest, step: int) -> None:
         """Observe a waiting call. It reads only the node's own disk."""
-        path = request.paths[0] if request.action == "open" and request.paths else b""
+        path = request.paths[0] if request.action in ("open", "stat") and request.paths else b""
         if not path.startswith(self._prefixes):
             return
         if request.flags & os.O_APPEND:

@@ -55,7 +55,7 @@ class Command(msgspec.Struct, frozen=True):
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
     them by `patterns`. "finish_steps" gets the ledger's `new_versions` as the `record`,
-    and "list_written_hashes" the keys of `step_files`.
+    and "list_written_hashes" and "list_presence_changes" their results.
     """
 
     name: Literal[
@@ -74,6 +74,9 @@ class Command(msgspec.Struct, frozen=True):
         "add_identifiers",
         "exempt_sources",
         "allow_growth",
+        "refuse_growth",
+        "add_test_results",
+        "list_presence_changes",
         "select_local_files",
         "take_changes",
         "finish_setup",

@@ -178,13 +178,13 @@ class _Session:
             request = self._former_paths.redirect(request)
         if self._accesses and self._accesses.observe(request):
             self._words[messages.HAS_ACCESSES] = True
+        if self._misses and self._output and not self._output.is_shared:
+            self._misses.observe(request, self._words[messages.STEP])
         if request.action in ("stat", "list"):
             answer_request(self.listener, request, is_allowed=True)
             return
         if self._listings:
             self._listings.observe(request, self._words[messages.STEP])
-        if self._misses and self._output and not self._output.is_shared:
-            self._misses.observe(request, self._words[messages.STEP])
         is_write = self._outside_writes and self._outside_writes.is_candidate(request)
         if request.flags & (os.O_DIRECTORY | os.O_PATH):
             is_unnamed = request.flags & os.O_TMPFILE == os.O_TMPFILE
@@ -263,6 +263,7 @@ class _Session:
             "take_changes",
             "get_scratch_paths",
             "list_written_hashes",
+            "list_presence_changes",
         ):
             self._apply(partial(self._execute, command))
         if self._error is not None:
@@ -275,8 +276,11 @@ class _Session:
             record = self._ledger.get_bootstrap_record() if is_setup else self._ledger.record
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
         elif command.name == "list_written_hashes":
-            hashes = list(self._ledger.record.writes.step_files)
+            hashes = self._ledger.list_written_hashes()
             self._send(messages.Reply(record=msgspec.msgpack.encode(hashes)))
+        elif command.name == "list_presence_changes":
+            data = msgspec.msgpack.encode(self._ledger.list_presence_changes())
+            self._send(messages.Reply(record=data))
         elif command.name == "finish_steps":
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._ledger.new_versions)))
         elif command.name == "list_open_logs":
@@ -305,8 +309,17 @@ class _Session:
             self._ledger.observe(command.request, self._words[messages.STEP], lambda _: None)
         elif command.name == "check_open_files":
             self._ledger.check_open_files(command.open_files)
-        elif command.name in ("add_identifiers", "add_lookups", "allow_growth", "exempt_sources"):
+        elif command.name in (
+            "add_identifiers",
+            "add_lookups",
+            "allow_growth",
+            "refuse_growth",
+            "exempt_sources",
+        ):
             getattr(self._ledger, command.name)(command.patterns)
+        elif command.name == "add_test_results":
+            results = msgspec.msgpack.decode(command.record, type=dict[bytes, bool])
+            self._ledger.add_test_results(results, command.step)
         elif command.name == "set_scratch_paths" and self._outside_writes:
             self._outside_writes.scratch_paths = dict.fromkeys(command.patterns)
         elif command.name == "select_local_files":

@@ -56,6 +56,20 @@ class WriteRecord(msgspec.Struct):
     has_late_effects: bool = False
 
 
+class PresenceRecord(msgspec.Struct):
+    """The tests of a rank's steps for the existence of paths.
+
+    Attributes:
+        results: The last one for each `hash_path`, relative to the current directory.
+        changes: For an absolute path, the first step with another result, and that result.
+        own_patterns: `hash_series` of the paths that the rank has linked, renamed or removed.
+    """
+
+    results: dict[int, bool] = {}
+    changes: dict[bytes, tuple[int, bool]] = {}
+    own_patterns: set[int] = set()
+
+
 class FileRecord(msgspec.Struct):
     """All parts. Only a bootstrap log has `contents`; see `original_inputs`."""
 
@@ -65,11 +79,17 @@ class FileRecord(msgspec.Struct):
     logs: LogRecord = msgspec.field(default_factory=LogRecord)
     temporary_files: list[SavedRoot] = []
     directories: dict[bytes, DirectoryRecord] = {}
+    presence: PresenceRecord = msgspec.field(default_factory=PresenceRecord)
 
 
 def hash_path(path: bytes) -> int:
     """Return a short name for one of very many files, which every piece lists."""
     return xxhash.xxh3_64_intdigest(path)
+
+
+def hash_series(path: bytes) -> int:
+    """Like `hash_name_pattern`, but never equal to the `hash_path` of a path."""
+    return hash_name_pattern(b"\0" + path)
 
 
 def hash_name_pattern(path: bytes) -> int:

@@ -58,15 +58,19 @@ _SYSTEM_CALLS = {
     "renameat": _SystemCall(264, 38, "replace", ((3, 2), (1, 0))),
     "renameat2": _SystemCall(316, 276, "replace", ((3, 2), (1, 0))),
 }
+# gfortran's INQUIRE uses these.
+_ACCESS_CALLS = {
+    "access": _SystemCall(21, None, "stat", ((0, None),), flags=0),
+    "faccessat": _SystemCall(269, 48, "stat", ((1, 0),), flags=0),
+    "faccessat2": _SystemCall(439, 439, "stat", ((1, 0),), flags=0),
+}
 # Only a model that is protected by images needs these, and that runs only on x86-64.
 _QUERY_CALLS = {
     "stat": _SystemCall(4, None, "stat", ((0, None),), flags=0),
     "lstat": _SystemCall(6, None, "stat", ((0, None),), flags=0),
     "newfstatat": _SystemCall(262, None, "stat", ((1, 0),), flags=0),
     "statx": _SystemCall(332, None, "stat", ((1, 0),), flags=0),
-    "access": _SystemCall(21, None, "stat", ((0, None),), flags=0),
-    "faccessat": _SystemCall(269, None, "stat", ((1, 0),), flags=0),
-    "faccessat2": _SystemCall(439, None, "stat", ((1, 0),), flags=0),
+    **_ACCESS_CALLS,
     "readlink": _SystemCall(89, None, "stat", ((0, None),), flags=0),
     "readlinkat": _SystemCall(267, None, "stat", ((1, 0),), flags=0),
     "statfs": _SystemCall(137, None, "stat", ((0, None),), flags=0),
@@ -147,17 +151,24 @@ def read_kernel_version() -> list[int]:
 
 
 def install_filter(
-    *, includes_reads: bool, includes_listings: bool = False, includes_queries: bool = False
+    *,
+    includes_reads: bool,
+    includes_listings: bool = False,
+    includes_queries: bool = False,
+    includes_access: bool = False,
 ) -> int:
     """Filter this thread and its future threads and children. Return the listener's descriptor.
 
     `includes_queries` adds the actions "stat" and "list" of the programs that this process starts.
+    `includes_access` adds only access(2), but also of this process. A checkpoint does not call it.
 
     Raises:
         OSError: The kernel cannot do it, or this process has a listener already (EBUSY).
     """
     version = read_kernel_version()
-    instructions = _compile_filter(includes_reads, includes_listings, includes_queries)
+    instructions = _compile_filter(
+        includes_reads, includes_listings, includes_queries, includes_access
+    )
     code = ctypes.create_string_buffer(b"".join(_INSTRUCTION.pack(*i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
@@ -264,7 +275,7 @@ def _read_path(
 
 
 def _compile_filter(
-    includes_reads: bool, includes_listings: bool, includes_queries: bool
+    includes_reads: bool, includes_listings: bool, includes_queries: bool, includes_access: bool
 ) -> list[tuple[int, int, int, int]]:
     allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
     exempt_flags = os.O_PATH if includes_listings else os.O_DIRECTORY | os.O_PATH
@@ -276,7 +287,9 @@ def _compile_filter(
     ]
     for number, call in _CALLS_BY_NUMBER.items():
         branch = [notify if includes_reads or call.flags else allow]
-        if call.action in ("stat", "list"):
+        if includes_access and call in _ACCESS_CALLS.values():
+            branch = [notify]
+        elif call.action in ("stat", "list"):
             if not includes_queries:
                 continue
             branch = _compile_query_branch(number)

@@ -27,10 +27,12 @@ from tideover.rank.files.log_rotation import suppress_repeated_rotations
 from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
 from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
+from tideover.rank.files.presence import PresenceChange
 from tideover.rank.files.setup_directories import accept_existing_directories
 from tideover.rank.files.setup_identifiers import SetupIdentifiers
 from tideover.rank.files.signal_restarts import restart_filtered_calls
 from tideover.rank.files.spooled_files import SpooledFiles
+from tideover.rank.files.step_lookups import StepLookups
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.files.temporary_handles import report_handle_uses
 from tideover.rank.messages import RankSpecification
@@ -66,6 +68,7 @@ class FileWatch:
         self._registry, self._specification = registry, specification
         self._lock = threading.RLock()
         self.lookups = LookupRecorder(specification.output_directory)
+        self._step_lookups = StepLookups(specification.output_directory)
         self.is_filtered = self._is_calling = False
         self._record = b""
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
@@ -135,6 +138,7 @@ class FileWatch:
                     includes_reads=True,
                     includes_listings=tracks_listings or bool(tracked_directories),
                     includes_queries=bool(tracked_directories),
+                    includes_access=not run_directories and specification.rank_count > 1,
                 )
             except OSError as error:
                 obstacle = f"seccomp's user notification is not available: {error.strerror}"
@@ -166,6 +170,11 @@ class FileWatch:
             self._identifiers.stop()
             if self._identifiers.values:
                 self._call(Command("add_identifiers", patterns=self._identifiers.values))
+        if results := self._step_lookups.take_results():
+            record = msgspec.msgpack.encode(results)
+            self._call(Command("add_test_results", step=step, record=record))
+        if paths := self._step_lookups.take_whole_paths():
+            self._call(Command("refuse_growth", patterns=paths))
         self.raise_violation()
         self._words[STEP] = step + 1
 
@@ -179,6 +188,7 @@ class FileWatch:
         files = [file for file in list_writable_files("") if not file.is_deleted]
         open_files = [(os.fsencode(file.path), file.is_append) for file in files]
         self._call(Command("check_open_files", open_files=open_files))
+        self._step_lookups.start()
 
     def allow_growth(self, real_paths: list[bytes]) -> None:
         """Accept appends to these inputs, which set-up has not read to their end."""
@@ -248,16 +258,23 @@ class FileWatch:
     def restore(self, record: bytes, step: int) -> None:
         """Compare this process's inputs with a piece's `record`, and continue at `step`."""
         self._call_with_logs(Command("restore", record=record, step=step))
+        self._step_lookups.clear()
         self._words[STEP] = step
 
     def finish_steps(self) -> dict[int, Any]:
         """Call before `job.run` returns. Return the ledger's `new_versions`."""
+        self._step_lookups.stop()
         record = self._call_with_logs(Command("finish_steps"))
         return msgspec.msgpack.decode(record, type=dict[int, Any])
 
     def list_written_hashes(self) -> set[int]:
-        """Return `hash_path` of the outside files that steps have written."""
+        """Return the result of that method of the ledger."""
         return msgspec.msgpack.decode(self._call(Command("list_written_hashes")), type=set[int])
+
+    def list_presence_changes(self) -> list[PresenceChange]:
+        """Return the paths that have appeared or vanished between the tests of two steps."""
+        data = self._call(Command("list_presence_changes"))
+        return msgspec.msgpack.decode(data, type=list[PresenceChange])
 
     def check_versions(self, versions: dict[int, Any]) -> None:
         """Compare the inputs with the results of `finish_steps` on all ranks."""
