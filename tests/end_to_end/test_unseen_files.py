@@ -93,10 +93,10 @@ def test_steps_may_test_for_files_of_the_job_and_wait_for_an_input(sandbox):
     sandbox.write_program(
         setup="from pathlib import Path",
         step="""
-        print([os.path.exists(name) for name in ("flag", "link", "directory", "none")])
+        print([os.path.exists(name) for name in ("flag", "link", "directory", "link/model.py")])
         comm.Barrier()
         if comm.rank == 0 and step == 6:
-            Path("flag").touch(), os.symlink("model.py", "link"), os.mkdir("directory")
+            Path("flag").touch(), os.symlink(".", "link"), os.mkdir("directory")
         if comm.rank == 0 and step == 8:
             os.remove("flag"), Path("request").touch()
         while step == 9 and not os.path.exists("reply") and float(sys.argv[1]) > 0.003:

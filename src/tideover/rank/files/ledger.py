@@ -165,7 +165,7 @@ class FileLedger:
             if self._scope.is_excluded(real_path):
                 continue
             if not (self._writes.is_unique(real_path) or self._scope.is_optional(real_path)):
-                self._tested_paths.observe_change(real_path)
+                self._tested_paths.observe_change(real_path, is_new_directory=bool(request.mode))
             if request.action == "create":
                 self._observe_creation(request.mode, real_path)
                 continue

@@ -45,9 +45,11 @@ class TestedPaths:
                 record.changes.setdefault(path, (step, exists))
             record.results[key] = exists
 
-    def observe_change(self, real_path: bytes) -> None:
+    def observe_change(self, real_path: bytes, *, is_new_directory: bool) -> None:
         """Observe that the rank creates, renames or removes a path without opening it."""
         self.record.own_patterns.add(hash_series(real_path))
+        if not is_new_directory:  # The paths below it appear or vanish too.
+            self.record.own_patterns.add(hash_series(real_path + b"/"))
 
     def list_changes(self) -> list[PresenceChange]:
         """Return the changes that are errors unless a rank has made them."""
@@ -62,7 +64,12 @@ class TestedPaths:
                     "--fresh" + scope.describe_exemption(path)
                 )
                 paths = _resolve_parent(path), os.path.realpath(path)
-                hashes = {*map(hash_path, paths), *map(hash_series, paths)}
+                prefixes = (
+                    item[: match.end()]
+                    for item in (path, *paths)
+                    for match in re.finditer(b"/", item)
+                )
+                hashes = {*map(hash_path, paths), *map(hash_series, (*paths, *prefixes))}
                 changes.append(PresenceChange(step, hashes, message))
         return changes
 

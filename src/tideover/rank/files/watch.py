@@ -273,6 +273,8 @@ class FileWatch:
 
     def list_presence_changes(self) -> list[PresenceChange]:
         """Return the paths that have appeared or vanished between the tests of two steps."""
+        if not self.is_filtered:  # Native code or a child process may have changed them.
+            return []
         data = self._call(Command("list_presence_changes"))
         return msgspec.msgpack.decode(data, type=list[PresenceChange])
 
