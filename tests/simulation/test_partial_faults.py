@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from tests.simulation.ranks import Instance
+from tests.simulation.ranks import GROUP_BYTES, Instance
 from tests.simulation.run import check_world, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario, generate_scenario
 from tests.simulation.test_job_end import list_outcomes, run_until
@@ -184,7 +184,7 @@ def test_disk_error_of_the_last_node_or_before_a_slow_first_record_fails_no_job(
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
 
 
-@pytest.mark.parametrize("seed", [20043128, 20057600, 20043813])
+@pytest.mark.parametrize("seed", [20043128, 20057600, 20043813, 20049746])
 def test_seed_keeps_all_invariants(seed):
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
 
@@ -318,10 +318,7 @@ def test_notice_to_all_nodes_revokes_no_commit_on_a_slow_store():
     )
 
 
-@pytest.mark.parametrize(
-    "growth_factor",
-    [1, pytest.param(10, marks=pytest.mark.xfail(reason="CORE-27: a late hold", strict=True))],
-)
+@pytest.mark.parametrize("growth_factor", [1, 10])
 def test_notice_to_all_nodes_repeats_no_step_if_the_pieces_grow(growth_factor):
     """Output makes the hold's upload take 20 s of the notice's 60 s, instead of 2 s."""
     scenario = Scenario(
@@ -345,3 +342,60 @@ def test_notice_to_all_nodes_repeats_no_step_if_the_pieces_grow(growth_factor):
     run_until(world, lambda: not world.get_live_hosts())
     held_step = select_entries(world, history.Captured)[-1].step
     assert world.store.records[-1].newest_store_commit.step == held_step
+
+
+@pytest.mark.parametrize("spread_seconds", [0, 0.05])
+def test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces(spread_seconds):
+    """The requests of a cancelled upload would still take the store's bandwidth."""
+    notices = (Fault(12 + i * spread_seconds, "reclaim", f"node-{i}", 10) for i in range(3))
+    scenario = Scenario(
+        faults=(Fault(9, "capacity_outage", duration=30), *notices),
+        group_count=3,
+        spare_count=0,
+        step_count=200,
+        store_bundle_seconds=2.0,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 12 and not world.get_live_hosts())
+    uploads = [item for item in select_entries(world, history.UploadStarted) if item.time > 12]
+    stored_id = world.store.records[-1].newest_store_commit.checkpoint_id
+    assert [item.checkpoint_id for item in uploads[:3]] == [stored_id] * 3
+
+
+def test_upload_of_the_final_output_is_not_taken_for_that_of_a_checkpoint():
+    [world] = run_seeds(group_count=1, spare_count=0, has_output_files=True, seed_count=1)
+    record = next(item for item in world.store.records if item.kind == "output")
+    assert record.output.level == "store"
+    assert record.upload_seconds == world.store.records[record.index - 1].upload_seconds
+
+
+def test_hold_that_has_outgrown_the_notice_does_not_replace_the_commit(monkeypatch):
+    scenario = Scenario(
+        faults=(
+            Fault(1, "save_request"),
+            Fault(9, "capacity_outage", duration=40),
+            Fault(22, "reclaim", "all", 8),
+        ),
+        group_count=4,
+        spare_count=0,
+        step_count=200,
+        store_bundle_seconds=1.0,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
+    )
+    world = World(scenario)
+    run_until(world, lambda: select_entries(world, history.NoticeReceived))
+    commit_id = world.store.records[-1].newest_commit.checkpoint_id
+    monkeypatch.setattr("tests.simulation.ranks.GROUP_BYTES", 10 * GROUP_BYTES)
+    run_until(world, lambda: not world.get_live_hosts())
+    assert all((commit_id, group) in world.store.bundles for group in range(4))
+
+
+def test_long_notice_to_all_nodes_before_the_first_flush_does_not_pause_the_job():
+    faults = (Fault(1, "capacity_outage", duration=3600), Fault(5, "reclaim", "all", 3600))
+    world = World(Scenario(faults=faults, spare_count=0, step_count=200, settings=RARE_CHECKPOINTS))
+    run_until(world, lambda: world.now > 30)
+    assert select_entries(world, history.NoticeReceived)
+    assert not any(item.is_hold for item in select_entries(world, history.Captured))

@@ -149,6 +149,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         stop_request_index: The record of a request to stop that has no outcome yet.
         failure: A decided failure that has no outcome yet, or a permanent one.
         fault_counts: Those of the run's last coordinator that was evicted without a successor.
+        has_unsaved_steps: The run that `outcome` ended may have computed steps beyond `commits`.
     """
 
     index: int
@@ -171,6 +172,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     stop_request_index: int | None = None
     failure: JobFailure | None = None
     fault_counts: FaultCounts | None = None
+    has_unsaved_steps: bool = False
 
     @property
     def ballot(self) -> Ballot:
@@ -197,7 +199,9 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         record = replace(self._create_next("leader"), leader=leader, outcome=None)
         if self.outcome is None:
             return record
-        return replace(record, run_index=self.run_index + 1, fault_counts=None)
+        return replace(
+            record, run_index=self.run_index + 1, fault_counts=None, has_unsaved_steps=False
+        )
 
     def with_commit(self, commit: Commit, keep: KeepPolicy | None = None) -> "Record":
         """Return the next record, which adds `commit` and retires what it supersedes."""

@@ -9,6 +9,8 @@ from tideover.protocol.parameters import TakeoverMethod
 # this share of the notice.
 LATENCY_MARGIN = 1
 NOTICE_MARGIN = 0.1
+# Far below the notice of a rebalance recommendation, which must not pause the job.
+MAX_STORE_MARGIN_SECONDS = 300.0
 # Waves use the link less fully than one transfer does.
 WAVE_TIME_FACTOR = 1.2
 # Receive logs that take more of the link than this make a live takeover the slower method.
@@ -42,6 +44,15 @@ def compute_safety_margin(
         first_copy_rounds * slowest_latency_seconds,
     )
     return copy_seconds + NOTICE_MARGIN * notice_seconds
+
+
+def compute_store_margin(notice_seconds: float, max_loss_seconds: float) -> float:
+    """Return the least safety margin if only the store can save a checkpoint.
+
+    No measurement bounds the next upload: its pieces carry all new output, and the store may have
+    slowed. So the job holds at once, unless the notice is long.
+    """
+    return min(notice_seconds, max_loss_seconds / 2, MAX_STORE_MARGIN_SECONDS)
 
 
 def may_finish_late(costs: Measurements, notice_seconds: float, margin_seconds: float) -> bool:

@@ -235,6 +235,11 @@ class Simulation:
             return
         latency_seconds = timing.latency_seconds + (0.0 if safe_count else timing.flush_seconds)
         margin = takeover_policy.compute_safety_margin(latency_seconds, rounds, notice_seconds)
+        if not safe_count:
+            max_loss_seconds = timing.max_loss_seconds
+            margin = max(
+                margin, takeover_policy.compute_store_margin(notice_seconds, max_loss_seconds)
+            )
         may_be_late = takeover_policy.may_finish_late(timing.costs, notice_seconds, margin)
         self._commit_at += timing.transfer_seconds  # The warned node's copies no longer count.
         known_at = self._now + boundary_seconds  # The model computes until its marker.

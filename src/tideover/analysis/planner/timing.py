@@ -59,6 +59,7 @@ class Timing:
 
     def __init__(self, inputs: Inputs, parameters: Parameters) -> None:
         self._inputs, self._parameters = inputs, parameters
+        self.max_loss_seconds = parameters.max_loss_seconds
         link_rate = LINK_EFFICIENCY * inputs.link_bytes_per_second
         total_bytes = inputs.node_count * inputs.state_bytes
         self.transfer_seconds = inputs.state_bytes / link_rate

@@ -84,7 +84,7 @@ class Operation:
                 self._show_once(f"waiting until the job has repeated the steps to {required_step}")
         stored = tail.newest_store_commit
         is_complete = stored == tail.newest_commit and tail.outcome.state != "failed"
-        if stored is None or not is_complete or stored.step < required_step:
+        if not (stored and is_complete) or tail.has_unsaved_steps or stored.step < required_step:
             raise TideoverError(
                 f"the job has {tail.outcome.state}, so it takes no checkpoint; the store has the "
                 f"steps below {stored.step if stored else 0}"

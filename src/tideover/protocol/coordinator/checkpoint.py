@@ -41,6 +41,11 @@ class Attempt:
     captured_at: float | None = None
     missed_since: float | None = None
 
+    @property
+    def byte_count(self) -> int:
+        """The size of the bundles that are captured so far."""
+        return sum(summary.byte_count for summary in self.summaries.values())
+
 
 @dataclass(eq=False)
 class Checkpoints:
@@ -237,11 +242,11 @@ class Checkpoints:
             ),
         )
         self.attempt = None
-        if commit.level == "store" and attempt.captured_at is not None:
-            self._log.note_upload(self._environment.now - attempt.captured_at)
         if attempt.is_output:
             self._log.append(self._log.tail.with_output(commit))
         else:
+            if commit.level == "store" and attempt.captured_at is not None:
+                self._log.note_upload(self._environment.now - attempt.captured_at)
             cut_time = attempt.started_at if attempt.captured_at is None else attempt.captured_at
             self._cut_times.append((attempt.checkpoint_id, cut_time))
             self._environment.output.append(history.PhaseStarted(phase="commit"))

@@ -13,6 +13,8 @@ the number of rounds. A round has this order:
 6. Collect garbage, record the outcome, and send the directives.
 """
 
+from msgspec.structs import replace
+
 from tideover.protocol import events, history
 from tideover.protocol.coordinator.adoption import Adoption
 from tideover.protocol.coordinator.cache_room import CacheRoom
@@ -410,7 +412,8 @@ class Coordinator:
         environment, checkpoints = self._environment, self._checkpoints
         self._redundancy.refresh_members()
         self._transfers.start_round()
-        self._transfers.restrict_uploads(self._evacuation.update_order())
+        order = self._evacuation.update_order()
+        self._transfers.restrict_uploads(order, is_deferred=self._evacuation.defers_uploads)
         self._replication.order_loads()
         self._replication.order_protection()
         self._replication.order_attempt_copies()
@@ -437,6 +440,8 @@ class Coordinator:
         is_stepping = self._map.header.state == "running" and not self._recovery.is_returning
         is_captured = not is_stepping or self._checkpoints.get_captured_hold()
         if self._termination.is_stop_requested and is_captured:
+            if not is_stepping and self._termination.outcome is None:
+                self._save_requests.note_stop_without_hold()
             self._termination.end_job(Outcome("stopped"))
 
     def _record_outcome(self) -> None:
@@ -451,7 +456,8 @@ class Coordinator:
             message = "the store's copy of the final state is corrupt; a resume computes it again"
             self._termination.end_job(Outcome("failed", message))
         else:
-            log.append(log.tail.with_outcome(outcome))
+            record = log.tail.with_outcome(outcome)
+            log.append(replace(record, has_unsaved_steps=self._save_requests.has_unsaved_steps()))
 
     def _resign_if_deposed(self, record: Record) -> None:
         if self._log.is_foreign(record):

@@ -10,7 +10,11 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.messages import Measurements
 from tideover.protocol.parameters import Parameters
-from tideover.protocol.takeover_policy import compute_commit_latency, compute_safety_margin
+from tideover.protocol.takeover_policy import (
+    compute_commit_latency,
+    compute_safety_margin,
+    compute_store_margin,
+)
 
 # A member is slow if its last transfer took more than this multiple of the members' median.
 SLOW_TRANSFER_FACTOR = 2
@@ -117,17 +121,19 @@ class Costs:
         """Return the time from the member's last safe moment to its deadline."""
         latency_seconds = compute_commit_latency(self.get_node_costs(member))
         notice_seconds = member.state.notice_seconds or 0.0
+        min_seconds = 0.0
         if self.lacks_copy_targets:
-            # Only the store can save a checkpoint. An unmeasured upload may take all of the notice.
-            latency_seconds += self._log.upload_seconds or notice_seconds
+            min_seconds = compute_store_margin(notice_seconds, self._parameters.max_loss_seconds)
+            latency_seconds += self._log.upload_seconds or min_seconds
         elif self._has_full_cache:
             # A refusal is reported after one retry, and then starts an upload.
             latency_seconds += self._parameters.heartbeat_seconds + self._log.upload_seconds
         # The cut may have to wait for a long step, such as one that writes a periodic output.
         excess_seconds = self.highest.longest_step_seconds - 2 * self.highest.step_seconds
-        return max(0.0, excess_seconds) + compute_safety_margin(
+        margin_seconds = max(0.0, excess_seconds) + compute_safety_margin(
             latency_seconds,
             self.first_copy_rounds,
             notice_seconds,
             self.compute_first_copy_latency(member),
         )
+        return max(margin_seconds, min_seconds)

@@ -14,6 +14,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.redundancy import MIN_COPY_COUNT
 from tideover.protocol.messages import EvacuationOrder
+from tideover.protocol.takeover_policy import NOTICE_MARGIN
 
 # An upload yields only to copies that fit this many times, since its last parts still delay them.
 COPY_MARGIN = 2
@@ -21,6 +22,8 @@ COPY_MARGIN = 2
 UPLOAD_MARGIN = 1.25
 # A final output of at most this share of the state's bytes hardly delays the state's upload.
 SMALL_OUTPUT_SHARE = 0.05
+# The notices of one event, and the messages that agree on its cut, arrive within this time.
+NOTICE_SPREAD_SECONDS = 0.4
 
 
 @dataclass(eq=False)
@@ -36,6 +39,7 @@ class Evacuation:
     order: EvacuationOrder | None = None
     must_finish: bool = False  # No newer checkpoint may replace that of `order`.
     pauses_publication: bool = False
+    defers_uploads: bool = False  # A hold may be about to replace the newest checkpoint.
 
     def adopt_order(self, order: EvacuationOrder | None) -> None:
         """Continue the evacuation of the coordinator that delegated its role."""
@@ -55,7 +59,8 @@ class Evacuation:
             and previous.checkpoint_id in shares
             and self._is_worth_finishing(previous, seconds)
         )
-        if not shares:
+        self.defers_uploads = bool(shares) and previous is None and self._may_await_hold(seconds)
+        if not shares or self.defers_uploads:
             return None
         order = self._choose_checkpoint(shares, seconds, previous)
         is_needed = order.is_exclusive or self._costs.lacks_copy_targets
@@ -72,9 +77,37 @@ class Evacuation:
             if previous and checkpoint_id == previous.checkpoint_id:
                 return previous
             if (upload_seconds := share * self._log.upload_seconds) < seconds:
-                due_seconds = seconds - UPLOAD_MARGIN * upload_seconds
-                return EvacuationOrder(checkpoint_id, due_seconds if upload_seconds else math.inf)
+                return self._create_order(checkpoint_id, upload_seconds, seconds)
         return EvacuationOrder(min(shares, key=shares.__getitem__), math.inf)
+
+    def _may_await_hold(self, seconds: float) -> bool:
+        """The requests of a cancelled upload go on, and would share the store with the hold's."""
+        log, costs, members = self._log, self._costs.highest, self._members.by_node.values()
+        newest = log.tail.newest_commit
+        if newest is None or newest.is_final or self._checkpoints.get_captured_hold():
+            return False
+        order = self._create_order(newest.checkpoint_id, log.upload_seconds, seconds)
+        if log.flush is not None or self._is_worth_finishing(order, seconds):
+            return False
+        cut_seconds = 2 * costs.step_seconds + costs.capture_seconds
+        waits = [
+            (self._environment.now - member.deadline + length, NOTICE_MARGIN * length)
+            for member in members
+            if (length := member.state.notice_seconds) and not member.is_quarantined
+        ]
+        return (
+            bool(waits)
+            and all(
+                cut_seconds <= limit and age < min(limit, cut_seconds + NOTICE_SPREAD_SECONDS)
+                for age, limit in waits
+            )
+            and not any(member.uploading for member in members)
+        )
+
+    @staticmethod
+    def _create_order(checkpoint_id: str, upload_seconds: float, seconds: float) -> EvacuationOrder:
+        due_seconds = seconds - UPLOAD_MARGIN * upload_seconds
+        return EvacuationOrder(checkpoint_id, due_seconds if upload_seconds else math.inf)
 
     def _is_worth_finishing(self, order: EvacuationOrder, seconds: float) -> bool:
         """Return whether another upload fits after it, or the store is slower than measured."""
@@ -88,7 +121,7 @@ class Evacuation:
         """The final state precedes only a large output, and only if it is needed and can fit."""
         record, attempt = self._log.pending or self._log.tail, self._checkpoints.attempt
         if attempt and attempt.is_output:
-            output_bytes = sum(summary.byte_count for summary in attempt.summaries.values())
+            output_bytes = attempt.byte_count
         elif record.output:
             output_bytes = sum(record.output.group_bytes)
         else:
@@ -113,14 +146,19 @@ class Evacuation:
         return self._costs.lacks_copy_targets or (is_warned and is_required)
 
     def _find_unstored_shares(self) -> dict[str, float]:
-        """Return the share of the bundles that the store lacks, by checkpoint, newest first."""
+        """Return what the store lacks, in units of the measured upload, newest checkpoint first."""
         log, attempt, inventory = self._log, self._checkpoints.attempt, self._inventory
         digests: dict[str, Sequence[str | None]] = {}
+        byte_counts: dict[str, int] = {}
         if attempt and attempt.is_captured and not attempt.is_output:
+            byte_counts[attempt.checkpoint_id] = attempt.byte_count
             digests[attempt.checkpoint_id] = [None] * len(self._environment.groups)
         newest_commits = (record.newest_commit for record in (log.pending, log.tail) if record)
         for commit in filter(None, (*newest_commits, log.flush)):
             digests[commit.checkpoint_id] = commit.digests
+            byte_counts[commit.checkpoint_id] = sum(commit.group_bytes)
+        stored = log.tail.newest_store_commit
+        measured_bytes = sum(stored.group_bytes if stored else ()) or math.inf
         shares = {}
         for checkpoint_id, items in digests.items():
             bundles = {(checkpoint_id, group): digest for group, digest in enumerate(items)}
@@ -129,5 +167,6 @@ class Evacuation:
                 inventory.is_available(key, digest) and not inventory.is_corrupt_in_store(key)
                 for key, digest in bundles.items()
             ):
-                shares[checkpoint_id] = count / len(bundles)
+                growth_factor = max(1.0, byte_counts[checkpoint_id] / measured_bytes)
+                shares[checkpoint_id] = growth_factor * count / len(bundles)
         return shares

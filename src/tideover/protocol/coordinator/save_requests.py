@@ -27,6 +27,7 @@ class SaveRequests:
     _recovery: Recovery
     _epoch: Epoch | None = None
     _requested_step: int = 0
+    _has_discarded_steps: bool = False
 
     def add_request(
         self, epoch: Epoch | None, required_step: int, *, has_adopted: bool
@@ -55,6 +56,19 @@ class SaveRequests:
         if self._epoch and self._is_fresh(tail.newest_store_commit, self._epoch):
             self._epoch = None
         return self._epoch is not None and self._is_fresh(tail.newest_commit, self._epoch)
+
+    def note_stop_without_hold(self) -> None:
+        """The ranks end in a recovery, perhaps before they have reported their interrupted step."""
+        commit = self._log.tail.newest_commit
+        if commit is not None and not self._recovery.is_first_start:
+            self._has_discarded_steps = self._has_unreported_steps(commit)
+
+    def has_unsaved_steps(self) -> bool:
+        """Return whether the ended ranks may have computed steps beyond the newest commit."""
+        commit = self._log.tail.newest_commit
+        if commit is None or commit.is_final:
+            return commit is None
+        return self._has_discarded_steps or commit.step < self._recovery.interrupted_step
 
     @property
     def _required_step(self) -> int:

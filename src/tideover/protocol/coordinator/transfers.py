@@ -65,6 +65,7 @@ class Transfers:
     _deferrable: set[tuple[str, BundleKey]] = field(default_factory=set)
     _load_source_ids: set[str] = field(default_factory=set)
     _sole_upload_id: str | None = None
+    _are_uploads_deferred: bool = False
     _refused_keys: set[BundleKey] = field(default_factory=set)
 
     def __post_init__(self) -> None:
@@ -95,8 +96,9 @@ class Transfers:
             node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
         )
 
-    def restrict_uploads(self, order: EvacuationOrder | None) -> None:
-        """Upload no checkpoint but that of `order`; None lifts that."""
+    def restrict_uploads(self, order: EvacuationOrder | None, *, is_deferred: bool) -> None:
+        """Upload no checkpoint but that of `order`, if there is one, and none if `is_deferred`."""
+        self._are_uploads_deferred = is_deferred
         self._sole_upload_id = order.checkpoint_id if order else None
         self.is_upload_exclusive = bool(order and order.is_exclusive)
 
@@ -275,7 +277,8 @@ class Transfers:
     def _assign_worker(
         self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
     ) -> None:
-        is_allowed = self._sole_upload_id in (None, key[0]) or key[0] == self._map.header.launch_id
+        is_allowed = self._sole_upload_id in (None, key[0]) and not self._are_uploads_deferred
+        is_allowed |= key[0] == self._map.header.launch_id
         if (task, key) in self._workers or (task == "upload" and not is_allowed):
             return
         owner = self._map.get_owner(key[1])

@@ -1,0 +1,11 @@
+# CORE-29: a cancelled upload took the bandwidth of its successor
+
+- **Found by:** An independent tester (a language model), in 3 of 47 random evacuations.
+- **Symptom:** A notice of 10 s to all nodes revoked the commit, although an upload took 5 s. The `checkpoint` request in those
+  runs played no part.
+- **Cause:** In two runs the notice started the commit's upload, and the hold cancelled it 0.2 s later. A cancellation stops no
+  request that has been sent, and small pieces are sent at once.
+- **Fix:** If the hold is going to replace the commit, no upload starts until its capture, for at most 10% of the notice.
+- **Still open:** In the third run a flush had been cancelled just before the notice (K21).
+- **Cost:** If the hold is not captured in that time, the commit's upload starts that much later.
+- **Test:** `test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces`
