@@ -9,4 +9,5 @@
 - **Cost.** Each checkpoint serialises a database in memory to compare it. A restore commits the changes of its open transaction.
 - **Test.** Their cases in `SAVED` of `tests/rank/test_outside_variables.py`, `test_globals_of_a_script_that_runpy_has_loaded` and
   `test_scheduler_of_the_standard_library`.
-- **Also open.** An independent tester found that a stream which a step passes to a handler's `setStream` is not saved. No fix was tried.
+- **Second fix.** An independent tester found more. A `SimpleQueue` and a handler's `setStream` are saved. A compressor stops the job
+  (HID-60), and so does a cursor from which steps fetch rows without a query. Test: `tests/rank/test_native_objects.py`.

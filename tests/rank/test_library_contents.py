@@ -313,7 +313,6 @@ def test_colormap_that_step_selects_is_restored(start_process):  # noqa: F811
     assert replacement.run_until(3) == expected
 
 
-@pytest.mark.xfail(reason="HID-44: numba's own arrays are restored by field", strict=True)
 def test_view_of_level_that_jitclass_swaps_is_restored(start_process):  # noqa: F811
     setup = """
         import numba

@@ -701,8 +701,8 @@ SAVED = {
 REFUSED = {
     "frames": "frames = (index for index in range(100))\nexpression = 'next(frames)'",
     "counter": "counter = itertools.count(0, 0.5)\nexpression = 'next(counter)'",
-    "values": "values = iter(list(range(100)))\nexpression = 'next(values)'",
-    "pairs": "pairs = zip(range(100), range(100))\nexpression = 'next(pairs)[0]'",
+    "values": "values = iter(set(range(100)))\nexpression = 'next(values)'",
+    "pairs": "pairs = zip(set(range(100)), range(100))\nexpression = 'next(pairs)[0]'",
     "signs": "signs = itertools.cycle([1, -1])\nexpression = 'next(signs)'",
     "hasher": "import hashlib; hasher = hashlib.md5()\nexpression = 'hasher.update(bytes(1)) or 0'",
     "plots": "plots = []\nexpression = 'plots.append(create_unsavable(0)) or len(plots)'",

@@ -27,10 +27,6 @@ PROGRAMS = {
         state["u"] += database.execute("select count(*) from t").fetchone()
         """,
     ),
-    "HID-40: compressor": (
-        "import zlib\ncompressor = zlib.compressobj(0)",
-        "compressor.compress(b'u')\nstate['u'] += len(compressor.copy().flush())",
-    ),
     "HID-40: cache statistics": (
         "get_rate = functools.cache(lambda: 1)",
         "state['u'] += get_rate() + get_rate.cache_info().hits",
@@ -47,32 +43,6 @@ PROGRAMS = {
         if step < 2:
             column = frame[step]
         state["u"] += column.to_numpy()
-        """,
-    ),
-    "HID-44: write to a selected row": (
-        """
-        import numba
-        @numba.experimental.jitclass(dict(series=numba.float64[:, :], row=numba.float64[:]))
-        class Table:
-            def __init__(self):
-                self.series = np.zeros((2, 4))
-                self.select_row(0)
-            def select_row(self, index):
-                self.row = self.series[index]
-        table = Table()
-        """,
-        "step == 1 and table.select_row(1)\ntable.row[:] += 1\nstate['u'] += table.series.sum()",
-    ),
-    "HID-40: replaced stream of a handler": (
-        """
-        import logging
-        handler = logging.StreamHandler(io.StringIO())
-        def summarize():
-            return handler.stream.getvalue()
-        """,
-        """
-        step == 1 and handler.setStream(io.StringIO())
-        handler.handle(logging.makeLogRecord({"msg": step}))
         """,
     ),
 }

@@ -279,6 +279,12 @@ class StepCode:
             names |= tested.intersection(map(get_identifier, stored))
         return names
 
+    def continues_query(self, identifier: str) -> bool:
+        """Return whether steps take rows from the cursor `identifier`, and execute no query."""
+        methods = [node for node in self.step_nodes if isinstance(node, ast.Attribute)]
+        fetched = {get_identifier(x.value) for x in methods if x.attr.startswith("fetch")}
+        return identifier in fetched | self.advanced and all(x.attr != "execute" for x in methods)
+
     def list_library_names(self) -> set[str]:
         """Return the imported names, and those of the objects that no checkpoint holds."""
         absent_names = set(self._none_identifiers) - self.assigned  # Only other ranks have them.

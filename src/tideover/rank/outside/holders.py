@@ -1,6 +1,7 @@
 """The mutable objects that a program's variables reach, each with its content after step 0."""
 
 import array
+import contextlib
 import contextvars
 import functools
 import gc
@@ -10,6 +11,8 @@ import logging
 import operator
 import queue
 import random
+import sys
+import tarfile
 import types
 from collections import deque
 from collections.abc import Callable, Container, Iterable
@@ -18,13 +21,13 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.outside import positions
 from tideover.rank.outside.cached_results import get_cache_entries, put_cache_entries
 from tideover.rank.outside.library_contents import (
     find_content_access,
     get_handler_settings,
     get_logging_setup,
     get_netcdf_settings,
-    is_console_handler,
     put_handler_settings,
     put_logging_setup,
     put_netcdf_settings,
@@ -370,6 +373,8 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, _get_objects, _put_objects, _are_identical_lists)
     if issubclass(kind, queue.Queue):
         return Content(*arguments, _get_queued, _put_queued, _are_identical_lists)
+    if kind is queue.SimpleQueue:
+        return Content(*arguments, _get_simple_queue, _put_simple_queue, _are_identical_lists)
     if kind is contextvars.ContextVar:
         return Content(*arguments, _get_context_value, _put_context_value, _are_identical_lists)
     if kind is set:
@@ -388,16 +393,25 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, _get_bits, _put_seed_sequence, operator.eq)
     if kind is logging.Manager:
         return Content(*arguments, get_logging_setup, put_logging_setup, _are_identical_lists)
-    if issubclass(kind, logging.StreamHandler) and not is_console_handler(value):
+    if issubclass(kind, logging.StreamHandler):
         return Content(*arguments, get_handler_settings, put_handler_settings, _are_identical_lists)
     if kind.__module__ == "netCDF4._netCDF4" and kind.__name__ in ("Dataset", "Group", "Variable"):
         return Content(*arguments, get_netcdf_settings, put_netcdf_settings, operator.eq)
     if kind is itertools.count and "." not in repr(value) and "," not in repr(value):
         return Content(*arguments, _get_count, _put_count, operator.eq)
-    if is_iterator(value):
-        return Content(*arguments, _get_position, None, _are_identical_lists)
-    access = find_content_access(value)
-    return access and Content(*arguments, *access)
+    if issubclass(kind, tarfile.TarFile) and positions.is_reader(value):
+        get, put = positions.get_archive_position, positions.put_archive_position
+        return Content(*arguments, get, put, operator.eq)
+    if access := find_content_access(value):
+        return Content(*arguments, *access)
+    if positions.is_reader(value):
+        return Content(*arguments, positions.get_offset, positions.put_offset, operator.eq)
+    if positions.has_position(value):
+        if not positions.has_counters(value):
+            return Content(*arguments, positions.get_position, None, _are_identical_lists)
+        counters = positions.Counters(value)
+        return Content(*arguments, counters.get, counters.put, operator.eq)
+    return None
 
 
 def create_view_content(
@@ -412,12 +426,6 @@ def create_view_content(
 def create_defaults_content(name: str, identifier: str, function: types.FunctionType) -> Content:
     """Return the holder of the positional default arguments of `function`."""
     return Content(name, identifier, function, _get_defaults, _put_defaults, _are_identical_lists)
-
-
-def is_iterator(value: object) -> bool:
-    """Return whether `value` is a generator or an iterator of the interpreter."""
-    kind = type(value)
-    return kind.__module__ in ("builtins", "itertools") and hasattr(kind, "__next__")
 
 
 def is_same_value(first: Any, second: Any) -> bool:
@@ -505,6 +513,20 @@ def _put_queued(target: Any, items: list[Any]) -> None:
             condition.notify_all()
 
 
+def _get_simple_queue(source: Any) -> list[Any]:
+    items = [item for item in gc.get_referents(source) if item is not queue.SimpleQueue]
+    items = list(items[0]) if sys.version_info < (3, 13) else items
+    return items[len(items) - source.qsize() :]
+
+
+def _put_simple_queue(target: Any, items: list[Any]) -> None:
+    with contextlib.suppress(queue.Empty):
+        while True:
+            target.get_nowait()
+    for item in items:
+        target.put(item)
+
+
 def _get_set(members: set[Any]) -> dict[str, Any]:
     try:
         return get_converter("builtins.set").split(members)
@@ -564,14 +586,3 @@ def _put_count(counter: Any, value: int) -> None:
     if (distance := value - _get_count(counter)) < 0:
         raise RelaunchRequiredError("an itertools.count has advanced since the checkpoint")
     deque(itertools.islice(counter, distance), maxlen=0)
-
-
-def _get_position(iterator: Any) -> list[Any]:
-    """The referents are a generator's variables and stack, or the iterators inside an iterator."""
-    position: list[Any] = [operator.length_hint(iterator), *gc.get_referents(iterator)]
-    if type(iterator) is types.GeneratorType:
-        position.append(iterator.gi_frame and iterator.gi_frame.f_lasti)
-        position = [item for item in position if type(item) is not types.FrameType]
-    elif type(iterator) is itertools.count:
-        position.append(repr(iterator))
-    return position

@@ -18,6 +18,11 @@ from tideover.rank.state.value_digests import compute_value_digest
 
 # A read or a write of a lazy xarray variable replaces the `array` of these.
 _CACHING_WRAPPERS = ("CopyOnWriteArray", "MemoryCachedArray", "NumpyIndexingAdapter")
+_NUMBA_MODULES = (
+    "numba.experimental.jitclass.boxing",
+    "numba.typed.typeddict",
+    "numba.typed.typedlist",
+)
 
 
 class ContentAccess(NamedTuple):
@@ -40,6 +45,8 @@ def find_content_access(value: Any) -> ContentAccess | None:
         return ContentAccess(_get_xarray, _put_xarray, _is_same_xarray)
     if (package, name) == ("xarray", "Variable") and type(value._data) is np.ndarray:
         return ContentAccess(_get_variable, _put_variable, _is_same_variable)
+    if kind.__module__ in _NUMBA_MODULES:
+        numba.register_parts(value)
     if kind.__module__ == "numba.experimental.jitclass.boxing":
         return ContentAccess(numba.get_fields, numba.put_fields, numba.is_same_content)
     if kind.__module__ == "numba.typed.typedlist":
@@ -300,16 +307,28 @@ def _is_saved_handler(handler: logging.Handler) -> bool:
 
 
 def get_handler_settings(handler: logging.Handler) -> list[Any]:
-    """Return whether a delayed file is continued, the level, the formatter and the filters."""
+    """Return the target, the level, the formatter and the filters, or nothing for the console.
+
+    The target is the stream, or for a file whether a delayed one is continued.
+    """
+    if is_console_handler(handler):
+        return []
     fields = vars(handler)
-    is_continued = bool(fields.get("delay") and (fields.get("stream") or fields.get("mode") == "a"))
-    return [is_continued, handler.level, handler.formatter, *handler.filters]
+    target = fields["stream"]
+    if isinstance(handler, logging.FileHandler):
+        target = bool(fields.get("delay") and (target or fields.get("mode") == "a"))
+    return [target, handler.level, handler.formatter, *handler.filters]
 
 
 def put_handler_settings(handler: logging.Handler, items: list[Any]) -> None:
     """Invert `get_handler_settings`."""
-    is_continued, handler.level, handler.formatter, *handler.filters = items
-    if is_continued:
+    if not items:
+        vars(handler)["stream"] = sys.stderr
+        return
+    target, handler.level, handler.formatter, *handler.filters = items
+    if type(target) is not bool:
+        vars(handler)["stream"] = target
+    elif target:
         vars(handler)["mode"] = "a"
 
 

@@ -1,28 +1,48 @@
 """Reads, writes and compares the content of numba's `jitclass` instances and typed containers.
 
-An array that NumPy has allocated is an object of the program, and has a holder of its own. The
-content refers to it, as the only item of a list. It has a copy of each array that numba allocated.
+An item of the content is a plain value, a list with one object that has a holder of its own, or a
+dict that describes a view of memory or a container that a step has created. numba wraps its data in
+a new object at each access, so the objects from step 0 are found by their addresses.
 """
 
+import sys
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
+from tideover.rank.state.memory import find_base, get_address
 from tideover.rank.state.value_digests import compute_value_digest
 
-_PLAIN_TYPES = (bool, int, float, complex, str, np.generic, np.ndarray, tuple)
+_JITCLASS_MODULE = "numba.experimental.jitclass.boxing"
+# The instances, containers and allocations from step 0, by address.
+_initial_objects: dict[int, Any] = {}
+
+
+def register_parts(owner: Any) -> None:
+    """Call for an instance or a container from step 0, before one of the `get` functions."""
+    if type(owner).__module__ == _JITCLASS_MODULE:
+        items = list(list_jitclass_fields(owner).values())
+    else:
+        items = [owner[key] for key in owner] if hasattr(owner, "keys") else owner
+    for item in items:
+        if _is_numba_array(item) and len(memory := np.frombuffer(item.base, np.uint8)):
+            _initial_objects.setdefault(item.base.data, memory)
+        elif address := _find_address(item):
+            _initial_objects.setdefault(address, item)
 
 
 def list_jitclass_fields(instance: Any) -> dict[str, Any]:
     """Return the fields of an instance of a numba `jitclass`."""
-    return {name: getattr(instance, name) for name in instance._numba_type_.struct}
+    fields = {name: getattr(instance, name) for name in instance._numba_type_.struct}
+    return {name: _initial_objects.get(_find_address(item), item) for name, item in fields.items()}
 
 
 def list_shared_arrays(content: Any) -> list[Any]:
-    """Return the arrays that a result of one of the `get` functions refers to."""
+    """Return the objects that a result of one of the `get` functions refers to."""
     items = content.values() if type(content) is dict else content
+    items = (item.get("memory") if type(item) is dict else item for item in items)
     return [item[0] for item in items if type(item) is list]
 
 
@@ -33,16 +53,15 @@ def is_same_content(first: Any, second: Any) -> bool:
 
 
 def get_fields(instance: Any) -> dict[str, Any]:
-    """Omit nested instances and containers, which have holders of their own."""
-    items = list_jitclass_fields(instance).items()
-    fields = {name: item for name, item in items if isinstance(item, _PLAIN_TYPES)}
+    """Return the content of an instance."""
+    fields = list_jitclass_fields(instance)
     return dict(zip(fields, _copy_items(fields.values()), strict=True))
 
 
 def put_fields(instance: Any, fields: dict[str, Any]) -> None:
     """Invert `get_fields`."""
     for name, item in _resolve_items(fields, list_jitclass_fields(instance)).items():
-        setattr(instance, name, item)
+        setattr(instance, name, _build_item(item, instance._numba_type_.struct[name]))
 
 
 def get_typed_items(items: Any) -> tuple[Any, ...]:
@@ -56,7 +75,7 @@ def put_typed_items(items: Any, content: tuple[Any, ...]) -> None:
     if len(items):
         items.clear()
     for item in resolved.values():
-        items.append(item)
+        items.append(_build_item(item, items._typed and items._list_type.item_type))
 
 
 def get_typed_pairs(mapping: Any) -> dict[Any, Any]:
@@ -70,7 +89,7 @@ def put_typed_pairs(mapping: Any, content: dict[Any, Any]) -> None:
     for key in current:
         del mapping[key]
     for key, item in _resolve_items(content, current).items():
-        mapping[key] = item
+        mapping[key] = _build_item(item, mapping._typed and mapping._dict_type.value_type)
 
 
 def _is_numba_array(item: Any) -> bool:
@@ -81,16 +100,58 @@ def _describe_layout(array: Any) -> str:
     return str(array.__array_interface__)
 
 
-def _copy_items(items: Iterable[Any]) -> list[Any]:
-    """Items that are one array get one copy."""
-    copies: dict[str, Any] = {}
-    content = []
+def _find_address(item: Any) -> int:
+    """Return 0 unless `item` is an instance or a typed container."""
+    if (module_name := type(item).__module__) == _JITCLASS_MODULE:
+        return int(sys.modules["numba.experimental.jitclass._box"].box_get_dataptr(item))
+    return int(item._opaque.data) if module_name.startswith("numba.typed.") else 0
+
+
+def _copy_items(values: Iterable[Any]) -> list[Any]:
+    """Views of one allocation get one copy of it."""
+    items, copies = list(values), dict[object, Any]()
+    bases = [find_base(x)[0] for x in items if type(x) is np.ndarray and not _is_numba_array(x)]
+    content: list[Any] = []
     for item in items:
         if _is_numba_array(item):
-            content.append(copies.setdefault(_describe_layout(item), item.copy(order="K")))
+            content.append(_describe_view(item, bases, copies))
+        elif (address := _find_address(item)) in _initial_objects:
+            content.append([_initial_objects[address]])
+        elif address and type(item).__module__ != _JITCLASS_MODULE:
+            get_content = get_typed_pairs if hasattr(item, "keys") else get_typed_items
+            content.append({"items": get_content(item)})
         else:
-            content.append([item] if type(item) is np.ndarray else item)
+            content.append([item] if address or type(item) is np.ndarray else item)
     return content
+
+
+def _describe_view(array: Any, bases: list[Any], copies: dict[object, Any]) -> Any:
+    """`bases` are NumPy's arrays beside `array`. A view of any other of those becomes a copy."""
+    address, allocation = get_address(array), np.frombuffer(array.base, np.uint8)
+    memory: Any
+    if len(allocation):
+        start, memory = array.base.data, [_initial_objects.get(array.base.data)]
+        if memory[0] is None:
+            memory = copies[start] = copies[start] if start in copies else allocation.copy()
+    elif owners := [x for x in bases if x.flags.forc and np.may_share_memory(x, array)]:
+        start, memory = get_address(owners[0]), owners[:1]
+    else:
+        return copies.setdefault(_describe_layout(array), array.copy(order="K"))
+    return {"memory": memory, "layout": (array.shape, array.dtype, address - start, array.strides)}
+
+
+def _build_item(item: Any, numba_type: Any) -> Any:
+    """Create the container that `item` describes. `numba_type` is False if it is unknown."""
+    if type(item) is not dict:
+        return item
+    typed, kind = sys.modules["numba.typed"], getattr(numba_type, "type", numba_type)  # Optional.
+    if type(content := item["items"]) is dict:
+        container = typed.Dict.empty(kind.key_type, kind.value_type) if kind else typed.Dict()
+        put_typed_pairs(container, content)
+    else:
+        container = typed.List.empty_list(kind.item_type) if kind else typed.List()
+        put_typed_items(container, content)
+    return container
 
 
 def _overwrite_array(target: Any, item: Any, restored: list[Any]) -> bool:
@@ -115,6 +176,11 @@ def _resolve_items(content: dict[Any, Any], current: dict[Any, Any]) -> dict[Any
     for key, item in sorted(content.items(), key=lambda pair: -getattr(pair[1], "nbytes", 0)):
         if type(item) is list:
             resolved[key] = item[0]
+        elif type(item) is dict and "memory" in item:
+            memory, (shape, dtype, offset, strides) = item["memory"], item["layout"]
+            if id(memory) not in arrays:
+                arrays[id(memory)] = memory[0] if type(memory) is list else memory.copy()
+            resolved[key] = np.ndarray(shape, dtype, arrays[id(memory)], offset, strides)
         elif type(item) is np.ndarray:
             if id(item) not in arrays:
                 target: Any = current.get(key)

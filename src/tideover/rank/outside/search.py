@@ -4,6 +4,7 @@ import argparse
 import ast
 import contextvars
 import copy
+import csv
 import functools
 import gc
 import io
@@ -37,7 +38,6 @@ from tideover.rank.outside.holders import (
     Holder,
     Namespace,
     create_content,
-    is_iterator,
 )
 from tideover.rank.outside.library_contents import (
     list_loaded_variables,
@@ -47,6 +47,7 @@ from tideover.rank.outside.library_contents import (
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
 from tideover.rank.outside.numba_contents import list_jitclass_fields, list_shared_arrays
+from tideover.rank.outside.positions import CSV_READER_TYPE, is_iterator, is_reader
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
@@ -252,11 +253,13 @@ class Search:
             _note_unlisted_module(vars(value) if kind is types.ModuleType else value.__globals__)
         if kind is types.ModuleType:
             self._module_dictionary_ids.add(id(vars(value)))
-        if _is_foreign_code(value) or is_graph_object(value):
+        if _is_foreign_code(value) or is_graph_object(value) or is_reader(value):
             self.opaque_identifiers[name] = identifier
         content = create_content(name, identifier, value)
         if content is not None and id(value) not in self._state_ids:
             self.holders.append(content)
+        if kind is csv.DictReader:
+            self.holders.append(Namespace(name, identifier, value, "_fieldnames".__eq__))
         if is_entered:
             self.holders.append(namespace := Namespace(name, identifier, value, is_attribute))
             yield from ((f"{name}.{key}", identifier, item) for key, item in namespace.list_items())
@@ -462,6 +465,9 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield f"{name}.buffer", value.buffer
     elif issubclass(kind, logging.StreamHandler) and type(vars(value).get("stream")) is io.StringIO:
         yield f"{name}.stream", value.stream
+    elif kind in (CSV_READER_TYPE, csv.DictReader, np.ndindex):
+        parts = vars(value).values() if kind.__dictoffset__ else gc.get_referents(value)
+        yield from ((f"{name}\0", item) for item in parts if hasattr(type(item), "__next__"))
     elif kind is Element:
         yield from ((f"{name}[{index}]", child) for index, child in enumerate(value))
     elif kind is ElementTree:

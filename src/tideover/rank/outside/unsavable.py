@@ -9,6 +9,7 @@ import functools
 import inspect
 import io
 import pickle
+import re
 import types
 from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable
@@ -18,7 +19,15 @@ import xxhash
 
 from tideover.mpi.communicator import Comm
 from tideover.rank.outside.caches import Guard, StepCode
-from tideover.rank.outside.holders import CLASS_KEY, UNBOUND, WHOLE, Namespace, Variable, WeakValue
+from tideover.rank.outside.holders import (
+    CLASS_KEY,
+    UNBOUND,
+    WHOLE,
+    Namespace,
+    Variable,
+    WeakValue,
+    resolve_value,
+)
 from tideover.rank.outside.own_instances import (
     compute_attribute_digest,
     has_artist,
@@ -103,6 +112,8 @@ class Substitution:
     def replace_value(self, location: Location, obstacle: Any) -> None:
         """Decide on `location`, whose value is or contains the unsavable `obstacle`."""
         variable, name = location.variable, get_source_name(location, self._code)
+        if variable.holder.library_name and variable in self.omitted:
+            return
         holder, type_name = variable.holder, type(obstacle).__qualname__
         remedy = (
             "its position" if hasattr(obstacle, "__next__") else "the data, in supported types,"
@@ -118,6 +129,9 @@ class Substitution:
             )
         elif variable.key == CLASS_KEY:
             self._refuse(f"a step has assigned a new class to {location}. Define it in set-up")
+        elif cache := self._list_library_cache(variable):
+            self.omitted += cache
+            return
         elif is_saved_elsewhere(obstacle) or not (
             holder.library_name or self._may_affect_results(location)
         ):
@@ -136,6 +150,24 @@ class Substitution:
                 return
             self._refuse(message)
         self.omitted.append(variable)
+
+    def _list_library_cache(self, variable: Variable) -> list[Variable]:
+        """Return the changed variables of a cache inside a library's object, if it has `variable`.
+
+        Each process keeps its own. All changes of an object that is hashed by value are caches.
+        """
+        if not variable.holder.library_name:
+            return []
+        objects, path = self._search.objects, _get_path(variable)
+        names = {item.library_name for item in self._search.holders} & objects.keys()
+        roots = [x for x in names if x and path.startswith((f"{x}.", f"{x}["))]
+        for root in sorted(roots, key=len):
+            kind: Any = type(resolve_value(objects[root]))
+            is_mutable = kind.__hash__ in (None, object.__hash__)
+            suffix = ".*?(?i:cache|memo(?!ry))" if is_mutable else r"\."
+            if match := re.match(re.escape(root) + suffix, path):
+                return [item for item in self._changed if _get_path(item).startswith(match[0])]
+        return []
 
     def _may_affect_results(self, location: Location) -> bool:
         """A call such as `append` or `update` has no other effect only on some types."""
@@ -375,6 +407,10 @@ def compute_number_digest(value: Any, known_ids: Container[int]) -> int | None:
         (pickler := _NumberHasher(known_ids)).dump(value)
         return pickler.hasher.intdigest()
     return None
+
+
+def _get_path(variable: Variable) -> str:
+    return f"{variable.holder.name}.{variable.key}"
 
 
 def _can_assign(location: Location, value: Any) -> bool:

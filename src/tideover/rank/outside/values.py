@@ -64,6 +64,8 @@ from tideover.rank.state.memory import find_base, get_address
 MAX_DEPTH = 16
 # The parts of their values may be arrays or objects to which other variables refer.
 _SPLIT_PACKAGES = ("argparse", "collections", "numpy", "scipy")
+# A smaller integer could equal the address of an object by chance.
+_MIN_ADDRESS = 1 << 40
 _NUMBER_TYPES = frozenset((bool, int, float))
 _CSV_WRITER_TYPE = type(csv.writer(io.StringIO()))
 _CSV_OPTION_NAMES = (
@@ -129,6 +131,8 @@ class ValueEncoder:
         if kind is int and self._handles and self._handles.is_block(value):
             self._handles.saved.add(value)
             return ("address", value)
+        if kind is int and value >= _MIN_ADDRESS and value in self:  # A result of `id`.
+            return ("id", self._find_reference_by_id(value))
         if kind in SCALAR_TYPES or isinstance(value, np.number | np.bool_):
             return value
         if value is UNBOUND:
@@ -188,14 +192,17 @@ class ValueEncoder:
         return id(value) in self._state_objects
 
     def _find_reference(self, value: Any) -> tuple[str, Any] | None:
-        if self.is_in_state(value):
-            return ("state", self._state_objects[id(value)][0])
-        return ("known", self._names[id(value)]) if id(value) in self._names else None
+        return self._find_reference_by_id(id(value))
+
+    def _find_reference_by_id(self, value_id: int) -> tuple[str, Any] | None:
+        if value_id in self._state_objects:
+            return ("state", self._state_objects[value_id][0])
+        return ("known", self._names[value_id]) if value_id in self._names else None
 
     def _encode_items(self, items: Any) -> list[Any]:
-        if not self._handles and _NUMBER_TYPES.issuperset(map(type, items)):
-            return list(items)
-        return list(map(self.encode, items))
+        kinds = set(map(type, items))
+        is_plain = kinds <= _NUMBER_TYPES and not (int in kinds and max(items) >= _MIN_ADDRESS)
+        return list(items if is_plain and not self._handles else map(self.encode, items))
 
     def _encode_object(self, value: Any) -> tuple[Any, ...]:
         kind = type(value)
@@ -377,6 +384,8 @@ class ValueDecoder:
                 return self._output_directory.join(parts)
             case ("address", address):
                 return (self._handles.restored if self._handles else {})[address]
+            case ("id", reference):
+                return id(self.decode(reference))
             case ("unbound",):
                 return UNBOUND
             case ("graph", index) if self._graph:

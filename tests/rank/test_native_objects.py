@@ -1,0 +1,142 @@
+"""What steps change in the interpreter's and numba's native objects is saved or refused."""
+
+import pytest
+
+from tests.rank.test_library_contents import build_source
+from tests.rank.test_outside_variables import start_process  # noqa: F401
+from tests.sandbox.fault_runs import assert_survives_reclaim
+from tideover.rank.failures import DivergenceError
+
+JITCLASS_SETUP = """
+import numba
+from numba import float64, optional
+from numba.typed import List
+@numba.experimental.jitclass(dict(
+    series=float64[:, :], row=float64[:], pulse=optional(float64),
+    rows=numba.types.ListType(float64)
+))
+class Table:
+    def __init__(self):
+        self.series, self.pulse = np.zeros((2, 4)), 1.0
+        self.select_row(0)
+    def select_row(self, index):
+        self.row, self.rows = self.series[index], List.empty_list(float64)
+table, tables = Table(), List([Table()])
+"""
+READ_STEP = "state['u'] += np.array(next(source, 9), float).sum()"
+# Set-up code and the body of a step.
+SAVED = {
+    "enumerated lines": ("source = enumerate(io.StringIO('1\\n' * 9))", READ_STEP),
+    "CSV text": ("import csv\nsource = csv.reader(list('123456'))", READ_STEP),
+    "line number and header": (
+        "import csv\nreader = csv.DictReader(list('x123456'))",
+        "state['u'] += step and float(next(reader)['x']) * reader.line_num",
+    ),
+    "packed records": ("import struct\nsource = struct.iter_unpack('b', b'abcdefg')", READ_STEP),
+    "slice": ("source = itertools.islice(range(99), 3, 11, 2)", READ_STEP),
+    "pairs": ("source = zip(range(9), list(range(9)))", READ_STEP),
+    "ended slice": ("source = itertools.islice(range(99), 1)", READ_STEP),
+    "ended list": ("source = iter([1])", READ_STEP),
+    "position in a mapping": (
+        "import mmap\n(memory := mmap.mmap(-1, 9))[:] = bytes(range(9))",
+        "state['u'] += memory.read_byte()",
+    ),
+    "frame of a TIFF file": (
+        """
+        from PIL import Image
+        first, *others = (Image.new("L", (1, 1), index) for index in range(9))
+        first.save(output / "stack.tif", save_all=True, append_images=others)
+        stack = Image.open(io.BytesIO((output / "stack.tif").read_bytes()))
+        """,
+        "state['u'] += stack.getpixel((0, 0))\nstack.seek(stack.tell() + 1)",
+    ),
+    "member of an archive": (
+        """
+        import tarfile
+        with tarfile.open(None, "w", stream := io.BytesIO()) as archive:
+            [archive.addfile(tarfile.TarInfo(name)) for name in "123456"]
+        archive = tarfile.open(fileobj=io.BytesIO(stream.getvalue()))
+        """,
+        "state['u'] += int(archive.next().name)",
+    ),
+    "SimpleQueue": (
+        "import queue\nitems = queue.SimpleQueue()",
+        "items.put(step)\nitems.put(step)\nstate['u'] += items.get()",
+    ),
+    "replaced stream of a handler": (
+        """
+        import logging
+        handler = logging.StreamHandler()
+        def summarize():
+            return state["u"][0] and handler.stream.getvalue()
+        """,
+        """
+        if step == 1:
+            state["u"] += 1
+            handler.setStream(io.StringIO())
+        handler.handle(logging.makeLogRecord({"msg": step}))
+        """,
+    ),
+    "addresses as keys": (
+        "fields, sums, seen = [state['u'], np.ones(4)], {}, set()",
+        """
+        for field in fields[: step + 1]:
+            sums[id(field)] = sums.get(id(field), 0) + 1
+            state["u"] += sums[id(field)] + (id(field) in seen)
+            seen.add(id(field))
+        """,
+    ),
+    "cache inside a library's object": (
+        "import jinja2\nreports = jinja2.Environment(loader=jinja2.DictLoader({'t': '{{ x }}'}))",
+        "state['u'] += step and int(reports.get_template('t').render(x=step))",
+    ),
+    "rebound fields of a jitclass": (
+        JITCLASS_SETUP,
+        """
+        if step == 1:
+            table.select_row(1)
+            table.pulse = None
+        table.row[:] += 1
+        table.rows.append(step)
+        tables[0].pulse += 1
+        state["u"] += table.series[1, 0], sum(table.rows), table.pulse or 0, tables[0].pulse
+        """,
+    ),
+}
+REFUSED = {
+    "compressor": ("import zlib\nsource = zlib.compressobj()", "source.compress(b'u')"),
+    "indexes": ("source = np.ndindex(4, 4)", READ_STEP),
+}
+
+
+@pytest.mark.parametrize("name", SAVED)
+def test_change_is_restored_twice(start_process, name):  # noqa: F811
+    expected = start_process(source := build_source(*SAVED[name])).run_until(6)
+    process = start_process(source)
+    for step in (3, 4):
+        process.run_until(step)
+        checkpoint = process.save()
+        (process := start_process(source)).restore(checkpoint)
+    assert process.run_until(6) == expected
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_change_is_refused(start_process, name):  # noqa: F811
+    (process := start_process(build_source(*REFUSED[name]))).run_until(3)
+    with pytest.raises(DivergenceError, match="source`"):
+        process.save()
+
+
+def test_readers_survive_reclaim(sandbox):
+    (sandbox.current_directory / "rows.csv").write_text("".join(f"{i}\n" for i in range(20)))
+    sandbox.write_program(
+        setup="""
+        import csv
+        lines, reader = enumerate(open("rows.csv")), csv.reader(open("rows.csv"))
+        """,
+        step="""
+        if step % 24 == 0:
+            state["u"] += next(lines)[0] + float(next(reader)[0]) * reader.line_num
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
