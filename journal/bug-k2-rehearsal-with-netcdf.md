@@ -10,5 +10,11 @@
 - **Cost.** A second copy of the rank in each rehearsal. A program that writes output has two more rehearsals, each with three copies of the rank, which waits for their replay.
 - **Test.** `tests/hidden_state/test_rehearsal.py`.
 - **Second fix.** A replica cannot start a process, which the file monitor could not tell from the rank's own. It now gets the recorded
-  results of `os.system` and of `subprocess.run`, `call` and their wrappers. Still open: `Popen`, `os.popen`, forks, and `run` or `call`
-  imported by name. Test: `test_remaining_hidden_state_is_exact_or_stops_job`.
+  results of `os.system` and of `subprocess.run`, `call` and their wrappers.
+  Test: `test_remaining_hidden_state_is_exact_or_stops_job`.
+- **Third fix.** The recording moved to the methods of `Popen` and to its pipes, which covers every wrapper, and to `Pool.map` and
+  `ProcessPoolExecutor.submit`. GCC's OpenMP starts new threads in a replica once its thread-local data is cleared. A first version
+  recorded futures after the steps, when `Executor.map` had already emptied their results. It costs up to 64 MiB during a rehearsal.
+  Test: `tests/hidden_state/test_rehearsed_children.py`.
+- **Still open.** A step that forks, or talks to a worker process through its own pipe, has no rehearsal, and the job says so. To stop such a
+  job was rejected, since nearly all such programs are correct.

@@ -13,7 +13,6 @@ import itertools
 import operator
 import os
 import random
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -121,7 +120,7 @@ def advance(state, step):
         native_count.value += 1
         u[0] += native_count.value
     elif variant == "child":
-        subprocess.Popen(["true"]).wait()
+        os.waitpid(os.posix_spawnp("true", ["true"], {}), 0)
     elif variant == "timer":
         state["seconds"] = time.monotonic()
     mean[:] += u

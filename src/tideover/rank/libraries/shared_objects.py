@@ -17,7 +17,7 @@ _DT_PLTRELSZ, _DT_STRTAB, _DT_SYMTAB, _DT_RELA, _DT_RELASZ = 2, 5, 6, 7, 8
 _DT_STRSZ, _DT_JMPREL = 10, 23
 _SLOT_RELOCATIONS = (6, 7, 1025, 1026)  # GLOB_DAT and JUMP_SLOT, on x86-64 and on AArch64.
 _STT_OBJECT = 1
-_RTLD_DI_TLS_DATA = 10
+_RTLD_DI_TLS_MODID, _RTLD_DI_TLS_DATA = 9, 10
 _RELOCATION = np.dtype([("offset", "u8"), ("type", "u4"), ("symbol", "u4"), ("addend", "i8")])
 _SYMBOL = np.dtype(
     [("name", "u4"), ("info", "u1"), ("other", "u1"), ("section", "u2"), ("value", "u8"),
@@ -137,6 +137,14 @@ class SharedObject(NamedTuple):
         address = ctypes.c_size_t()
         _libc.dlinfo(ctypes.c_void_p(self.handle), _RTLD_DI_TLS_DATA, ctypes.byref(address))
         return address.value
+
+    def allocate_thread_locals(self) -> int:
+        """Return the address of the calling thread's block, which this creates if necessary."""
+        index = (ctypes.c_size_t * 2)()
+        _libc.dlinfo(ctypes.c_void_p(self.handle), _RTLD_DI_TLS_MODID, index)
+        get_address = _libc["__tls_get_addr"]
+        get_address.restype = ctypes.c_size_t
+        return int(get_address(index)) if index[0] else 0
 
     def _read_tags(self) -> dict[int, int]:
         tags, address = {}, self.dynamic

@@ -2,6 +2,7 @@
 
 import concurrent.futures.thread
 import contextlib
+import ctypes
 import gc
 import queue
 import sys
@@ -9,6 +10,8 @@ import threading
 import traceback
 from pathlib import Path
 from typing import Any
+
+from tideover.rank.libraries.shared_objects import list_shared_objects
 
 _JOIN_TIMEOUT_SECONDS = 1.0
 
@@ -35,6 +38,18 @@ def restart_workers(queue_workers: list[tuple[threading.Thread, Any]]) -> None:
         if issubclass(type(pool), concurrent.futures.ThreadPoolExecutor):
             pool._threads, pool._idle_semaphore = set(), threading.Semaphore(0)
             pool._work_queue = queue.SimpleQueue()
+    _reset_openmp_pools()
+
+
+def _reset_openmp_pools() -> None:
+    """GCC's runtime has the pool, and the settings, in the calling thread's own data."""
+    for library in list_shared_objects():
+        if library.name.startswith("libgomp"):
+            runtime = ctypes.CDLL(library.path, handle=library.handle)
+            thread_count = runtime.omp_get_max_threads()
+            address = library.allocate_thread_locals()
+            ctypes.memset(address, 0, library.read_layout().thread_local_bytes)
+            runtime.omp_set_num_threads(thread_count)
 
 
 def join_threads() -> bool:
