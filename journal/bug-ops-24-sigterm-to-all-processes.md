@@ -4,5 +4,6 @@
 - **Symptom:** The file of a step's `os.system` was missing, with exit code 0. A program's own handler ran, and changed the state or ended the run.
 - **Cause:** The rank discarded the signal and went on, although its child had died of it.
 - **Fix:** The ranks' parent blocks SIGTERM, so a pending one shows that the whole node got it. The program's handler is then skipped. A rank that has a child, or has reaped one since its last piece, ends and rolls back. At first that counted as the program's crash, so three such notices in a row failed the job, as another tester found. A group's first crash on a warned node no longer counts.
-- **Cost:** Such a notice repeats the steps since the last commit. A SIGTERM that the program sends to itself reaches its handler 0.5 s later. A handler of native code or of `asyncio` still gets the node's signal.
+- **Cost:** Such a notice repeats the steps since the last commit. A SIGTERM that the program sends to itself reaches its handler 0.5 s later.
+- **Second fix:** A handler of native code or of `asyncio` still got the node's signal. After set-up and after each step, a native handler is now put behind the same filter, at one system call per step, and the event loop's dispatch is filtered too. Still open: a native handler in the step that installs it.
 - **Test:** `tests/end_to_end/test_node_signals.py`

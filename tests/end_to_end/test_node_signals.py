@@ -61,7 +61,30 @@ def test_own_handler_gets_the_signal_of_the_program(sandbox):
     sandbox.assert_output(sandbox.start_launcher(), expected)
 
 
-@pytest.mark.xfail(reason="OPS-24: only handlers from signal.signal are filtered", strict=False)
+def test_handler_of_event_loop_does_not_get_the_signal_of_the_node(sandbox):
+    sandbox.write_program(
+        setup="""
+        import asyncio, signal
+        loop, numbers = asyncio.new_event_loop(), []
+        loop.add_signal_handler(signal.SIGTERM, numbers.append, 1)
+        """,
+        step=WAIT_FOR_GATE
+        + 'loop.run_until_complete(asyncio.sleep(0.001))\nstate["u"] += len(numbers)',
+        step_count=40,
+    )
+    assert_survives_node_signal(sandbox)
+
+
+def test_native_handler_gets_the_signal_of_the_program(sandbox):
+    sandbox.write_program(
+        setup="import ctypes\nlibc = ctypes.CDLL(None)\nlibc.signal(15, libc.srand)",
+        step='if step in (3, 5): libc["raise"](15); state["u"] += libc.rand()',
+        step_count=10,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher(), expected)
+
+
 def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
     sandbox.write_program(
         setup="""
@@ -70,6 +93,16 @@ def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
         libc.signal(signal.SIGTERM, libc.srand)
         """,
         step=WAIT_FOR_GATE + 'state["u"] += libc.rand()',
+        step_count=40,
+    )
+    assert_survives_node_signal(sandbox)
+
+
+@pytest.mark.xfail(reason="OPS-24: a handler is filtered from the next step on", strict=False)
+def test_native_handler_of_the_running_step_does_not_get_the_signal_of_the_node(sandbox):
+    sandbox.write_program(
+        setup="import ctypes\nlibc = ctypes.CDLL(None)",
+        step="libc.signal(15, libc.srand)" + WAIT_FOR_GATE + 'state["u"] += libc.rand()',
         step_count=40,
     )
     assert_survives_node_signal(sandbox)

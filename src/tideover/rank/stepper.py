@@ -34,6 +34,7 @@ from tideover.rank.initial_digest import combine_initial_digests
 from tideover.rank.interruptions import Interruptions
 from tideover.rank.job import EndCondition
 from tideover.rank.loading import open_piece, restore_output
+from tideover.rank.native_handlers import NativeHandlers
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.output_searches import OutputSearches
 from tideover.rank.outside.import_replay import LateImports
@@ -94,6 +95,7 @@ class Stepper:
         self._words = link.words
         self._flow_control = FlowControl(link.endpoint)
         self._exit_handlers = ExitHandlers()
+        self._native_handlers = NativeHandlers()
         self._interruptions = Interruptions(link, marker)
         self._process = ProcessAttributes(str(output.path))
         self._end_condition = EndCondition(None, None)
@@ -412,6 +414,7 @@ class Stepper:
 
     def _end_step(self) -> None:
         flush_c_streams()
+        self._native_handlers.wrap_handler()
         self.files.end_step(self.step)
         self._flow_control.end_step(self.step)
         self._endpoint.end_step()

@@ -7,6 +7,7 @@ A signal to all processes of a node also ends a rank's children, whose work is t
 rank that may have had one does end, and rolls back.
 """
 
+import asyncio
 import atexit
 import functools
 import os
@@ -54,6 +55,15 @@ def filter_own_handler() -> None:
             handler = functools.partial(filter_signal, handler)
         return unwrap_handler(set_handler(signalnum, handler))
 
+    # An event loop learns of a signal from its wakeup descriptor, and not from the handler.
+    loop_class: Any = asyncio.SelectorEventLoop
+    handle_signal = loop_class._handle_signal
+
+    def filter_loop_signal(loop: object, number: int) -> None:
+        if not (number == signal.SIGTERM and os.getpid() == rank_pid and _wait_for_node_signal()):
+            handle_signal(loop, number)
+
+    loop_class._handle_signal = filter_loop_signal
     signal.signal = set_filtered_handler
     signal.getsignal = functools.wraps(get_handler)(
         lambda signalnum: unwrap_handler(get_handler(signalnum))
