@@ -8,15 +8,7 @@ from tideover.rank.stack_dumps import NATIVE_STACK_DUMP_SIGNAL, STACK_DUMP_SIGNA
 
 @pytest.mark.parametrize(
     "signal_number",
-    [
-        STACK_DUMP_SIGNAL,
-        pytest.param(
-            NATIVE_STACK_DUMP_SIGNAL,
-            marks=pytest.mark.xfail(
-                reason="PY-24: the rank has just left native code", strict=False
-            ),
-        ),
-    ],
+    [STACK_DUMP_SIGNAL, NATIVE_STACK_DUMP_SIGNAL],
     ids=["python_handler", "native_handler"],
 )
 def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox, signal_number):

@@ -20,6 +20,7 @@ SOURCE_PATTERNS = (
     "transport/messages.py",
     "mpi/fast_calls/*.py",
     "rank/libraries/allocations.py",
+    "rank/native_stack_dumps.py",
     "rank/rehearsal/clocks.py",
     "compiled/calls/protocol.py",
     "compiled/calls/record_loop.py",

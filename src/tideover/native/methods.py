@@ -39,6 +39,7 @@ class StaticMemory(Structure):
     none: PyObject
     constants: int
     allocations: int
+    stack_dump: int
 
 
 @exported
