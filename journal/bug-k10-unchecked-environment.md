@@ -9,5 +9,8 @@
 - **Cost.** A keyed digest for each such name in every piece.
 - **Test.** `test_changed_environment_parameter_with_name_of_credential` and `test_k10_changed_environment_variable_that_native_code_reads`.
 - **Second fix.** A child counts as reading the names in its command, and in the scripts and executables whose paths that has. Comparing
-  every variable was rejected, since a resume from a new login would then stop any program that calls `git`. Still open: a name that the
-  child computes, and a program that is found through `PATH`. Test: `test_changed_environment_variable_that_script_reads`.
+  every variable was rejected, since a resume from a new login would then stop any program that calls `git`.
+  Test: `test_changed_environment_variable_that_script_reads`.
+- **Third fix.** Programs are also searched in `PATH`. A script that computes a name counts as reading each set variable whose name, in any
+  case, is one or two of its words or has one as a prefix. Still open: a name that is not in the script. `getenv` makes no system call, so
+  nothing outside the child sees it. The same test shows both.
