@@ -28,6 +28,7 @@ class Register(msgspec.Struct, frozen=True):
         tracked_directories: Those for an `AccessTracker`, if the rank's model is protected by
             images. It then has an `OutsideWriteCheck` too.
         refuses_outside_writes: It has one in any case, which then allows temporary files.
+        key: Encrypts the inputs in the bootstrap log.
     """
 
     rank: int
@@ -43,6 +44,7 @@ class Register(msgspec.Struct, frozen=True):
     ignored_patterns: tuple[str, ...] = ()
     is_setup_repeated: bool = False
     refuses_outside_writes: bool = False
+    key: bytes = b""
 
 
 class Command(msgspec.Struct, frozen=True):

@@ -120,6 +120,7 @@ class FileWatch:
             ignored_patterns=specification.ignored_files,
             is_setup_repeated=specification.is_setup_repeated,
             refuses_outside_writes=refuses_outside_writes,
+            key=specification.image_key,
         )
         with _exit_with_monitor():
             with self._registry, monitor_end:
