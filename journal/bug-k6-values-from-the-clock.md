@@ -15,3 +15,8 @@
   A tester then found that a restored run id no longer named its logger, so text in a key or in a logger's name stays each process's own too.
   Another found that this split a history file whose stamp was also in the name of a logger. A logger's name now counts only if a step, or a
   second call, passes the text to `getLogger`. The same test shows it.
+- **Third fix.** A value that set-up passed to `append`, `add` or the like was not followed, so its container was not restored. Test:
+  `test_values_from_clock_that_setup_inserts_survive_reclaim`.
+- **Fourth fix.** A stamp that named both a scratch directory and an output file split that file at a takeover. It is now restored. Test:
+  `test_stamp_in_names_of_output_file_and_scratch_directory_survives_reclaim`. Other such text stays each process's own, since the original's
+  directory may be on a lost disk, and most programs use it only for scratch.

@@ -12,6 +12,7 @@ class SetupPaths:
     def __init__(self) -> None:
         self._output_directory = "\0"
         self._names: set[str] = set()
+        self._output_names: set[str] = set()
         self._is_recording = True
 
     def start(self, output_directory: str) -> None:
@@ -24,8 +25,11 @@ class SetupPaths:
         self._is_recording = False
 
     def is_named_by(self, text: str) -> bool:
-        """Return whether `text` is an outside path, or a part of one that set-up has created."""
-        if text.startswith(self._output_directory):
+        """Return whether `text` is an outside path, or a part of one that set-up has created.
+
+        Text that is also in the name of an output file is not, since it must stay the same.
+        """
+        if text.startswith(self._output_directory) or any(text in x for x in self._output_names):
             return False
         return (
             os.path.isabs(text)
@@ -38,7 +42,9 @@ class SetupPaths:
             is_creation = event != "open" or arguments[2] & os.O_CREAT
             if is_creation and isinstance(arguments[0], str | bytes | os.PathLike):
                 path = os.fsdecode(arguments[0])
-                if not path.startswith(self._output_directory):
+                if path.startswith(self._output_directory):
+                    self._output_names.add(path.removeprefix(self._output_directory))
+                else:
                     self._names.add(path)
 
 

@@ -7,6 +7,7 @@ The analysis ignores the order of statements, and a false positive only costs by
 import ast
 import copy
 import datetime
+import functools
 import logging
 import numbers
 import os
@@ -29,6 +30,8 @@ _PROCESS_FUNCTIONS = frozenset(
 )
 _UUID_FUNCTIONS = frozenset(("uuid1", "uuid4"))
 _CREDENTIAL_NAME = re.compile("auth|credential|key|passw|secret|signature|token", re.IGNORECASE)
+_INSERTING_METHODS = frozenset(("add", "append", "appendleft", "extend", "insert", "setdefault"))
+_NO_CONTAINERS = frozenset(("np", "numpy", "operator", "sys.path"))
 _SEEDING_FUNCTIONS = frozenset(("Random", "RandomState", "SeedSequence", "default_rng", "seed"))
 
 # The function that has each local variable.
@@ -54,14 +57,31 @@ class SetupValues:
             self._note_definition(node)
         for node, scope, function in nodes:
             self._note_flow(node, scope, function)
-        self._identifiers = self._find_reached(_CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS)
-        self._identifiers -= self._start_times
-        self._local_texts = self._find_reached(_PROCESS_FUNCTIONS - _UUID_FUNCTIONS | {"getenv"})
-        self._local_texts |= self._find_reached(["environ"], suffix="")
+        assigned, assigned_texts = self._find_identifiers()
+        for node, scope, _ in nodes:
+            self._note_insertion(node, scope)
+        self._identifiers, local_texts = self._find_identifiers()
+        # An inserted variable of the environment does not make a stamp each process's own.
+        self._local_texts = assigned_texts | (local_texts - assigned)
         # A logger is looked up again by a step, or by a second call with the same identifier.
         counts = Counter(_list_logger_identifiers([*(item[0] for item in nodes), *step_nodes]))
         self._logger_identifiers = {name for name, count in counts.items() if count > 1}
         setup_paths.stop()
+
+    def _find_identifiers(self) -> tuple[set[str], set[str]]:
+        """Return the affected identifiers, and those whose text each process keeps."""
+        identifiers = self._find_reached(_CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS) - self._start_times
+        texts = self._find_reached(_PROCESS_FUNCTIONS - _UUID_FUNCTIONS | {"getenv"})
+        return identifiers, texts | self._find_reached(["environ"], suffix="")
+
+    def _note_insertion(self, node: ast.AST, scope: _Scope) -> None:
+        match node:
+            case ast.Call(ast.Attribute(owner, name), arguments, keywords):
+                is_insertion = (
+                    name in _INSERTING_METHODS and ast.unparse(owner) not in _NO_CONTAINERS
+                )
+                for argument in (*arguments, *keywords) if is_insertion else ():
+                    self._add_flow(argument, scope, _list_targets(owner, scope))
 
     def _find_reached(self, sources: Iterable[str], suffix: str = "()") -> set[str]:
         return self._follow_flow([(name + suffix, None) for name in sources])
@@ -99,6 +119,10 @@ class SetupValues:
                         yield Variable(holder, key)
             elif (variable := Variable(holder, WHOLE)).has_items:
                 if any(map(self._is_restored, *self._list_items(variable)[1:])):
+                    yield variable
+            elif type(holder.owner) is set:
+                is_restored = functools.partial(self._is_restored, holder.identifier)
+                if holder.owner and all(map(is_restored, holder.owner)):
                     yield variable
             elif holder.identifier in self._identifiers or _get_key(holder) in self._identifiers:
                 yield variable
