@@ -4,11 +4,15 @@
 - **Symptom.** After a reclaim, a month got the forcing of month 1.
 - **Cause.** Both queues were saved while the request was in neither. The replacement's thread then delivered the request of its own step 0.
 - **Fix.** A capture and a restore wait until each thread that uses a saved queue waits for its next item. A thread that keeps filling a
-  queue has a position that no checkpoint holds, so it stops the job. Still open: a thread that polls.
+  queue has a position that no checkpoint holds, so it stops the job.
 - **Cost.** A checkpoint waits for the request, for up to 30 s.
 - **Test.** `test_request_inside_prefetching_thread_survives_reclaim` and `test_thread_that_keeps_filling_queue_is_refused`.
 - **Second fix.** Of a thread that waits in `Queue.get` after step 0, a checkpoint holds the local variables that its loop reads before it
   assigns them. A `for` loop's iterator is on the frame's stack, which cannot be written, so a counter from it stops the job. Test:
   `test_local_variables_of_queue_worker_survive_reclaim`.
 - **Third fix.** A second tester found that a variable of an inner loop or of a `match` case was missed. Still open: the position of a
-  `for` loop whose counter is unused, and the variables of a worker process.
+  `for` loop whose counter is unused.
+- **Fourth fix.** The locals are also saved of a thread that polls a queue, or waits without a timeout on a barrier, an event, a condition
+  or a pipe. Nothing can write a worker process's frames, so one whose loop accumulates a value that it does not just print stops the job,
+  once it has read input after step 0. Still open: a thread that polls a plain variable, which cannot be told from a timer, and what a worker
+  process keeps in a callee or by plain assignment, which cannot be told from a cache. Test: `tests/hidden_state/test_workers.py`.

@@ -7,8 +7,8 @@
   restore relocates pointers. The Python objects that an extension module holds are variables.
   gfortran's generator, zarr's arrays and buffered log records are saved too. A package that pip
   built from a directory counts as the program's own. Of another one, a piece holds all changed variables or none, since a cache's key must
-  not be restored without its value. Still open, and left to the rehearsal: general packages' globals, a wheel's native memory, and
-  libraries with threads of their own.
+  not be restored without its value. Still open, and left to the rehearsal: general packages' globals, and the remainders in
+  [wheels](bug-k1-wheels.md) and in [libraries with threads](bug-k1-library-threads.md).
 - **Cost.** Slower `malloc` in those libraries, and larger pieces. Pointers are recognised by value, so a number that equals an address is
   relocated too.
 - **Test.** `test_sums_in_libraries_survive_a_reclaim_a_kill_and_a_stop`, `test_k1_c_static_that_reaches_only_output` and

@@ -129,11 +129,16 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
             COUNTER_SETUP,
             'os.popen("true").close(); state["u"] += count_call()',
             "None",
-            marks=pytest.mark.xfail(reason="K2: a step that uses Popen itself has no rehearsal"),
+        ),
+        pytest.param(
+            COUNTER_SETUP,
+            'os.waitpid(os.fork() or os._exit(0), 0); state["u"] += count_call()',
+            "None",
+            marks=pytest.mark.xfail(reason="K2: a step that forks has no rehearsal"),
         ),
         pytest.param(
             "stamp, stamps = str(time.time_ns()), set()\nos.mkdir(f'scratch_{stamp}')",
-            "stamps.add(stamp)",
+            "step and stamps.add(stamp)",
             "len(stamps)",
             marks=pytest.mark.xfail(reason="K6: text that names an outside path changes"),
         ),
@@ -141,7 +146,6 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
             POLLING_THREAD_SETUP,
             "tasks.put(step); tasks.join()",
             "numbers[-1]",
-            marks=pytest.mark.xfail(reason="HID-10: the locals of a polling thread are lost"),
         ),
         pytest.param(
             "import queue\nresults = queue.SimpleQueue()",
@@ -156,6 +160,7 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
         "text_from_clock",
         "thread_local_count",
         "popen",
+        "fork",
         "text_in_outside_path",
         "polling_thread",
         "simple_queue",
@@ -165,6 +170,31 @@ def test_remaining_hidden_state_is_exact_or_stops_job(sandbox, setup, step, resu
     end = f'(output_directory / f"result_{{comm.rank}}.txt").write_text(str({result}))'
     sandbox.write_program(setup=setup, step=step, end=end)
     assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
+
+
+def test_values_from_clock_that_setup_inserts_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        seeds, stamp, stamps = [], str(time.time_ns()), set()
+        seeds.append(time.time_ns())
+        stamps.add(stamp)
+        state["seed"] = seeds[0]
+        """,
+        end='assert stamp in stamps and seeds == [state.pop("seed")]',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_stamp_in_names_of_output_file_and_scratch_directory_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup='stamp = str(time.time_ns())\nos.mkdir(f"scratch_{stamp}")',
+        step="""
+        with open(output_directory / f"history_{stamp}", "a") as file:
+            print(step, os.listdir(f"scratch_{stamp}"), file=file)
+        """,
+        end='(output_directory / f"history_{stamp}").rename(output_directory / str(comm.rank))',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
 
 
 def test_changed_environment_variable_that_child_process_reads(sandbox):
@@ -182,15 +212,22 @@ def test_changed_environment_variable_that_child_process_reads(sandbox):
     "source",
     [
         "import os\nprint(os.environ['MODEL_RATE'])",
+        "import os\nname = 'model_rate'.upper()\nprint(os.environ[name])",
+        "import os\nos.system('print-rate')",
         pytest.param(
-            "import os\nname = 'model_rate'.upper()\nprint(os.environ[name])",
-            marks=pytest.mark.xfail(reason="K10: a child process computes the name", strict=True),
+            "import os\nprint(os.environ[open('name.txt').read()])",
+            marks=pytest.mark.xfail(reason="K10: a child reads the name from a file", strict=True),
         ),
     ],
-    ids=["constant_name", "computed_name"],
+    ids=["constant_name", "computed_name", "search_path", "name_in_file"],
 )
 def test_changed_environment_variable_that_script_reads(sandbox, source):
     (sandbox.current_directory / "rate.py").write_text(source)
+    (sandbox.current_directory / "name.txt").write_text("MODEL_RATE")
+    (directory := sandbox.root / "tools").mkdir()
+    (directory / "print-rate").write_text("#!/bin/sh\necho $MODEL_RATE")
+    (directory / "print-rate").chmod(0o755)
+    sandbox.environment["PATH"] += f":{directory}"
     sandbox.write_program(
         setup="import subprocess",
         step="""

@@ -31,10 +31,6 @@ PROGRAMS = {
         "get_rate = functools.cache(lambda: 1)",
         "state['u'] += get_rate() + get_rate.cache_info().hits",
     ),
-    "K1: global that numba freezes late": (
-        "import numba\nrate, get_rate = 0, numba.njit(lambda: rate)",
-        "global rate\nrate = step\nstate['u'] += step and get_rate()",
-    ),
     "HID-44: column of a view": (
         "import pandas\ndata = np.zeros((4, 2))\nframe = pandas.DataFrame(data, copy=False)",
         """
@@ -65,7 +61,6 @@ def test_change_is_restored_or_refused(start_process, name):  # noqa: F811
         assert replacement.run_until(5) == expected
 
 
-@pytest.mark.xfail(reason="HID-10: the variables of a worker process are lost", strict=False)
 def test_count_of_worker_process_survives_reclaim(sandbox):
     sandbox.write_program(
         setup="""

@@ -9,6 +9,7 @@ import mmap
 import os
 import re
 import sys
+import traceback
 from collections.abc import Callable
 from typing import Any
 
@@ -32,14 +33,22 @@ from tideover.rank.libraries.shared_objects import (
     view_memory,
     write_slots,
 )
+from tideover.rank.libraries.threads import THREAD_SYMBOLS
 
 _GENERAL_LIBRARY_NAMES = re.compile(
     r"(lib(c\+\+(abi)?|stdc\+\+|gcc_s|gfortran|quadmath|flang|if(core|port)(mt)?|[gi]?omp5?|tbb\w*"
     r"|mkl_\w+|mpi(ch|fort|cxx|_\w+)?|hdf5\w*|netcdff?|\w*(blas|lapack)(64_?|e)?|z|nvidia"
     r"|cu(da|dart|fft|rand|solver|sparse))|_cffi_backend)[-.]|engine-\w+-[0-9a-f]{16}\.so"
 )
-# A library that imports one of these has threads, connections or plug-ins, which no restore fits.
-_RESOURCE_SYMBOLS = rb"pthread_create|_M_start_thread\w+|socket|dlopen"
+# A library that imports one of these has connections or plug-ins, which no restore fits.
+_RESOURCE_SYMBOLS = rb"socket|dlopen"
+# With one of these, its threads may wait for work between its calls.
+_WAITING_SYMBOLS = (
+    rb"(cond|sem|barrier|epoll)_\w*wait|condition_variable\w+|sleep|sched_yield|syscall|poll|select"
+    rb"|pause|pipe2?|pthread_detach|thread6detachEv"
+)
+# With one of these, an extension module has objects or memory of the interpreter, as in free lists.
+_INTERPRETER_MEMORY = re.compile(rb"\0(PyType_(Ready|From)|Py(Mem|Object)_\w*[Aa]lloc)")
 _CFFI_MODULE = "_cffi_backend"
 _NEW_SYMBOLS = ("_Znwm", "_Znam", "_ZnwmRKSt9nothrow_t", "_ZnamRKSt9nothrow_t")
 _MAP_FIXED_NOREPLACE = 0x100000
@@ -196,7 +205,7 @@ class LibraryLoader:
             package = find_package(objects[0].path)
             dependencies = [item for item in objects[1:] if _is_model_dependency(item, package)]
             for library in (objects[0], *dependencies):
-                if not library.has_symbol(_RESOURCE_SYMBOLS):
+                if not _has_resources(library):
                     self._record_allocations(library)
                 elif not is_system_path(library.path):
                     self.omitted.append(library)
@@ -241,15 +250,32 @@ class LibraryLoader:
         _replace_functions(objects, {"dlsym": hooks.replace_dlsym})
 
 
+def _has_resources(library: SharedObject) -> bool:
+    has_pool = library.has_symbol(THREAD_SYMBOLS) and library.has_symbol(_WAITING_SYMBOLS)
+    return has_pool or library.has_symbol(_RESOURCE_SYMBOLS)
+
+
+def _has_only_functions(path: str) -> bool:
+    """Return False also for a module that a general package imports for its own use."""
+    names = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(None))
+    if any(str(name).partition(".")[0] in GENERAL_PACKAGES - {"tideover"} for name in names):
+        return False
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        return not _INTERPRETER_MEMORY.search(data)
+
+
 def _may_be_model(path: str, *, is_imported: bool) -> bool:
-    """An installed extension module is likely to be a general one, unless it wraps Fortran."""
+    """An installed extension module with classes is likely a general one, unless it is f2py's."""
     if _GENERAL_LIBRARY_NAMES.match(os.path.basename(path)):
         return False
     package = find_package(path)
     if package is None:
         return not (is_imported and is_system_path(path))
     return package not in GENERAL_PACKAGES and (
-        not is_imported or is_f2py_module(path) or is_built_from_source(path)
+        not is_imported
+        or is_f2py_module(path)
+        or is_built_from_source(path)
+        or _has_only_functions(path)
     )
 
 

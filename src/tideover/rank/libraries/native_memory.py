@@ -38,6 +38,7 @@ from tideover.rank.libraries.parts import (
 from tideover.rank.libraries.pointers import NO_TARGET, Mask, PointerTargets, find_reachable
 from tideover.rank.libraries.regions import HEAP_NAME, MemoryRegion
 from tideover.rank.libraries.shared_objects import SharedObject, Words
+from tideover.rank.libraries.threads import THREAD_PREFIX, LibraryThreads, create_ended_thread
 from tideover.rank.outside.holders import format_names
 from tideover.rank.state.codec import EncodedState, encode_state, read_state
 from tideover.rank.state.format import Array
@@ -73,6 +74,8 @@ class NativeMemory:
         is_strict: bool,
     ) -> None:
         self._loader, self._report, self._is_strict = loader, report, is_strict
+        self._threads = LibraryThreads(loader.libraries)
+        self.wait_for_threads()
         self.handles = NativeHandles(loader.list_blocks)
         self._library_count = len(loader.libraries)
         self._late_libraries: dict[str, SharedObject] = {}
@@ -93,6 +96,17 @@ class NativeMemory:
         self._foreign_keys: dict[int, str] = {}
         self._add_contents(self._scan_roots() if self._targets else [])
 
+    def wait_for_threads(self) -> None:
+        """Call before a capture or a restore, which no thread of a saved library may overlap."""
+        if not (name := self._threads.wait_for_threads()):
+            return
+        if self._is_strict:
+            raise UnsavedVariableError(
+                f"a thread of {name} is still running long after its step, and no checkpoint can "
+                "hold its variables. Join it within the step"
+            )
+        self._threads = LibraryThreads([])
+
     def save(self, state_arrays: Iterable[Array]) -> EncodedState | None:
         """Return a piece's section, or None if there is no native memory.
 
@@ -107,7 +121,9 @@ class NativeMemory:
         ranges = [(item.ctypes.data, item.nbytes) for item in state_arrays if item.flags.forc]
         logs, state_keys, changed = OpenLogs(self._output_directory), [], []
         references = [item.address for item in self.references]
-        encoder = PartEncoder(space, len(is_live), self._foreign_keys, logs, references)
+        encoder = PartEncoder(
+            space, len(is_live), self._foreign_keys, logs, references, self._threads
+        )
         for key, content in self._contents.items():
             part = content.part
             if part.items is not None:
@@ -119,6 +135,7 @@ class NativeMemory:
                 or content.has_lost_target(is_live)
                 or content.has_stream(logs)
                 or content.has_changed()
+                or content.has_thread(self._threads)
             ):
                 part.scan(space)
                 encoder.add_part(part, content)
@@ -273,7 +290,8 @@ class NativeMemory:
             logs.check_rollback()
             logs.open_descriptors(descriptors)
         streams = {key: logs.open_stream(key) for key in values if key.startswith(STREAM_PREFIX)}
-        own_values = self._foreign_values | streams
+        threads = {key: create_ended_thread() for key in values if key.startswith(THREAD_PREFIX)}
+        own_values = self._foreign_values | streams | threads
         return [own_values.get(key, value) for key, value in values.items()]
 
     def _find_unknown_name(self, parts: dict[str, SavedPart], addresses: Words) -> str | None:

@@ -22,6 +22,7 @@ from tideover.rank.libraries.pointers import (
 )
 from tideover.rank.libraries.regions import MemoryRegion
 from tideover.rank.libraries.shared_objects import Bytes, Words, view_memory
+from tideover.rank.libraries.threads import LibraryThreads
 
 PART_BYTES = 1 << 20
 # Memory up to this size is likely to be a structure, and more an array of numbers.
@@ -110,6 +111,11 @@ class InitialContent:
         values = self.pointers.values
         return len(values) > 0 and any(address in values for address in logs.stream_keys)
 
+    def has_thread(self, threads: LibraryThreads) -> bool:
+        """A new thread often has the handle of an earlier one."""
+        values = self.pointers.values[self.pointers.targets == NO_TARGET]
+        return len(values) > 0 and bool(threads.find_handles(values))
+
     def list_foreign_pointers(self) -> Iterator[tuple[str, int]]:
         """Yield a key and the value for each pointer without a target, as to an array of NumPy."""
         if 0 < len(self.pointers.offsets) <= MAX_STRUCTURE_BYTES // POINTER_BYTES:
@@ -170,12 +176,13 @@ class PartEncoder:
         foreign_keys: Mapping[int, str],
         logs: OpenLogs,
         references: list[int],
+        threads: LibraryThreads,
     ) -> None:
         self.parts: dict[str, tuple[Any, ...]] = {}
         self.foreign_values: dict[str, int] = {}
         self.lost_names: list[str] = []
         self._space, self._initial_count, self._foreign_keys = space, initial_count, foreign_keys
-        self._logs, self._references = logs, references
+        self._logs, self._references, self._threads = logs, references, threads
 
     def add_part(self, part: Part, initial: InitialContent | None) -> None:
         data, initial_content = part.read(), b""
@@ -205,7 +212,8 @@ class PartEncoder:
             for row in np.flatnonzero(had_pointer & (targets == NO_TARGET) & (not holds_objects)):
                 if key := self._foreign_keys.get(value := int(values[row])):
                     targets[row] = self._add_foreign_target(key, value)
-        for address, key in self._logs.stream_keys.items():
+        handles = self._threads.find_handles(values[part.pointers.targets == NO_TARGET])
+        for address, key in (self._logs.stream_keys | handles).items():
             if (is_stream := values == address).any():
                 targets = np.where(is_stream, self._add_foreign_target(key, 0), targets)
         # Without a known target, more evidence is needed to take a word for a pointer.

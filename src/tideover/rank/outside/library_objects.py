@@ -67,7 +67,7 @@ def has_only_attributes(kind: type) -> bool:
     """Return whether `kind` and its bases are written in Python, and release no resource."""
     packages = (str(parent.__module__).partition(".")[0] for parent in kind.__mro__)
     has_resource = hasattr(kind, "close") and not kind.__module__.startswith("zarr.")
-    return _is_python_class(kind) and not has_resource and _EXCLUDED_PACKAGES.isdisjoint(packages)
+    return is_python_class(kind) and not has_resource and _EXCLUDED_PACKAGES.isdisjoint(packages)
 
 
 def is_data_class(kind: type) -> bool:
@@ -77,7 +77,7 @@ def is_data_class(kind: type) -> bool:
         return False
     if (package := module_name.partition(".")[0]) in sys.stdlib_module_names:
         return f"{module_name}.{kind.__name__}" in _STANDARD_DATA_CLASSES
-    return has_only_attributes(kind) or (package == "xarray" and _is_python_class(kind))
+    return has_only_attributes(kind) or (package == "xarray" and is_python_class(kind))
 
 
 def find_data_class(module_name: str, qualified_name: str, packages: Container[str]) -> Any:
@@ -97,7 +97,7 @@ def _search_class(module_name: str, qualified_name: str) -> Any:
     return found
 
 
-def _is_python_class(kind: type) -> bool:
+def is_python_class(kind: type) -> bool:
     return (
         not hasattr(kind, "__del__")
         and all(

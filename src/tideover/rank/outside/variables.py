@@ -29,7 +29,9 @@ from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.libraries.native_memory import NativeMemory
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
 from tideover.rank.outside.constants import describe_constants, merge_constants
+from tideover.rank.outside.extension_objects import create_extension_contents
 from tideover.rank.outside.factorizations import record_factorizations
+from tideover.rank.outside.frozen_values import create_frozen_contents
 from tideover.rank.outside.graph_origins import GraphOrigins
 from tideover.rank.outside.graph_parts import is_graph_object
 from tideover.rank.outside.holders import (
@@ -180,9 +182,9 @@ class OutsideVariables:
             self._holders += create_reference_holders(references)
             search.walk(list_targets(references), state_ids, list(objects.values()))
             self._packages = add_package_variables(search, state_ids)
-            if queues := [holder.owner for holder in self._list_queue_holders()]:
-                self._queue_threads.wait(queues)
-                search.walk(search.add_worker_locals(), state_ids, list(objects.values()))
+            self._queue_threads.wait([holder.owner for holder in self._list_queue_holders()])
+            search.walk(search.add_worker_locals(), state_ids, list(objects.values()))
+            self._holders += [*create_frozen_contents(objects), *create_extension_contents(search)]
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})
         values = (x for x in map(resolve_value, objects.values()) if type(x) not in (tuple, list))
@@ -292,6 +294,8 @@ class OutsideVariables:
 
     def wait_for_threads(self) -> None:
         """Call before a capture or a restore, since a thread may have taken an item of a queue."""
+        if self._native_memory:
+            self._native_memory.wait_for_threads()
         holders = self._list_queue_holders()
         for thread, source in self._queue_threads.wait([holder.owner for holder in holders]):
             for holder in holders:

@@ -1,41 +1,78 @@
-"""Saves the local variables that a thread carries from one item of its queue to the next."""
+"""Saves the local variables that a thread carries from one item of work to the next.
+
+Those of a worker process cannot be saved, so one that accumulates in them stops the job.
+"""
 
 import ast
+import contextlib
 import ctypes
 import functools
 import itertools
 import sys
 import threading
+import time
 import traceback
 import types
-from collections.abc import Iterator, Mapping
+import weakref
+from collections.abc import Callable, Iterator, Mapping
+from multiprocessing.process import BaseProcess
 from typing import Any
 
+import psutil
+
+from tideover.output.polling_threads import wait_for_polling_threads
+from tideover.output.worker_activity import (
+    Activity,
+    get_activity,
+    get_process_activity,
+    polls_for_items,
+)
 from tideover.rank.outside.holders import UNBOUND, Content, is_same_value
-from tideover.rank.outside.syntax import get_identifier
+from tideover.rank.outside.process_values import COMPLETION_TIMEOUT_SECONDS
+from tideover.rank.outside.syntax import get_identifier, list_identifiers
+from tideover.rank.outside.usage import Usage
 from tideover.rank.rehearsal.threads import list_queue_workers
 
 _COUNTING_FUNCTIONS = ("count", "enumerate", "range")
+_POLL_SECONDS = 0.002
+
+# In the order of their starts.
+_process_targets: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+
+
+def record_process_targets() -> None:
+    """Call before set-up, since `Process.start` deletes the target."""
+    start = BaseProcess.start
+
+    @functools.wraps(start)
+    def start_process(process: Any) -> None:
+        target = vars(process).get("_target") or type(process).run
+        start(process)
+        _process_targets[process] = getattr(getattr(target, "func", target), "__code__", None)
+
+    BaseProcess.start = start_process  # type: ignore[method-assign, assignment]
 
 
 def create_worker_contents(trees: Mapping[str, ast.Module]) -> Iterator[tuple[Content, list[str]]]:
-    """Yield holders for the threads that wait in `Queue.get`, each with the names of its items.
+    """Yield holders for the threads that wait or poll for work, each with the names of its items.
 
     `trees` has the program's modules by path. The counter of a `for` loop can only be compared.
     """
-    frames = sys._current_frames()
-    for index, (thread, _) in enumerate(list_queue_workers()):
-        for frame, line_number in traceback.walk_stack(frames.get(thread.ident or 0)):
-            code = frame.f_code
-            if not (loops := _list_loops(trees.get(code.co_filename), code, line_number)):
-                continue
+    yield from ((holder, []) for holder in _create_process_contents(trees))
+    others = _wait_for_workers(trees)
+    threads = dict.fromkeys([*(thread for thread, _ in list_queue_workers()), *others])
+    for index, thread in enumerate(threads):
+        functions = _list_running_loops(trees, thread)
+        # The inner frames and the counters of a thread that polls depend on the time.
+        is_polling = thread not in dict(list_queue_workers()) and polls_for_items(thread)
+        for code, loops in functions[-1:] if is_polling else functions:
             name = f"the locals of {code.co_qualname} in thread #{index}"
             local_names = {*code.co_varnames, *code.co_cellvars}
             if names := sorted(set().union(*map(_find_carried_names, loops)) & local_names):
                 get = functools.partial(_get_locals, code, names)
                 put = functools.partial(_put_locals, code, names)
                 yield Content(name, "", thread, get, put, _are_same_locals), names
-            for counter in itertools.chain.from_iterable(map(_list_counters, loops)):
+            for counter in () if is_polling else itertools.chain(*map(_list_counters, loops)):
                 get = functools.partial(_get_locals, code, [counter])
                 yield (
                     Content(
@@ -43,6 +80,121 @@ def create_worker_contents(trees: Mapping[str, ast.Module]) -> Iterator[tuple[Co
                     ),
                     [],
                 )
+
+
+def _list_running_loops(
+    trees: Mapping[str, ast.Module], thread: threading.Thread
+) -> list[tuple[types.CodeType, list[ast.For | ast.While]]]:
+    """Return the program's functions in whose loops `thread` is, the innermost first."""
+    innermost_frame = sys._current_frames().get(thread.ident or 0)
+    return [
+        (frame.f_code, loops)
+        for frame, line in (traceback.walk_stack(innermost_frame) if innermost_frame else ())
+        if (loops := _list_loops(trees.get(frame.f_code.co_filename), frame.f_code, line or 0))
+    ]
+
+
+def _wait_for_workers(trees: Mapping[str, ast.Module]) -> list[threading.Thread]:
+    """Return the threads whose loops take items, once they have finished those of step 0."""
+    threads = [
+        thread
+        for thread in threading.enumerate()
+        if thread not in (threading.current_thread(), threading.main_thread())
+        if any(
+            _waits_for_input(loops[0]) or polls_for_items(thread)
+            for _, loops in _list_running_loops(trees, thread)
+        )
+    ]
+    if threads:
+        wait_for_polling_threads()
+    _wait_until(lambda: Activity.BUSY not in map(get_activity, threads))
+    return threads
+
+
+def _wait_until(predicate: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + COMPLETION_TIMEOUT_SECONDS
+    while not predicate() and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+
+
+def _waits_for_input(loop: ast.AST) -> bool:
+    for node in ast.walk(loop):
+        match node:
+            case (
+                ast.Call(ast.Attribute(_, "acquire" | "get" | "recv" | "recv_bytes"), [])
+                | ast.Call(ast.Attribute(_, "wait"), [], [])
+                | ast.Call(ast.Attribute(_, "wait_for"))
+                | ast.Call(ast.Name("iter"), [ast.Attribute(_, "get" | "recv"), _])
+            ):
+                return True
+    return False
+
+
+def _create_process_contents(trees: Mapping[str, ast.Module]) -> Iterator[Content]:
+    """Such a variable counts as changed once its process has read further input."""
+    for process, code in list(_process_targets.items()):
+        if not (_count_reads(process) and (names := list(_list_accumulators(trees, code)))):
+            continue
+        _wait_until(functools.partial(_is_idle_process, process.pid))
+        for name in names:
+            label = f"{name} in the worker process {process.name}"
+            yield Content(label, name, process, _count_reads, None, _are_same_locals)
+
+
+def _is_idle_process(pid: int) -> bool:
+    return get_process_activity(pid) is not Activity.BUSY
+
+
+def _count_reads(process: Any) -> tuple[int, ...]:
+    """Return an empty tuple if `process` has ended."""
+    with contextlib.suppress(psutil.Error, ValueError):
+        if (child := psutil.Process(process.pid)).status() != psutil.STATUS_ZOMBIE:
+            return (child.io_counters().read_count,)
+    return ()
+
+
+def _list_accumulators(
+    trees: Mapping[str, ast.Module], code: types.CodeType | None
+) -> Iterator[str]:
+    if code is None or code.co_filename not in trees:
+        return
+    for function in ast.walk(trees[code.co_filename]):
+        if isinstance(function, ast.FunctionDef) and function.lineno == code.co_firstlineno:
+            loops = (item for item in ast.walk(function) if isinstance(item, ast.For | ast.While))
+            names = set().union(*map(_find_accumulators, filter(_waits_for_input, loops)))
+            usage = Usage([ast.Module([function], [])])
+            yield from sorted(
+                name
+                for name in names
+                if name not in code.co_varnames or usage.may_affect_results(name)
+            )
+
+
+def _find_accumulators(loop: ast.For | ast.While) -> set[str]:
+    """Return the identifiers that `loop` updates from their values in its previous iteration."""
+    carried, names = _find_carried_names(loop), set(_list_counters(loop))
+    for node in ast.walk(loop):
+        match node:
+            case ast.AugAssign(target) | ast.Call(ast.Attribute(target, "append" | "extend")):
+                pass
+            case ast.Assign([target], value) | ast.NamedExpr(target, value) if get_identifier(
+                target
+            ) in list_identifiers(value):
+                pass
+            case _:
+                continue
+        root: ast.expr = target
+        while isinstance(root, ast.Attribute | ast.Subscript):
+            root = root.value
+        if get_identifier(root) in carried - {"np", "numpy"}:
+            names.add(get_identifier(target))
+    for statement in loop.body:  # Each iteration resets a work array.
+        match statement:
+            case ast.Expr(ast.Call(ast.Attribute(target, "clear" | "fill"))):
+                names.discard(get_identifier(target))
+            case ast.Assign([target], value):
+                names -= {get_identifier(target)}.difference(list_identifiers(value))
+    return names
 
 
 def _list_loops(
