@@ -13,7 +13,7 @@ from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
 from tideover.node.notices import sources, watcher
 from tideover.node.settings import NoticeSettings
-from tideover.protocol.events import Noticed, NoticeWithdrawn
+from tideover.protocol.events import DrainRequested, Noticed, NoticeWithdrawn
 
 NOTICE_PATHS = {
     "aws": "/latest/meta-data/spot/instance-action",
@@ -151,9 +151,9 @@ def test_aws_rebalance_is_optional_and_withdrawn_before_its_deadline(open_node, 
     server.recommended_at = clock.now
     assert open_node("aws").poll() == []
     node = open_node("aws-rebalance")
-    assert node.poll() == [Noticed(3600)]
+    assert node.poll() == [DrainRequested(is_recommendation=True)]
     clock.now += 600
-    assert node.poll() == [NoticeWithdrawn()]
+    assert node.poll() == [DrainRequested(is_cancelled=True, is_recommendation=True)]
     assert node.poll() == []
     server.deadline = clock.now + 120
     assert node.poll() == [Noticed(120)]

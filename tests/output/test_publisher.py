@@ -350,3 +350,16 @@ def test_empty_file_of_a_step_outlives_only_an_earlier_removal_by_another_rank(
     directory.change_times["a"] = (step, 0)
     publish(store, write_files(directory, {"a": b""}), rank=1, is_final=True, ranks=(0, 1))
     assert store.read_output() == expected
+
+
+@pytest.mark.xfail(
+    reason="STORE-23: a file without a receipt may be the user's",
+    raises=AssertionError,
+    strict=True,
+)
+def test_removed_file_is_deleted_from_a_copy_with_older_receipts(directory, store):
+    publish(store, write_files(directory, {"a": b"1"}))
+    for key in store.list_keys("receipts"):
+        del store.objects[key]
+    publish(store, write_files(directory, {}), is_final=True)
+    assert store.read_output() == {}

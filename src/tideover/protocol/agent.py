@@ -45,7 +45,7 @@ class AgentState:
         self._owned_groups: list[int] = []
         self._sample = events.Sampled((), Measurements())
         self._notice_seconds: float | None = None
-        self._is_stop_requested = self._is_draining = False
+        self._is_stop_requested = self._is_draining = self._has_user_drain = False
         self._error: JobFailure | None = None
         self._digest_mismatch: DigestMismatch | None = None
         self._fault: NodeFault | None = None
@@ -84,9 +84,8 @@ class AgentState:
             case events.StopRequested():
                 self._stopped_run_index = self.directive.run_index
                 self._is_stop_requested = self._stopped_run_index is None
-            case events.DrainRequested() if event.is_cancelled == self._is_draining:
-                self._is_draining = not event.is_cancelled
-                self._output.append(history.DrainChanged(is_draining=self._is_draining))
+            case events.DrainRequested():
+                self._update_drain(event)
             case events.ErrorRaised():
                 self._error = self._error or JobFailure(event.message)
 
@@ -166,6 +165,14 @@ class AgentState:
         seconds_to_deadline = None if self.deadline is None else self.deadline - now
         sample, uploading = self._sample, tuple(sorted(self.cache.uploading))
         return Report(state, sample.progress, sample.measurements, seconds_to_deadline, uploading)
+
+    def _update_drain(self, event: events.DrainRequested) -> None:
+        """The end of a recommendation does not withdraw the user's drain."""
+        if not event.is_recommendation:
+            self._has_user_drain = not event.is_cancelled
+        if (self._has_user_drain or not event.is_cancelled) != self._is_draining:
+            self._is_draining = not self._is_draining
+            self._output.append(history.DrainChanged(is_draining=self._is_draining))
 
     def _remove_instance(self, instance_id: str) -> None:
         instance = self._instances.pop(instance_id)

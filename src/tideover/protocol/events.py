@@ -68,9 +68,10 @@ class StopRequested(Event, frozen=True):
 
 
 class DrainRequested(Event, frozen=True):
-    """The user asked this node to leave the job, or withdrew that."""
+    """The user or a cloud's recommendation asked this node to leave the job, or withdrew that."""
 
     is_cancelled: bool = False
+    is_recommendation: bool = False
 
 
 class ErrorRaised(Event, frozen=True):

@@ -9,7 +9,7 @@ from tideover.protocol.parameters import TakeoverMethod
 # this share of the notice.
 LATENCY_MARGIN = 1
 NOTICE_MARGIN = 0.1
-# Far below the notice of a rebalance recommendation, which must not pause the job.
+# Bounds the pause during a long notice, which may yet be withdrawn.
 MAX_STORE_MARGIN_SECONDS = 300.0
 # Waves use the link less fully than one transfer does.
 WAVE_TIME_FACTOR = 1.2

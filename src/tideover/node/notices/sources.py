@@ -17,9 +17,7 @@ from tideover.node.settings import NoticeSettings
 SOURCE_ERRORS = (aiohttp.ClientError, TimeoutError, ValueError, msgspec.DecodeError)
 REQUEST_TIMEOUT_SECONDS = 2.0
 LINK_LOCAL_URL = "http://169.254.169.254"
-# A rebalance recommendation is a notice that is withdrawn long before its deadline, so ranks move
-# to a spare if there is one, and the job never pauses for it.
-REBALANCE_NOTICE_SECONDS = 3600.0
+# A rebalance recommendation drains the node for this long.
 REBALANCE_WINDOW_SECONDS = 600.0
 # Azure enables Scheduled Events on the first request, which can take two minutes.
 AZURE_FIRST_TIMEOUT_SECONDS = 130.0
@@ -36,6 +34,11 @@ class NoticeSource(ABC):
     def __init__(self, settings: NoticeSettings, session: aiohttp.ClientSession) -> None:
         self.url = self.default_url if settings.url is None else settings.url
         self._settings, self._session = settings, session
+
+    @property
+    def is_drain_recommended(self) -> bool:
+        """Whether `read_deadline` has found recent advice to leave that has no deadline."""
+        return False
 
     @abstractmethod
     async def read_failure_domain(self) -> str:
@@ -125,16 +128,16 @@ class AwsRebalanceSource(AwsSource):
 
     _recommended_at: float | None = None
 
+    @property
+    def is_drain_recommended(self) -> bool:
+        return time.time() - (self._recommended_at or -math.inf) < REBALANCE_WINDOW_SECONDS
+
     async def read_deadline(self, max_pause_seconds: float) -> float | None:
-        if (deadline := await super().read_deadline(max_pause_seconds)) is not None:
-            return deadline
-        if self._recommended_at is None:
-            if await self._read_optional("events/recommendations/rebalance") is None:
-                return None
+        deadline = await super().read_deadline(max_pause_seconds)
+        is_unwarned = deadline is None and self._recommended_at is None
+        if is_unwarned and await self._read_optional("events/recommendations/rebalance"):
             self._recommended_at = time.time()
-        if time.time() - self._recommended_at >= REBALANCE_WINDOW_SECONDS:
-            return None
-        return self._recommended_at + REBALANCE_NOTICE_SECONDS
+        return deadline
 
 
 class GoogleSource(NoticeSource):

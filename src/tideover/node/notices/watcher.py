@@ -48,7 +48,7 @@ class NoticeWatcher:
     def __init__(self, source: NoticeSource, context: NodeContext) -> None:
         self._source, self._context = source, context
         self._deadline = math.inf
-        self._has_signal = False
+        self._has_signal = self._is_draining = False
         self._problem_at = -math.inf
 
     async def run(self) -> None:
@@ -76,6 +76,9 @@ class NoticeWatcher:
                 message = f"the notice source failed, retrying: {_describe_error(error)}"
                 self._context.record(history.Problem(message=message))
             return
+        if self._source.is_drain_recommended != self._is_draining:
+            self._context.submit(events.DrainRequested(self._is_draining, is_recommendation=True))
+            self._is_draining = not self._is_draining
         previous, self._deadline = self._deadline, math.inf if deadline is None else deadline
         if self._deadline > previous:
             if self._has_signal:  # The source cannot withdraw or postpone a SIGTERM.
