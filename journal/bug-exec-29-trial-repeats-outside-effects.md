@@ -4,7 +4,7 @@
 - **Symptom:** After any restart, a line that the model appends to an outside file after its last step appeared twice,
   with exit code 0.
 - **Cause:** The file monitor recorded no writes after the last step, so the trial was not skipped.
-- **Fix:** An outside write, also through a link, or the start of a program after the last step replaces that trial by
-  a warning.
-- **Cost:** The exit of such a model is not checked, so K14 is open for it: no monitor sees all effects of a program.
+- **Fix:** An outside write, also through a link, or a child's connection after the last step replaces that trial by a
+  warning. At first the start of any program did.
+- **Cost:** The exit of such a model is not checked.
 - **Test:** `test_trial_at_the_exit_repeats_no_outside_effect`

@@ -6,7 +6,9 @@
 - **Fix:** A text file is compared without its labelled timers, the current time of day and the lines that the start-up
   adds. Its other numbers must be equal, and a repeated record or a table's repeated header is still an error.
 - **Failed attempts:** The first fix skipped each line with "start" and only integers, and any number soon after a
-  timer's label. A second tester showed that this hid results. A model's own time with such a label is still skipped.
+  timer's label. A second tester showed that this hid results.
+- **Open:** A labelled value that differs by more than the process's age is now a result. A smaller difference cannot be
+  told from a timer. The start lines are the model's own writes, and to delete them could delete results.
 - **Rejected:** A pause in the second trial would show an elapsed time without a label, but no CPU time, and would exempt
   the results in the same file. So would a rule by file name alone.
 - **Cost:** After a fault such a log differs from that of an uninterrupted run, and the job warns of it. A coarse timer

@@ -6,7 +6,8 @@
 - **Fix:** With images, the client runs that handler only for a signal from the model or its child, and the page faults
   of reaped children show any kind of child. With restart files, a driver that gets the signal ends a model if it or a
   child does not ignore it, so the job rolls back. SIGINT is treated alike.
-- **Open:** With images, `sigset` and a model that polls for the blocked signal bypass the client. With restart files,
-  a child that has been reaped before the driver gets the signal is not seen. No fix was tried.
+- **Later fixes:** With images, the client also filters `sigset`, `sigpending` and the `sigwait` calls. With restart
+  files, a model that blocks the signal or has just reaped a child rolls back too.
 - **Cost:** With restart files, such a model loses the work since the last commit.
-- **Tests:** `test_own_handler_of_sigterm_does_not_end_the_run`, `test_reaped_child_from_vfork_is_started_again`
+- **Tests:** `test_own_handler_of_sigterm_does_not_end_the_run`, `test_reaped_child_from_vfork_is_started_again`,
+  `test_model_that_polls_for_sigterm_does_not_end_the_run`, `test_client_model_rolls_back_if_it_has_just_reaped_a_child`

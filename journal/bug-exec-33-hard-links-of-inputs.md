@@ -9,3 +9,7 @@
 - **Cost:** One optional field in each kind of entry.
 - **Tests:** `test_hard_links_of_inputs_and_restart_files_survive_a_resume`,
   `test_input_keeps_its_content_when_its_hard_link_is_replaced`
+
+A hook that copies onto one of two hard-linked inputs changes both, and the restart check stops the job. That is
+  correct: a manual restart with that command would change the other input too.
+  `test_hook_that_writes_through_a_hard_link_is_reported` shows it.

@@ -6,3 +6,7 @@
 - **Fix:** Under `verify`, the check of process images applies to every model. Temporary files stay allowed, for MPI.
 - **Cost:** A model with an outside log needs `--ignore-file` there.
 - **Test:** `test_verify_refuses_an_outside_write_of_a_model_with_restart_files`
+
+gfortran opens an input and a log with the same flags, so its append was only reported. Such an open now gets a copy in
+  memory, up to 64 MiB per rank. A larger file is still changed: to copy all forcing data for each rank could exhaust
+  the node. `test_verify_prevents_a_fortran_append_to_an_outside_file` shows both.

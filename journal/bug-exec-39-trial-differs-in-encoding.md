@@ -13,3 +13,6 @@
 - **Open:** Such an HDF5 file's bytes still depend on the checkpoints, since the model chooses when to flush it.
 - **Cost:** The trial repeats the interval's restart writes.
 - **Tests:** `test_restart_file_that_is_a_pickle_is_compared_by_value`, `test_model_may_write_output_at_each_checkpoint`
+
+The counter cannot be accepted. A running sum that a model writes to its restart file and does not read back gives the
+  same two files, and that restart is inexact.

@@ -7,8 +7,7 @@
 - **Fix:** Any missed name or ancestor is compared with the launch directory, and so is each listing. The file monitor
   notes a read of a missing file when it happens, and the client reports a read of a file that `OPEN` has just created.
 - **Failed attempts:** To count every open with `O_CREAT`, or every `stat` before a creation, would stop each Fortran
-  model beside the output of an earlier run. So `INQUIRE` followed by the file's creation in the same step is still not
-  reported.
+  model beside the output of an earlier run.
   The first fix also counted NetCDF's read of a file that it has truncated, Fortran's `STATUS='OLD'` before a deletion, and
   Python's search for modules. A second tester showed that each stopped a correct model. A third found that the listings
   of `ls` and `find` were then missed. `find -name` counts again; to count `ls` stopped correct models.
@@ -18,3 +17,12 @@
 - **Tests:** `test_missed_namelist_with_default_open_status_is_read_or_reported`,
   `test_missed_directory_is_listed_or_reported`, `test_missed_file_of_the_launch_directory_is_reported`,
   `test_output_of_an_earlier_run_is_no_missed_input`
+
+## A test for a file, followed by its creation
+
+- **Fix:** `INQUIRE` calls `access` and `OPEN` does not, so that call counts. A `stat` counts unless the open has the
+  flags of libgfortran or NetCDF. Only the model and a shell count, since `cp` and `gzip` test their targets too.
+- **Rejected:** To copy the file on demand. The result would depend on which node ran the step.
+- **Cost:** A model that tests for old output only to delete it is stopped if the launch directory has that file.
+- **Tests:** `test_missed_file_that_is_tested_for_and_then_created_is_reported`,
+  `test_missed_file_of_fortran_inquire_is_reported`

@@ -16,3 +16,13 @@
   a restart, a client job copies its directory at checkpoints in up to 1% of its time. A model whose restart changes a
   file now stops without a fault.
 - **Tests:** `tests/compiled/test_inexact_restarts.py`, `test_history_record_right_after_the_marker_survives_reclaim`
+
+## Later fixes
+
+- **A program after the last step** turned the trial at the exit off. The file monitor sees its writes, and now its
+  `connect` calls, so only an outside write or a connection does. The trial repeats any other such program. Tests:
+  `test_exit_is_checked_after_the_start_of_a_program`, `test_trial_at_the_exit_repeats_no_connection_of_a_child`.
+- **`check`** found no violation in a job that had failed on a difference at its exit. It now reports P3. Test:
+  `test_difference_at_the_exit_fails_each_resume_until_it_is_accepted`.
+- **Still open:** state that shows in no compared interval. A value that step m keeps for step n shows only in a process
+  that runs from m to n. For any m and n that is the whole run without a restart.

@@ -10,3 +10,6 @@
 - **Cost:** A job with a rank that is that much slower needs `--ignore-check markers`.
 - **Tests:** `test_k32_marker_of_rank_0_only_is_saved_or_stops_the_job`,
   `test_k32_markers_in_rank_order_stop_the_job_at_the_first_marker`
+
+With a `--step-timeout` below that wait, the rollback came first and no cause was named. Rank 0 now prints it at such a
+  rollback.

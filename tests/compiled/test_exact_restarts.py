@@ -1,6 +1,7 @@
 """The checks of a restart neither stop a correct model nor change its result."""
 
 import pickle
+import socket
 import time
 
 import pytest
@@ -47,6 +48,18 @@ def test_trial_at_the_exit_repeats_no_outside_effect(sandbox, statement):
     launcher = run_with_resume(sandbox)
     assert launcher.returncode == 0, launcher.describe_result()
     assert path.read_text() == "x"
+
+
+def test_trial_at_the_exit_repeats_no_connection_of_a_child(sandbox):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        command = f"bash -c ': > /dev/tcp/127.0.0.1/{server.getsockname()[1]}'"
+        build_gated_model(sandbox, uses_client=True, end=f'if (!rank) u += system("{command}");')
+        launcher = run_with_resume(sandbox)
+        assert launcher.returncode == 0, launcher.describe_result()
+        server.setblocking(False)
+        server.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            server.accept()
 
 
 def test_recreated_history_file_with_a_header_is_reported_after_an_equal_trial(sandbox):
@@ -122,10 +135,12 @@ def test_log_that_differs_in_no_result_is_accepted(sandbox, statement):
         ("run.txt", "Elapsed time: 0 h 1 min 5 s", "Elapsed time: 0 h 0 min 2 s", True),
         ("run.txt", "Wall clock time: 0.2 hours", "Wall clock time: 0.1 hours", True),
         ("run.txt", "Elapsed time of the loop: 5 s", "Elapsed time of the loop: 1 s", True),
+        ("run.log", "elapsed time = 5184000.0 s", "elapsed time = 1728000.0 s", False),
+        ("run.log", "elapsed 4000 ms", "elapsed 1000 ms", True),
         pytest.param(
-            *("run.log", "elapsed time = 5184000.0 s", "elapsed time = 1728000.0 s", False),
+            *("run.log", "elapsed time = 0.60", "elapsed time = 0.20", False),
             marks=pytest.mark.xfail(
-                reason="EXEC-31: the model's time has a timer's label", strict=True
+                reason="EXEC-31: a small model time has a timer's label", strict=True
             ),
         ),
         ("run.log", "cpu 1.5 u 0.5", "cpu 0.5 u 0.6", False),
@@ -149,6 +164,7 @@ def test_difference_at_the_exit_fails_each_resume_until_it_is_accepted(sandbox):
     build_gated_model(sandbox, uses_client=True, **sections)
     assert_error(run_with_resume(sandbox), "differ at the exit")
     assert_error(run_job(sandbox), "differ at the exit", "--ignore-divergence")
+    assert sandbox.run_tideover("check").returncode == 1
     launcher = run_job(sandbox, "--ignore-divergence")
     assert launcher.returncode == 0, launcher.describe_result()
     assert "found a divergence" in sandbox.run_tideover("check").stdout_path.read_text()
@@ -165,6 +181,24 @@ def test_verify_refuses_an_outside_write_of_a_model_with_restart_files(sandbox):
     assert path.read_text() == "earlier"
 
 
+_TOO_LARGE = pytest.mark.xfail(reason="EXEC-38: a large file is not copied", strict=True)
+
+
+@pytest.mark.parametrize("size", [8, pytest.param(65 << 20, marks=_TOO_LARGE)])
+def test_verify_prevents_a_fortran_append_to_an_outside_file(sandbox, size):
+    with (path := sandbox.current_directory / "history").open("wb") as file:
+        file.truncate(size)
+    step = f"""
+    file = fdopen(open("{path}", O_RDWR | O_CREAT | O_CLOEXEC, 0666), "r+");
+    fseek(file, 0, SEEK_END), fputs("x", file), fclose(file);
+    """
+    build_client_model(sandbox, step=step)
+    command = sandbox.start_command(TIDEOVER, "verify", "--exec", sandbox.root / "model")
+    assert command.wait_for_exit() != 0
+    assert "outside its working directory" in " ".join(command.stdout_path.read_text().split())
+    assert path.stat().st_size == size
+
+
 @pytest.mark.xfail(reason="K14: the omitted state shows in no compared interval", strict=True)
 def test_omitted_state_that_shows_in_no_compared_interval_is_reported(sandbox):
     sections = {"setup": "double kept = 0;", "step": "if (step == 20) kept = u;"}
@@ -173,11 +207,17 @@ def test_omitted_state_that_shows_in_no_compared_interval_is_reported(sandbox):
     sandbox.assert_output_or_error(run_with_resume(sandbox), expected, "restart")
 
 
-@pytest.mark.xfail(reason="K8: a model's outside file does not roll back", strict=False)
-def test_rollback_repeats_no_record_of_an_outside_file(sandbox):
+_AS_FORTRAN = pytest.param(
+    'fdopen(open(path, O_RDWR | O_CREAT, 0666), "r+"), fseek(file, 0, SEEK_END)',
+    marks=pytest.mark.xfail(reason="K8: gfortran opens a log like an input", strict=False),
+)
+
+
+@pytest.mark.parametrize("call", ['fopen(path, "a")', _AS_FORTRAN], ids=["c", "fortran"])
+def test_rollback_repeats_no_record_of_an_outside_file(sandbox, call):
     path = sandbox.current_directory / "history"
     step = f"""
-    if (!rank) fputs("x", file = fopen("{path}", "a")), fclose(file);
+    if (!rank) strcpy(path, "{path}"), file = {call}, fputs("x", file), fclose(file);
     if (!rank && step == 50 && !mkdir("{sandbox.root}/crashed", 0755)) _exit(1);
     """
     build_client_model(sandbox, step=step)
@@ -246,17 +286,13 @@ def test_pickles_with_references_to_different_ancestors_differ(tmp_path):
     assert not are_equal_pickles(tmp_path / "0", tmp_path / "1")
 
 
-@pytest.mark.xfail(reason="K14: a trial would start the program again", strict=True)
 def test_exit_is_checked_after_the_start_of_a_program(sandbox):
     end = 'u = sum / step + system("true");'
     build_gated_model(sandbox, uses_client=True, setup="double sum = 0;", step="sum += u;", end=end)
     assert_error(run_with_resume(sandbox), "differ at the exit")
 
 
-_FIRST_REMOVAL = pytest.mark.xfail(reason="EXEC-30: the start-up may have removed it", strict=True)
-
-
-@pytest.mark.parametrize("first_step", [80, pytest.param(60, marks=_FIRST_REMOVAL)])
+@pytest.mark.parametrize("first_step", [80, 60])
 def test_periodic_removal_of_an_appended_file_may_follow_a_restart(sandbox, first_step):
     """`verify` restarts at the steps 20, 40, 140, 220 and later ones."""
     step = f"""

@@ -75,8 +75,12 @@ def test_reaped_child_from_vfork_is_started_again(sandbox):
 @with_modes
 @pytest.mark.parametrize(
     "installation",
-    ["signal(SIGTERM, count)", "sigaction(SIGTERM, &(struct sigaction){.sa_handler = count}, 0)"],
-    ids=["signal", "sigaction"],
+    [
+        "signal(SIGTERM, count)",
+        "sigset(SIGTERM, count)",
+        "sigaction(SIGTERM, &(struct sigaction){.sa_handler = count}, 0)",
+    ],
+    ids=["signal", "sigset", "sigaction"],
 )
 def test_own_handler_of_sigterm_does_not_end_the_run(sandbox, uses_client, installation):
     declarations = """
@@ -99,7 +103,7 @@ def test_own_handler_of_sigterm_does_not_end_the_run(sandbox, uses_client, insta
         declarations=declarations + '#include "tideover.h"' * uses_client,
         setup=f"{installation};" + CLIENT_SETUP * uses_client,
         step=step + CLIENT_STEP * uses_client,
-        flags=get_client_flags(),
+        flags=[*get_client_flags(), "-D_GNU_SOURCE"],
     )
     launcher, expected, processes = start_waiting_job(sandbox)
     send_signal(processes, signal.SIGTERM)
@@ -124,18 +128,55 @@ def test_client_model_rolls_back_if_its_child_handles_sigterm(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-32: the client filters only handlers", strict=False)
-def test_model_that_polls_for_sigterm_does_not_end_the_run(sandbox):
+def test_client_model_rolls_back_if_it_has_just_reaped_a_child(sandbox):
+    gate_path = sandbox.root / "gate"
+    command = f"echo waiting; while [ -e {gate_path} ]; do sleep 0.1; done; echo 1 > result"
+    step = f"""
+    if (step == 10 && !rank) {{
+        system("exec timeout 600 sh -c '{command}'"), puts("reaped"), fflush(stdout);
+        while (!access("{gate_path}", F_OK)) usleep(10000);
+    }}
+    """
+    flags = ("-w", *get_client_flags(), "-include", "tideover.h")
+    build_model(sandbox, "c", 100, setup=CLIENT_SETUP, step=step + CLIENT_STEP, flags=flags)
+    launcher, expected, processes = start_waiting_job(sandbox)
+    model = next(item for item in processes if item.name() == "model")
+    send_signal(model.children(), signal.SIGTERM)
+    assert wait_until(lambda: "reaped" in launcher.stdout_path.read_text())
+    send_signal(processes, signal.SIGTERM)
+    gate_path.unlink()
+    sandbox.assert_output(launcher, expected)
+
+
+@with_modes
+@pytest.mark.parametrize(
+    "poll",
+    [
+        "u += sigtimedwait(&signals, NULL, &(struct timespec){0}) > 0",
+        "sigpending(&pending); if (sigismember(&pending, SIGTERM)) u += sigwaitinfo(&signals, 0)",
+    ],
+    ids=["sigtimedwait", "sigpending"],
+)
+def test_model_that_polls_for_sigterm_does_not_end_the_run(sandbox, uses_client, poll):
     setup = """
-    sigset_t signals;
+    sigset_t signals, pending;
     sigemptyset(&signals), sigaddset(&signals, SIGTERM), sigprocmask(SIG_BLOCK, &signals, NULL);
     """
     step = f"""
-    if (step == 10 && !rank) puts("waiting");
+    if (step == 8) raise(SIGTERM);
+    if (step == 10 && !rank) puts("waiting"), fflush(stdout);
     while (step == 10 && !access("{sandbox.root}/gate", F_OK)) usleep(10000);
-    u += sigtimedwait(&signals, NULL, &(struct timespec){{0}}) > 0;
+    {poll};
     """
-    build_model(sandbox, "c", declarations="#include <signal.h>", setup=setup, step=step)
+    build_model(
+        sandbox,
+        "c",
+        100,
+        declarations="#include <signal.h>\n" + '#include "tideover.h"' * uses_client,
+        setup=setup + CLIENT_SETUP * uses_client,
+        step=step + CLIENT_STEP * uses_client,
+        flags=get_client_flags(),
+    )
     launcher, expected, processes = start_waiting_job(sandbox)
     send_signal(processes, signal.SIGTERM)
     (sandbox.root / "gate").unlink()

@@ -50,7 +50,6 @@ def test_k14_inexact_restart_is_reported(sandbox):
     assert_output_or_error_after_reclaim(sandbox, "restart")
 
 
-@pytest.mark.xfail(reason="K15: a file with one record looks like a rewritten one", strict=False)
 def test_k15_overwritten_history_file_with_one_record_is_reported(sandbox):
     build_marker_model(
         sandbox,
@@ -123,7 +122,10 @@ def test_k32_marker_of_rank_0_only_is_saved_or_stops_the_job(sandbox):
     assert_error(run_job(sandbox, *MARKER_OPTIONS), "another rank has printed none")
 
 
-def test_k32_markers_in_rank_order_stop_the_job_at_the_first_marker(sandbox):
+@pytest.mark.parametrize(
+    "options", [(), ("--step-timeout", "8s")], ids=["default", "short_timeout"]
+)
+def test_k32_markers_in_rank_order_stop_the_job_at_the_first_marker(sandbox, options):
     marker = f"""
     for (int turn = 0; step % 20 == 0 && turn < 2; turn++) {{
         if (turn == rank) {PRINT_MARKER}
@@ -131,7 +133,7 @@ def test_k32_markers_in_rank_order_stop_the_job_at_the_first_marker(sandbox):
     }}
     """
     build_marker_model(sandbox, marker=marker)
-    assert_error(run_job(sandbox, *MARKER_OPTIONS), "markers in rank order")
+    assert_error(run_job(sandbox, *MARKER_OPTIONS, *options), "markers in rank order")
 
 
 def assert_error(launcher, *expected_texts):

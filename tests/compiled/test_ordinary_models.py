@@ -3,8 +3,6 @@
 import re
 from textwrap import dedent
 
-import pytest
-
 from tests.sandbox.compiled_models import (
     JOB_TIMEOUT_SECONDS,
     build_model,
@@ -635,15 +633,17 @@ def test_absolute_link_to_an_own_file_is_published(sandbox):
     sandbox.assert_output(run_job(sandbox), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-23: with restart files, a child ignores SIGTERM", strict=True)
 def test_child_process_of_a_client_model_ends_on_sigterm(sandbox):
     build_model(
         sandbox,
         "c",
-        declarations='#include "tideover.h"',
+        declarations='#include <sys/wait.h>\n#include "tideover.h"',
         setup="tideover_get_restart_directory();",
         step="""
         if (step == 20) u += system("kill -TERM $$");
+        int pid = fork(), status;
+        if (!pid) sleep(600), _exit(0);
+        kill(pid, SIGTERM), waitpid(pid, &status, 0), u += status;
         const char *directory = tideover_begin_checkpoint(step, step == 20);
         if (directory) {
             sprintf(path, "%s/state", directory);

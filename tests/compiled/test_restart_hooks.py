@@ -2,8 +2,10 @@
 
 import pytest
 
+from tests.compiled import test_inexact_restarts
+from tests.compiled.test_inexact_restarts import assert_error, build_marker_model
 from tests.compiled.test_working_directory import GATE, run_with_resume
-from tests.sandbox.compiled_models import build_model, run_reference
+from tests.sandbox.compiled_models import build_model, run_job, run_reference
 
 READ_RESTART = """
 char previous_path[4096] = "";
@@ -62,17 +64,33 @@ def run_with_renaming_hook(sandbox, removal):
     [
         'sprintf(path, "r.%d.%d", step - 2, rank); if (step < 30) remove(path);',
         "if (step < 30 && step != 12) remove(previous_path); strcpy(previous_path, path);",
+        "if (step != 12) remove(previous_path); strcpy(previous_path, path);",
     ],
-    ids=["computed_name", "remembered_name"],
+    ids=["computed_name", "remembered_name", "temporary_copy"],
 )
 def test_permanent_restart_file_that_the_hook_renames_is_published(sandbox, removal):
     sandbox.assert_output(*run_with_renaming_hook(sandbox, removal))
 
 
-@pytest.mark.xfail(reason="EXEC-37: nothing shows that the model would keep the file", strict=False)
 def test_permanent_restart_file_after_only_temporary_ones_is_published(sandbox):
     removal = "if (step < 30) remove(previous_path); strcpy(previous_path, path);"
     sandbox.assert_output(*run_with_renaming_hook(sandbox, removal))
+
+
+@pytest.mark.xfail(reason="EXEC-37: a restart follows the only file that is kept", strict=False)
+def test_only_permanent_restart_file_is_published(sandbox):
+    removal = "if (step != 64) remove(previous_path); strcpy(previous_path, path);"
+    sandbox.assert_output(*run_with_renaming_hook(sandbox, removal))
+
+
+def test_hook_that_writes_through_a_hard_link_is_reported(sandbox):
+    (sandbox.current_directory / "first").write_text("0")
+    (sandbox.current_directory / "second").hardlink_to(sandbox.current_directory / "first")
+    setup = 'int value = fgetc(file = fopen("second", "r")); fclose(file);'
+    build_marker_model(sandbox, setup=setup, step="u += value;", step_seconds=0)
+    hook = ("--restart-hook", "cp restart.{rank} first")
+    launcher = run_job(sandbox, *test_inexact_restarts.MARKER_OPTIONS, "--input", ".", *hook)
+    assert_error(launcher, "restart is not exact")
 
 
 def test_restart_file_that_a_wrapper_renames_is_published(sandbox):

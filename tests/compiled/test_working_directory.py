@@ -12,6 +12,8 @@ from tests.sandbox.compiled_models import (
     run_reference,
     start_job,
 )
+from tests.sandbox.harness import wait_until
+from tests.sandbox.jobs import kill_nodes
 
 # From step 60 on, each step takes a second while the file $GATE_PATH exists.
 GATE = 'if (step > 60 && getenv("GATE_PATH") && !access(getenv("GATE_PATH"), F_OK)) sleep(1);'
@@ -121,6 +123,26 @@ def test_links_between_inputs_stay_links(sandbox, uses_client):
     sandbox.assert_output(run_with_resume(sandbox, "--input", "."), expected)
 
 
+def test_resume_with_images_refuses_an_added_shared_directory(sandbox):
+    build_model(sandbox, "c", end="return 1;")
+    assert run_job(sandbox).returncode == 1
+    launcher = run_job(sandbox, "--shared-directory", sandbox.root / "shared")
+    assert_error(launcher, "--shared-directory was not set")
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
+def test_input_that_a_wrapper_script_edits_is_no_output(sandbox, is_shared):
+    (sandbox.current_directory / "data.in").write_text("parameters\n")
+    build_gated_model(sandbox, uses_client=True)
+    expected = run_reference(sandbox)
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    model_path.write_text(f"#!/bin/sh\nsleep 0.$PMI_RANK; sed -i s/p/q/ data.in; {program_path}\n")
+    model_path.chmod(0o755)
+    options = ("--shared-directory", sandbox.root / "shared") * is_shared
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "data.in", *options), expected)
+
+
 def test_wrapper_script_gets_again_the_input_that_it_removes(sandbox):
     (sandbox.current_directory / "data.in").write_text("parameters\n")
     build_gated_model(sandbox, uses_client=True)
@@ -168,6 +190,14 @@ def test_missed_file_of_the_launch_directory_is_reported(sandbox, statement):
     (sandbox.current_directory / "river.txt").write_text("2.5\n")
     build_model(sandbox, "c", setup=f"if (!rank) {{ {statement} }}")
     assert_error(run_job(sandbox), "river.txt")
+
+
+@pytest.mark.parametrize("call", ["access(path, F_OK)", '!fopen(path, "r")'], ids=["test", "open"])
+def test_missed_file_in_the_parent_of_getcwd_is_reported(sandbox, call):
+    (sandbox.root / "river.txt").write_text("2.5\n")
+    setup = f"""strcpy(strrchr(getcwd(path, 4000), '/'), "/river.txt"); u += {call};"""
+    build_model(sandbox, "c", setup=setup)
+    assert_error(run_job(sandbox), "'../river.txt'")
 
 
 def test_find_with_a_pattern_that_matches_no_missed_file_is_allowed(sandbox):
@@ -253,7 +283,24 @@ def test_input_directory_that_another_rank_removed_is_reported(sandbox):
     assert_error(run_job(sandbox, "--input", "."), "'lock'")
 
 
-@pytest.mark.xfail(reason="EXEC-4: every Fortran OPEN of an output file tests for it", strict=True)
+def test_missed_file_of_fortran_inquire_is_reported(sandbox):
+    (sandbox.current_directory / "history").write_text("earlier\n")
+    setup = """
+    if (rank == 0) inquire (file="history", exist=is_present)
+    if (rank == 0) open (10, file="history", position="append")
+    """
+    build_model(sandbox, "f90", declarations="logical :: is_present", setup=setup)
+    assert_error(run_job(sandbox), "tests for 'history'")
+
+
+@pytest.mark.xfail(reason="EXEC-4: nothing shows which of a tool's names matter", strict=True)
+def test_missed_file_that_a_tool_lists_is_reported(sandbox):
+    (sandbox.current_directory / "river.txt").write_text("2.5\n")
+    build_model(sandbox, "c", setup='u += system("ls | grep -q river");')
+    expected = run_reference(sandbox)
+    sandbox.assert_output_or_error(run_job(sandbox), expected, "river")
+
+
 def test_missed_file_that_is_tested_for_and_then_created_is_reported(sandbox):
     (sandbox.current_directory / "counter.txt").write_text("1\n")
     setup = 'if (!rank) u += access("counter.txt", F_OK), fclose(fopen("counter.txt", "w"));'
@@ -361,7 +408,27 @@ def test_hard_links_in_a_scratch_directory_survive_a_resume(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-26: an existing directory is no scratch directory", strict=True)
+def test_scratch_directory_with_files_of_a_lost_node_is_created_again(sandbox):
+    directory, gate_path = sandbox.root / "tmp" / "scratch", sandbox.root / "gate"
+    step = f"""
+    if (step == 15 && !rank) {{
+        u += mkdir("{directory}", 0700);
+        if (!(file = fopen("{directory}/data", "wx"))) return 1;
+        while (!access("{gate_path}", F_OK)) usleep(10000);
+        fclose(file), remove("{directory}/data"), remove("{directory}");
+    }}
+    """
+    build_model(sandbox, "c", step=step)
+    expected = run_reference(sandbox)
+    gate_path.touch()
+    launcher = start_job(sandbox)
+    assert wait_until((directory / "data").exists)
+    kill_nodes(sandbox, [item for item in sandbox.wait_for_step(1)["nodes"] if 0 in item["ranks"]])
+    gate_path.unlink()
+    sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.xfail(reason="EXEC-26: only its first file marks a directory as own", strict=True)
 def test_scratch_directory_that_a_lost_node_has_left_can_be_used_again(sandbox):
     directory = sandbox.root / "scratch.90"
     step = f"""

@@ -54,16 +54,19 @@ def select_mode(program: Program, options: JobOptions) -> Program:
     except ProgramError as error:
         raise ConfigurationError(str(error)) from error
     model = replace(
-        model, uses_images=True, launch_directory=os.getcwd(), stdin_path=_locate_stdin()
+        model, uses_images=True, launch_directory=os.getcwd(), stdin_path=locate_stdin()
     )
     if options.max_loss is not None:
         model = replace(model, boundary_timeout_seconds=options.max_loss / 2)
     return replace(program, model=model)
 
 
-def _locate_stdin() -> str | None:
+def locate_stdin() -> str | None:
     """A file that has been read from is the script of a shell, not the model's input."""
-    status = os.fstat(0)
+    try:
+        status = os.fstat(0)
+    except OSError:  # It is closed.
+        return os.devnull
     if stat.S_ISREG(status.st_mode) and status.st_nlink and not os.lseek(0, 0, os.SEEK_CUR):
         return os.readlink("/proc/self/fd/0")
     return os.devnull if stat.S_ISCHR(status.st_mode) else None

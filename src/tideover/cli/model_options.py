@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import platform
 import re
 import shlex
 import shutil
@@ -76,10 +77,21 @@ def create_model_program(options: JobOptions, shared_directory: str | None) -> P
         final_step=options.final_step,
         restart_hook=_parse_hook(options.restart_hook),
         is_script=_is_script(target),
+        signal_library=_find_signal_library(),
         may_mount=options.restart_directory is None and options.restart_marker is None,
         shared_directory=shared_directory,
     )
     return Program(target, False, tuple(arguments), settings)
+
+
+def _find_signal_library() -> str | None:
+    """LD_PRELOAD has no way to quote its separators."""
+    from tideover.compiled.calls.build import SIGNAL_LIBRARY_NAME, build_libraries
+
+    if platform.machine() != "x86_64":
+        return None
+    path = str(build_libraries() / SIGNAL_LIBRARY_NAME)
+    return None if re.search("[ :]", path) else path
 
 
 def _is_script(path: str) -> bool:

@@ -6,6 +6,7 @@ import shlex
 import sys
 
 from tideover.cli.configuration import list_option_variables
+from tideover.cli.image_options import locate_stdin
 
 # Stands for the text of each `--...-command`, which may hold any secret.
 COMMAND_PLACEHOLDER = "COMMAND"
@@ -38,6 +39,8 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     ]
     command = shlex.join(["tideover", name, *kept, *words[program_index:]])
     text = f"cd {shlex.quote(os.getcwd())} && {''.join(variables)}{command}"
+    if "--exec" in kept and (stdin_path := locate_stdin()) not in (None, os.devnull):
+        text += f" < {shlex.quote(stdin_path or '')}"
     return text.encode(errors="backslashreplace").decode()
 
 

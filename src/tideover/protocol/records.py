@@ -51,10 +51,11 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     identity: dict[str, str]
     cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
     origin: Origin | None = None
-    shared_directory: str | None = None  # As of the job's first start; used only for its deletion.
+    shared_directory: str | None = None  # As of the job's first start.
     secret_seed: str = ""  # Unlike job_id, it is in no path or handshake. Version 0.1.0 has none.
     initial_format_version: int = 1  # Decides the keys of the job's receipts and claims.
     log_names: tuple[str, ...] = ()  # The first command's logs in its `--input` directories.
+    stdin_digest: str | None = None  # Of an image model's `< FILE`. Earlier releases have None.
     is_deleted: bool = False  # Set before the first object is deleted.
 
     @property

@@ -9,7 +9,7 @@ import os
 import re
 import socket
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from types import CodeType, FrameType
 from typing import Any
 
@@ -104,6 +104,16 @@ class EnvironmentReads:
         # Also for a job with one node.
         host_name = socket.gethostname()
         self._node_names |= {name for name in own if self._initial_values[name] == host_name}
+
+    def hash_command_variables(self, command: Sequence[str]) -> dict[str, str]:
+        """Return the digest of each variable that is set, and that `command` may read."""
+        return {
+            name: self._compute_digest(name).hex()
+            for name in filter(
+                self._is_comparable, self._child_variables.list_command_names(command)
+            )
+            if self._initial_values.get(name) not in (None, socket.gethostname())
+        }
 
     def save(self) -> bytes:
         """Return the digests of the variables that the rank has read."""

@@ -16,8 +16,9 @@ def ignore_stop_signals() -> None:
 
 
 def is_signal_delivered(pid: int, signal_number: int) -> bool:
-    """Return whether the process `pid` exists and does not ignore the signal."""
-    return _is_in_mask(pid, b"SigIgn", signal_number) is False
+    """Return whether the process `pid` exists and can get the signal, by a handler or a poll."""
+    is_blocked = _is_in_mask(pid, b"SigBlk", signal_number)
+    return is_blocked or _is_in_mask(pid, b"SigIgn", signal_number) is False
 
 
 def is_signal_pending(pid: int, signal_number: int) -> bool:

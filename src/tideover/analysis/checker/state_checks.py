@@ -20,6 +20,7 @@ from tideover.protocol.history import (
     TakeoverFinished,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
+from tideover.rank.compiled.settings import EXECUTABLE_KEY
 
 
 def check_groups(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:
@@ -268,6 +269,9 @@ def _check_failures(evidence: Evidence, verdict: Verdict) -> None:
                 f"{previous.failure.message}"
             )
     tail = evidence.records[-1]
+    job = evidence.records[0].job
+    if job and EXECUTABLE_KEY in job.identity and tail.failure and tail.failure.is_permanent:
+        verdict.violations.append(f"a restart has changed the output: {tail.failure.message}")
     if tail.kind != "finish":
         return
     failure_times = [

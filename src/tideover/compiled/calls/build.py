@@ -15,7 +15,9 @@ from pathlib import Path
 from tideover.compiled.calls.abi import ABIS, Abi
 from tideover.compiled.calls.generator import generate_entry_points, generate_protocol_header
 
+SIGNAL_LIBRARY_NAME = "libtideover-signals.so"
 _PACKAGE_DIRECTORY = Path(__file__).parent
+_SIGNAL_SOURCE = _PACKAGE_DIRECTORY / "child_signals.c"
 _GENERATOR_MODULES = ("abi", "build", "generator", "protocol", "routines")
 _COMPILE_COMMAND = (
     *(sys.executable, "-m", "ziglang", "cc", "-target", "x86_64-linux-gnu.2.17", "-mcpu=x86_64"),
@@ -24,7 +26,7 @@ _COMPILE_COMMAND = (
 
 
 def build_libraries() -> Path:
-    """Return the directory that has a subdirectory per ABI, and in it a library per soname."""
+    """Return the directory with `SIGNAL_LIBRARY_NAME` and a subdirectory of libraries per ABI."""
     sources = sorted(_PACKAGE_DIRECTORY.parent.glob("*/*.[ch]"))
     modules = [_PACKAGE_DIRECTORY / f"{name}.py" for name in _GENERATOR_MODULES]
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in sources + modules))
@@ -33,9 +35,11 @@ def build_libraries() -> Path:
         directory.parent.mkdir(exist_ok=True)
         with tempfile.TemporaryDirectory(dir=directory.parent) as temporary_name:
             output_directory = Path(temporary_name, "output")
-            c_files = [path for path in sources if path.suffix == ".c"]
+            c_files = [path for path in sources if path.suffix == ".c" and path != _SIGNAL_SOURCE]
             with ThreadPoolExecutor() as executor:
                 list(executor.map(lambda abi: _build_abi(abi, c_files, output_directory), ABIS))
+            command = [*_COMPILE_COMMAND, "-o", SIGNAL_LIBRARY_NAME, str(_SIGNAL_SOURCE)]
+            subprocess.run(command, cwd=output_directory, check=True)
             try:
                 output_directory.rename(directory)
             except OSError:

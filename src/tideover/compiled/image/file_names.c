@@ -49,7 +49,7 @@ static int translate_identity(long result, struct identity *status) {
 static long get_filter_mark(const char *path) {
     if (!path || !*path) return UNFILTERED_MARK;
     int may_be_real_path = strstr(path, "/output-") || strstr(path, "/tideover-"); /* See former_paths.py. */
-    return *path != '/' || strstr(path, DIRECTORY_PATH) == path || may_be_real_path ? 0 : UNFILTERED_MARK;
+    return *path != '/' || strstr(path, "/proc/self/fd/") == path || may_be_real_path ? 0 : UNFILTERED_MARK;
 }
 
 static int stat_path(int directory, const char *path, void *status, int flags) {

@@ -15,7 +15,7 @@ from tideover.rank.files.accesses import Access
 
 _REMEDY = (
     "which this rank has written, but each rank has its own working directory. Add "
-    "--shared-directory with a path that all nodes mount"
+    "--shared-directory with a path that all nodes mount, and start again with --fresh"
 )
 
 

@@ -78,7 +78,7 @@ class LaunchInputs:
             if use == "listing":
                 self._check_listing(*os.path.split(name), directory, names)
             elif use in ("missed read", "empty read") and _has_content(self._directory / name):
-                self._check_missed_name(name, f"reads {name!r}")
+                self._check_missed_name(name, f"reads or tests for {name!r}")
         return missed_names
 
     def _check_listing(

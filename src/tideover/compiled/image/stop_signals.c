@@ -7,7 +7,7 @@
  * missing. So a model that may have one does end, and its rank rolls back.
  *
  * A handler of the model's own would end the run early or write further files. So it runs only for a
- * signal from the model or its child.
+ * signal from the model or its child. A model that blocks the signals and polls sees only those too.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -15,6 +15,7 @@
 #include <signal.h>
 #include <stddef.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -45,6 +46,8 @@ static void discard_signal(int number) {
     int has_child = !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT);
     if (tideover_may_have_children || has_child || count_child_faults() != forgotten_fault_count) {
         signal(number, SIG_DFL);
+        sigset_t signals;
+        sigemptyset(&signals), sigaddset(&signals, number), sigprocmask(SIG_UNBLOCK, &signals, NULL);
         raise(number);
     }
     errno = error_number;
@@ -54,13 +57,18 @@ static void discard_signal(int number) {
 static struct sigaction own_actions[2];
 static int model_pid;
 
-static void filter_signal(int number, siginfo_t *details, void *context) {
-    struct sigaction action = own_actions[number == SIGTERM];
+static int is_node_signal(const siginfo_t *details) {
+    if (details->si_signo != SIGTERM && details->si_signo != SIGINT) return 0;
     int error_number = errno, sender = details->si_pid;
     int is_own = getpid() != model_pid || tideover_is_model_pid(sender) ||
                  (sender > 0 && !waitid(P_PID, sender, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT));
     errno = error_number;
-    if (!is_own) return discard_signal(number);
+    return !is_own;
+}
+
+static void filter_signal(int number, siginfo_t *details, void *context) {
+    struct sigaction action = own_actions[number == SIGTERM];
+    if (is_node_signal(details)) return discard_signal(number);
     if (action.sa_flags & SA_RESETHAND) signal(number, SIG_DFL);
     action.sa_sigaction(number, details, context); /* sa_handler ignores the further arguments. */
 }
@@ -93,6 +101,52 @@ EXPORT int sigaction(int number, const struct sigaction *action, struct sigactio
     }
 
 DEFINE_SIGNAL(signal, SA_RESTART) DEFINE_SIGNAL(__sysv_signal, SA_RESETHAND | SA_NODEFER)
+DEFINE_SIGNAL(bsd_signal, SA_RESTART) DEFINE_SIGNAL(sysv_signal, SA_RESETHAND | SA_NODEFER)
+DEFINE_SIGNAL(ssignal, SA_RESTART)
+
+EXPORT sighandler_t sigset(int number, sighandler_t handler) {
+    if (number != SIGTERM && number != SIGINT) return (sighandler_t)NEXT(sigset)(number, handler);
+    struct sigaction action = {.sa_handler = handler}, previous;
+    sigset_t signals, mask;
+    sigaction(number, handler == SIG_HOLD ? NULL : &action, &previous);
+    sigemptyset(&signals), sigaddset(&signals, number);
+    sigprocmask(handler == SIG_HOLD ? SIG_BLOCK : SIG_UNBLOCK, &signals, &mask);
+    return sigismember(&mask, number) ? SIG_HOLD : previous.sa_handler;
+}
+
+EXPORT int sigtimedwait(const sigset_t *signals, siginfo_t *details, const struct timespec *timeout) {
+    siginfo_t own_details;
+    int number;
+    if (!details) details = &own_details;
+    while ((number = NEXT(sigtimedwait)((long)signals, details, timeout)) > 0 && is_node_signal(details))
+        discard_signal(number);
+    return number;
+}
+
+EXPORT int sigwaitinfo(const sigset_t *signals, siginfo_t *details) {
+    return sigtimedwait(signals, details, NULL);
+}
+
+EXPORT int sigwait(const sigset_t *signals, int *number) {
+    while ((*number = sigtimedwait(signals, NULL, NULL)) < 0)
+        if (errno != EINTR) return errno;
+    return 0;
+}
+
+/* Only taking a signal shows its sender. One that is meant for the model is queued again. */
+EXPORT int sigpending(sigset_t *pending) {
+    if ((int)NEXT(sigpending)((long)pending)) return -1;
+    for (int index = 0; index < 2; index++) {
+        int number = index ? SIGTERM : SIGINT;
+        sigset_t signals;
+        siginfo_t details;
+        sigemptyset(&signals), sigaddset(&signals, number);
+        if (sigismember(pending, number) && sigtimedwait(&signals, &details, &(struct timespec){0}) > 0)
+            syscall(SYS_kill, syscall(SYS_getpid), number);
+        else sigdelset(pending, number);
+    }
+    return 0;
+}
 
 static void replace_handler(int number, sighandler_t expected, sighandler_t handler) {
     struct sigaction action;

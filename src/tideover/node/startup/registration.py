@@ -1,6 +1,7 @@
 """Creates a job in the store, or checks that a program may resume it."""
 
 import contextlib
+import os
 import re
 import secrets
 from pathlib import Path
@@ -14,6 +15,7 @@ from tideover.node.startup.input_comparison import compare_identities, list_log_
 from tideover.node.startup.preflight import check_address
 from tideover.node.startup.program import compute_identity, describe_differences
 from tideover.node.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
+from tideover.output.comparison import compute_file_digest
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.rank.compiled.settings import IMAGE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
@@ -49,6 +51,9 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         log_names=list_log_names(settings),
         cpu_features=settings.cpu_features,
         shared_directory=model.shared_directory if model else None,
+        stdin_digest=compute_file_digest(Path(model.stdin_path))
+        if model and model.stdin_path and os.path.isfile(model.stdin_path)
+        else "",
     )
 
 
@@ -100,6 +105,10 @@ def register_job(
         differences.append(
             f"--ranks-per-node was {job.group_size} and is now {proposed.group_size}"
         )
+    if IMAGE_KEY in identity and bool(job.shared_directory) != bool(proposed.shared_directory):
+        differences.append(f"--shared-directory was {job.shared_directory or 'not set'}")
+    if job.stdin_digest not in (None, proposed.stdin_digest):
+        differences.append("the file of the model's standard input (< FILE) differs")
     if differences:
         advice = "A new --job can continue from its checkpoint with --restart-from."
         raise ConfigurationError(

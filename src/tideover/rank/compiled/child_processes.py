@@ -12,7 +12,10 @@ from tideover.output.background_writers import (
     read_working_directory,
     wait_for_writers,
 )
+from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS
 from tideover.system_calls import adopt_orphans, list_child_pids
+
+_CHILD_FAULTS_INDEX = 8  # Of cminflt in /proc/PID/stat, after the command.
 
 
 class ChildProcesses:
@@ -33,6 +36,15 @@ class ChildProcesses:
     def list_pids(self) -> set[int]:
         """Return the launched process and all that it has started."""
         return {pid for pid, _ in self._iterate_descendants(self._driver.pid)}
+
+    def count_reaped_faults(self) -> int:
+        """Return the page faults of the children that the start-up's processes have reaped."""
+        count = 0
+        for pid in self._startup_pids:
+            with contextlib.suppress(*ENDED_PROCESS_ERRORS):
+                fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+                count += int(fields[_CHILD_FAULTS_INDEX])
+        return count
 
     def wait_for_writes(self, launched_pid: int, directory: Path) -> None:
         """Wait for later processes that were left in the background, or that use `directory`."""

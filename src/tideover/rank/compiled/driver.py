@@ -93,7 +93,7 @@ class Driver(BaseDriver[DriverLink]):
                 self._trials.handle_boundary(self._runner, is_first=is_first)
             self._check_restart()
             self._serve_boundary()
-            self._runner.finish(self._check.handle_exit)
+            self._runner.finish(self._check.handle_exit if self._is_checked else lambda: None)
         except ModelFailure as failure:
             self._runner.kill_model()
             if self._runner.describe_refusal():

@@ -30,9 +30,11 @@ def get_collective_variables() -> dict[str, str]:
     return {name: os.environ.get(name, value) for name, value in COLLECTIVE_VARIABLES.items()}
 
 
-def create_model_environment(is_loopback: bool) -> dict[str, str]:
+def create_model_environment(
+    is_loopback: bool, signal_library: str | None = None
+) -> dict[str, str]:
     """Return the agent's environment with the runtime's defaults."""
-    return {
+    environment = {
         # hwloc's x86 back end visits every core, which takes half of MPI_Init. It only annotates
         # the topology that Linux reports.
         "HWLOC_COMPONENTS": "-x86",
@@ -44,3 +46,9 @@ def create_model_environment(is_loopback: bool) -> dict[str, str]:
         "MPIR_CVAR_PMI_VERSION": "1",
         "GFORTRAN_UNBUFFERED_PRECONNECTED": "y",
     }
+    if signal_library:
+        # AddressSanitizer would refuse to start after another library.
+        additions = {"LD_PRELOAD": signal_library, "ASAN_OPTIONS": "verify_asan_link_order=0"}
+        for name, value in additions.items():
+            environment[name] = ":".join(filter(None, [environment.get(name), value]))
+    return environment

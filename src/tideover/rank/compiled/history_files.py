@@ -6,50 +6,38 @@ only when it has a record for it, so a restart is judged by its first change to 
 """
 
 import contextlib
-import os
 import stat
 from collections.abc import Collection, Iterable
 from pathlib import Path
-from typing import Literal
 
 import msgspec
-import xxhash
 
 from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.output.scanner import list_tree
-
-TAIL_BYTES = 256
-# HDF5 updates metadata anywhere in a file when it appends, so only the size can be compared.
-_HDF5_MAGIC = b"\x89HDF"
-
-WritePattern = Literal["unknown", "open", "appended", "rewritten", "recreated", "removed"]
-"""`unknown`, `open` and `recreated` (by a restart) last until the file changes within a launch.
-
-`removed` is a history file that a restarted model has removed. It may have been done with it, so
-only the file's return shows a loss.
-"""
-
-
-class FileTail(msgspec.Struct, frozen=True, array_like=True):
-    """The size of a file at a checkpoint, and a digest of its last bytes."""
-
-    path: str
-    size: int
-    digest: int
-    write_pattern: WritePattern
+from tideover.rank.compiled.file_tails import FileTail, WritePattern, is_intact, read_tail
+from tideover.rank.compiled.write_evidence import EvidenceRecord, create_name_pattern
 
 
 class HistoryMonitor:
-    """Follows the files of a run directory. `tails` and `transient_paths` are saved in the piece.
+    """Follows the files of a run directory. Its attributes are saved in the piece.
 
     `is_shared`: other ranks may be writing to the directory during `check_restart`.
+    `has_trials`: other processes of the model decide about `evidence.returned_paths`.
     """
 
-    def __init__(self, tails: Iterable[FileTail] = (), *, is_shared: bool, is_fatal: bool) -> None:
+    def __init__(
+        self,
+        tails: Iterable[FileTail] = (),
+        *,
+        is_shared: bool,
+        is_fatal: bool,
+        has_trials: bool = False,
+    ) -> None:
         self.tails = {tail.path: tail for tail in tails}
         self.transient_paths: set[str] = set()  # A step has removed them, so a removal is no loss.
-        self._is_shared, self._is_fatal = is_shared, is_fatal
+        self.evidence = EvidenceRecord()
+        self._is_shared, self._is_fatal, self._has_trials = is_shared, is_fatal, has_trials
         self._signatures: dict[str, tuple[int, int]] = {}
         self._unchanged_paths: set[str] = set()
         self._deleted_paths: list[str] = []
@@ -70,13 +58,30 @@ class HistoryMonitor:
             pattern = self._classify(root, previous, status.st_size) if previous else "unknown"
             if pattern == "unknown" and root / path in open_paths:
                 pattern = "open"
-            tails[path] = _read_tail(root, path, status.st_size, pattern)
+            tails[path] = read_tail(root, path, status.st_size, pattern)
         self.transient_paths.update(
             path
             for path in self.tails.keys() - tails.keys()
             if self.tails[path].write_pattern == "appended" and path not in self._unchanged_paths
         )
         self.tails, self._signatures = tails, signatures
+        self.evidence.rewritten_paths &= tails.keys()
+
+    def list_ambiguous_paths(self) -> set[str]:
+        """Return the files that only a restarted process is known to overwrite or remove."""
+        evidence = self.evidence
+        replaced_paths = evidence.rewritten_paths.union(
+            evidence.startup_paths or (), self.transient_paths
+        )
+        return evidence.returned_paths | {
+            path
+            for path, tail in self.tails.items()
+            if (tail.write_pattern == "recreated" and path not in replaced_paths)
+            or (
+                tail.write_pattern == "removed"
+                and create_name_pattern(path) not in evidence.harmless_patterns
+            )
+        }
 
     def record_deletions(self, root: Path) -> None:
         """Call in `MPI_Init`, when only the hook and a wrapper script have run."""
@@ -101,16 +106,17 @@ class HistoryMonitor:
             if not (root / path).is_file():
                 continue
             size = (root / path).stat().st_size
-            if self._is_shared and not _is_intact(root, tail):
+            if self._is_shared and not is_intact(root, tail):
                 self._classify(root, self.tails.pop(path), size)
             elif not self._is_shared:
-                self.tails[path] = _read_tail(root, path, size, self._classify(root, tail, size))
+                self.tails[path] = read_tail(root, path, size, self._classify(root, tail, size))
         self._unchanged_paths -= {str(path.relative_to(root)) for path in open_paths}
 
     def _record_removals(self, root: Path) -> None:
         """The model may also have renamed or compressed a history file."""
+        patterns = ("appended", "unknown", "open") if self._has_trials else ("appended",)
         for path, tail in self.tails.items():
-            is_missing = tail.write_pattern == "appended" and not (root / path).exists()
+            is_missing = tail.write_pattern in patterns and not (root / path).exists()
             is_transient = path in self.transient_paths
             if is_missing and not (is_transient or self._has_successor(root, tail)):
                 self.tails[path] = msgspec.structs.replace(tail, write_pattern="removed")
@@ -121,31 +127,39 @@ class HistoryMonitor:
             with contextlib.suppress(FileNotFoundError):  # Removed by another rank.
                 if item.is_file() and (
                     (path not in self.tails and item.name.startswith(f"{Path(tail.path).name}."))
-                    or _is_intact(root, msgspec.structs.replace(tail, path=path))
+                    or is_intact(root, msgspec.structs.replace(tail, path=path))
                 ):
                     return True
         return False
 
     def _classify(self, root: Path, previous: FileTail, size: int) -> WritePattern:
         path, pattern = previous.path, previous.write_pattern
+        if pattern == "removed" and self._has_trials:
+            self.evidence.returned_paths.add(path)
+            self._unchanged_paths.discard(path)
+            return "unknown"
         if pattern == "removed":
             self._report_loss(
                 f"the restarted model removed {path!r} and has written it again; it must append to "
                 f"that file after a restart. Its first {previous.size} bytes are lost"
             )
             return "unknown"
-        is_intact = _is_intact(root, previous)
-        if pattern == "rewritten" or (is_intact and size == previous.size):
+        has_records = is_intact(root, previous)
+        if pattern == "rewritten" or (has_records and size == previous.size):
             return pattern
         is_first_change = path in self._unchanged_paths
         self._unchanged_paths.discard(path)
-        if is_intact:
+        if has_records:
             if pattern == "recreated":
                 self._report_loss(
                     f"the restarted model overwrote {path!r} and has appended to it since; it "
                     "must append to that file after a restart. Its first records are lost"
                 )
             return "appended"
+        if create_name_pattern(path) in self.evidence.updated_patterns:
+            return "rewritten"
+        if not is_first_change:
+            self.evidence.updated_patterns.add(create_name_pattern(path))
         if is_first_change and pattern in ("open", "appended"):
             self._report_loss(
                 f"the restarted model overwrote {path!r}, which had {previous.size} bytes at the "
@@ -158,17 +172,3 @@ class HistoryMonitor:
             raise ProgramError(
                 f"{message}. If the loss is harmless, resume with {Check.LOST_OUTPUT.option}"
             )
-
-
-def _read_tail(root: Path, path: str, size: int, write_pattern: WritePattern) -> FileTail:
-    with (root / path).open("rb", buffering=0) as file:
-        is_hdf5 = file.read(len(_HDF5_MAGIC)) == _HDF5_MAGIC
-        byte_count = 0 if is_hdf5 else min(size, TAIL_BYTES)
-        data = os.pread(file.fileno(), byte_count, size - byte_count)
-    return FileTail(path, size, xxhash.xxh3_64_intdigest(data), write_pattern)
-
-
-def _is_intact(root: Path, tail: FileTail) -> bool:
-    return (root / tail.path).stat().st_size >= tail.size and tail == _read_tail(
-        root, tail.path, tail.size, tail.write_pattern
-    )

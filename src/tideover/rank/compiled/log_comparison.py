@@ -22,18 +22,29 @@ _TIMER = re.compile(
     rb"|(?<![0-9.])[0-9.]++ ?(m?s|sec[a-z]*|min[a-z]*) elapsed(?![a-z :=]*[0-9])",
     re.IGNORECASE,
 )
+# Models also give their simulated time these labels.
+_AMBIGUOUS_TIMER = re.compile(
+    rb"(?!.*(?:wall|cpu))[^0-9]*(?<!\.)([0-9]+)(?:\.[0-9]*)?[^0-9]*", re.IGNORECASE
+)
+# A model may round a timer, and read it late.
+_TIMER_TOLERANCE_SECONDS = 10
 
 
-def has_equal_records(job_path: Path, trial_path: Path, start_time: float) -> bool:
+def has_equal_records(
+    job_path: Path, trial_path: Path, start_time: float, launch_time: float | None = None
+) -> bool:
     """Return whether all results in the two files are equal.
 
-    `start_time` is the `time.time()` at which the compared interval began.
+    `start_time` is the `time.time()` at which the compared interval began, and `launch_time` that
+    of the job's process, if it is earlier.
     """
     try:
         texts = _read_differing_ends(job_path, trial_path)
     except OSError:
         return False
     if any(b"\0" in text or len(text) > MAX_LOG_BYTES for text in texts):
+        return False
+    if _has_impossible_timer(*texts, time.time() - (launch_time or start_time)):
         return False
     job_lines, trial_lines = (_list_records(text, start_time) for text in texts)
     added_count = len(trial_lines) - len(job_lines)
@@ -58,6 +69,24 @@ def _read_differing_ends(first_path: Path, second_path: Path) -> tuple[bytes, by
             lines = first.readline(MAX_LOG_BYTES), second.readline(MAX_LOG_BYTES)
             if lines[0] != lines[1] or not lines[0] or b"\0" in lines[0]:
                 return lines[0] + first.read(MAX_LOG_BYTES), lines[1] + second.read(MAX_LOG_BYTES)
+
+
+def _has_impossible_timer(job_text: bytes, trial_text: bytes, age_seconds: float) -> bool:
+    """A timer differs by at most the process's age. An integer without a unit may count ms."""
+    timers = (reversed(list(_TIMER.finditer(text))) for text in (job_text, trial_text))
+    for job_timer, trial_timer in zip(*timers, strict=False):
+        first, second = (_AMBIGUOUS_TIMER.fullmatch(item[0]) for item in (job_timer, trial_timer))
+        context = job_text[job_timer.start() : job_timer.end() + len(" seconds")].partition(b"\n")[
+            0
+        ]
+        if first and second:
+            units_per_second = (
+                1 if re.search(rb"(?<![a-z])s(ec|\b)|[0-9]\.[0-9]++(?! ?ms)", context) else 1000
+            )
+            limit = (age_seconds + _TIMER_TOLERANCE_SECONDS) * units_per_second
+            if abs(int(first[1]) - int(second[1])) > limit:
+                return True
+    return False
 
 
 def _list_records(text: bytes, start_time: float) -> list[bytes]:

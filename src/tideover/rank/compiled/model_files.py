@@ -1,6 +1,5 @@
 """A compiled rank's state, which is its files: checks them, saves them and restores them."""
 
-import contextlib
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -10,11 +9,13 @@ from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.manifest import OutputSection
 from tideover.output.scanner import list_tree
+from tideover.rank.compiled.file_tails import FileTail
 from tideover.rank.compiled.hard_links import find_hard_links
-from tideover.rank.compiled.history_files import FileTail, HistoryMonitor
+from tideover.rank.compiled.history_files import HistoryMonitor
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.memory_directory import mount_memory_directory
 from tideover.rank.compiled.model_process import ModelProcess
+from tideover.rank.compiled.model_variables import VariableRecord
 from tideover.rank.compiled.open_files import check_open_files
 from tideover.rank.compiled.restart_files import (
     Location,
@@ -27,13 +28,18 @@ from tideover.rank.compiled.restart_files import (
 from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directory
 from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.compiled.shared_run_directory import SharedRunDirectory
+from tideover.rank.compiled.write_evidence import WriteSampler, create_name_pattern
 from tideover.rank.loading import restore_output
 from tideover.rank.messages import RankSpecification
 from tideover.rank.piece import PieceReader
 
 
 class ModelFiles:
-    """The run directory, and the directory to which the client writes its restart files."""
+    """The run directory, and the directory to which the client writes its restart files.
+
+    Attributes:
+        exit_tails: The files that a launch at the last step has written, with their earlier tails.
+    """
 
     def __init__(
         self, specification: RankSpecification, settings: ModelSettings, link: DriverLink
@@ -49,7 +55,23 @@ class ModelFiles:
         self._link = link
         self._history = self._create_history_monitor(())
         self.restart_check: PendingCheck = "early"
-        self._marker_paths: set[str] = set()  # The output files at the launch's last marker.
+        self.run_seconds = 0.0
+        self.variables: VariableRecord | None = None
+        self.exit_tails: dict[str, FileTail | None] = {}
+        self.sampler = self.create_sampler(link.output.path)
+
+    @property
+    def returned_paths(self) -> set[str]:
+        """Those of the `EvidenceRecord`."""
+        return self._history.evidence.returned_paths
+
+    def create_sampler(self, root: Path) -> WriteSampler:
+        """Call before a process starts in `root`."""
+        return WriteSampler(root, self._history.evidence, self._history.transient_paths)
+
+    def list_ambiguous_paths(self) -> set[str]:
+        """Return the files that a restart may have destroyed."""
+        return self._history.list_ambiguous_paths()
 
     def list_directories(self) -> list[str]:
         """Return the directories whose files the driver saves."""
@@ -74,20 +96,18 @@ class ModelFiles:
 
     def check_restart(self, model: ModelProcess | None) -> None:
         """Call at a launch's first boundary, or at its exit if there was none."""
+        paths = () if model else self.sampler.sample_startup()
+        self.exit_tails = {path: self._history.tails.get(path) for path in paths}
         self._history.check_restart(self._link.output.path, self._list_open_paths(model))
 
-    def add_transient_paths(self, paths: set[str]) -> None:
-        """Note the files that steps have removed."""
-        self._history.transient_paths |= paths
-
-    def observe_marker(self, step: int, *, is_first: bool) -> None:
-        """Call at each marker. `is_first`: the launch has had no earlier one."""
-        self.run_directory.observe_marker(step)
-        previous_paths, self._marker_paths = set() if is_first else self._marker_paths, set()
-        with contextlib.suppress(FileNotFoundError):  # Another process has removed a file.
-            paths = list_tree(self._link.output.path).keys()
-            self.add_transient_paths(previous_paths - paths)
-            self._marker_paths = paths - self.run_directory.list_unpublished_paths(step)
+    def observe_boundary(self, step: int, *, is_restart: bool) -> None:
+        """Call at each boundary. `is_restart`: it is the first of a launch from restart files."""
+        if self._settings.restart_marker:
+            self.run_directory.observe_marker(step)
+        if is_restart:
+            self.sampler.sample_startup()
+        elif self._settings.restart_marker or self.sampler.is_due:
+            self.sampler.sample_steps(is_flushed=bool(self._settings.restart_marker))
 
     def check_open_files(self, model: ModelProcess, step: int) -> None:
         """Refuse an open file whose data may be in a buffer that the driver cannot examine."""
@@ -107,7 +127,10 @@ class ModelFiles:
         # Deleted only now: a virtual machine returns idle pages to its host, and refaults slowly.
         self.clear_restart_directory()
         if model is not None:
+            self.sampler.sample_steps()
             model.write_restart(self.restart_directory)
+            if not self._settings.restart_marker:
+                self.sampler.sample_checkpoint()
             model.wait_for_child_writes()
             if not self._settings.restart_marker:
                 self.check_open_files(model, step)
@@ -141,6 +164,9 @@ class ModelFiles:
             self.restart_check,
             self.run_directory.copies.record,
             tuple(sorted(self._history.transient_paths)),
+            self._history.evidence,
+            self.run_seconds,
+            self.variables,
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -159,13 +185,19 @@ class ModelFiles:
         self.run_directory.input_states = None if is_import else index.inputs
         self.run_directory.copies.record = index.copies
         self.restart_check = "early" if is_import else index.restart_check
+        self.run_seconds = index.run_seconds
+        self.variables = None if is_import else index.variables
+        self._history.evidence = evidence = index.evidence
+        if is_import:  # The extended run may replace what the source wrote at its last step.
+            evidence.rewritten_paths.update(self._history.tails)
+            evidence.harmless_patterns.update(map(create_name_pattern, self._history.tails))
         return index
 
-    def finish(self, step: int) -> None:
-        """Leave only what is to be published, after the model has exited."""
+    def record_exit(self, step: int) -> None:
+        """Return when the models of all ranks that share the directory have exited."""
         self.run_directory.synchronize("exit")
+        self.sampler.sample_steps()
         self.record_history(None, step)
-        self.run_directory.finish(step)
 
     def clear_restart_directory(self) -> None:
         """Delete the client's files."""
@@ -180,6 +212,7 @@ class ModelFiles:
             tails,
             is_shared=self._settings.shared_directory is not None,
             is_fatal=Check.LOST_OUTPUT not in self._specification.ignored_checks,
+            has_trials=Check.RESTART not in self._specification.ignored_checks,
         )
 
     def _get_roots(self) -> dict[Location, Path]:

@@ -7,6 +7,7 @@ import os
 import selectors
 import signal
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -22,6 +23,9 @@ from tideover.rank.messages import RankSpecification
 from tideover.rank.stop_signals import ignore_stop_signals, is_signal_delivered
 from tideover.removal_guard import RemovalGuard
 from tideover.system_calls import open_process_descriptor
+
+# A signal to all processes of a node reaches each of them within this time.
+_SIGNAL_SPREAD_SECONDS = 1.0
 
 
 class Boundary(NamedTuple):
@@ -68,6 +72,8 @@ class ModelProcess(abc.ABC):
         self._is_trial = launch.is_trial
         self._handled_signal: signal.Signals | None = None
         self._children = ChildProcesses()
+        # The last two results of `count_reaped_faults`, and the time of the second.
+        self._fault_counts, self._count_time = (0, 0), 0.0
         self._cleanup = contextlib.ExitStack()
         self._pmi = PmiConnection(
             specification,
@@ -129,9 +135,13 @@ class ModelProcess(abc.ABC):
             raise ModelFailure(self.describe_end())
 
     def handle_stop_signal(self, signal_number: int) -> None:
-        """End the model unless all its processes ignore the signal, since work may be missing."""
+        """End the model unless all its processes ignore the signal, since work may be missing.
+
+        A child that has just ended may have had a handler.
+        """
         pids = () if self.has_ended else self._children.list_pids()
-        if any(is_signal_delivered(pid, signal_number) for pid in pids):
+        has_reaped = bool(pids) and self._children.count_reaped_faults() != self._fault_counts[0]
+        if has_reaped or any(is_signal_delivered(pid, signal_number) for pid in pids):
             self._handled_signal = signal.Signals(signal_number)
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, signal.SIGKILL)
@@ -146,6 +156,9 @@ class ModelProcess(abc.ABC):
         self._link.wait_until(lambda: self.boundary is not None or self.has_ended)
         if self.boundary is None:
             return None
+        if time.monotonic() > self._count_time + _SIGNAL_SPREAD_SECONDS:
+            self._fault_counts = self._fault_counts[1], self._children.count_reaped_faults()
+            self._count_time = time.monotonic()
         if not self.has_reached_boundary:
             self.has_reached_boundary = True
             self._segments.unlink(self.mpi_pid)

@@ -1,8 +1,9 @@
 """Runs a rank's model from one step boundary to the next, and launches it when necessary."""
 
+import contextlib
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,10 +19,11 @@ from tideover.rank.compiled.marker_model import MarkerModel
 from tideover.rank.compiled.model_files import ModelFiles
 from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
 from tideover.rank.compiled.model_searches import ModelSearches
+from tideover.rank.compiled.model_variables import ModelVariables
 from tideover.rank.compiled.settings import OUTPUT_DIRECTORY_NOTE, ModelSettings
 from tideover.rank.compiled.start_hints import StartHints
 from tideover.rank.compiled.step_timer import StepTimer
-from tideover.rank.files.record import FileRecord
+from tideover.rank.files.record import FileRecord, WriteRecord
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import (
@@ -63,6 +65,7 @@ class ModelRunner:
         self.launch_time = 0.0
         self.written_steps: set[int] = set()
         self._boundary_count = 0
+        self._has_late_effects = False
         self._specification = specification
         self._command = command
         self._settings = settings
@@ -71,7 +74,10 @@ class ModelRunner:
         self._marker = marker
         self.files = ModelFiles(specification, settings, link)
         self._hints = StartHints(specification, settings, link)
-        self.environment = create_model_environment(specification.is_loopback)
+        self.environment = create_model_environment(
+            specification.is_loopback, settings.signal_library
+        )
+        self._variables = ModelVariables(specification, [*command, *settings.restart_hook])
         self._timer = StepTimer(link, specification.rank, has_markers=bool(settings.restart_marker))
         self._model: ModelProcess | None = None
         # Started first: under the watch, its system calls would fail once the node is killed.
@@ -104,8 +110,8 @@ class ModelRunner:
     @property
     def has_outside_writes(self) -> bool:
         """Whether the file monitor knows of an effect that a trial restart would repeat."""
-        record = msgspec.msgpack.decode(self._watch.save(), type=FileRecord).writes
-        return bool(record.setup_paths or record.step_files or record.has_late_effects)
+        record = self._read_write_record()
+        return bool(record.setup_paths or record.step_files or self._has_late_effects)
 
     @property
     def has_restart_files(self) -> bool:
@@ -117,8 +123,9 @@ class ModelRunner:
         self._timer.start()
         step, model = self.step, self._release_or_launch()
         is_first = not model.has_reached_boundary
-        while (boundary := model.wait_for_boundary()) == (step, False) and self._may_repeat():
-            model.release()
+        with self._measure_run_time():
+            while (boundary := model.wait_for_boundary()) == (step, False) and self._may_repeat():
+                model.release()
         if boundary is None:
             raise self._explain_early_end(model)
         self._watch.end_step(max(boundary.step, 0))
@@ -133,7 +140,7 @@ class ModelRunner:
             self.files.check_restart(model)
         if self._settings.restart_marker:
             self.files.check_open_files(model, boundary.step)
-            self.files.observe_marker(boundary.step, is_first=is_first)
+        self.files.observe_boundary(boundary.step, is_restart=is_first and not self.is_beginning)
         if self.is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
             self.files.record_history(model, boundary.step)
@@ -148,14 +155,20 @@ class ModelRunner:
         self._watch.finish_steps()
         if self.is_cut_short:
             self.kill_model()
-            self.files.finish(self.step)
+            self.files.record_exit(self.step)
+            self.files.run_directory.finish(self.step)
             return
         model = self._release_or_launch()
         is_launched = not model.has_reached_boundary
-        while (boundary := model.wait_for_boundary()) is not None:
-            if boundary.step != self.step:
-                raise ProgramError(f"the model reported step {boundary.step} after its last step")
-            model.release()
+        with self._measure_run_time():
+            while (boundary := model.wait_for_boundary()) and boundary.step == self.step:
+                model.release()
+        if boundary:
+            raise ProgramError(
+                f"the model reported step {boundary.step} after its last step"
+                + "; a new --job can continue with --restart-from and a later --final-step"
+                * bool(self._settings.restart_marker)
+            )
         if not model.has_succeeded:
             raise ExitFailure(f"{model.describe_end()} on its way from the last step to its exit")
         if model.has_skipped_finalize and Check.FINALIZE not in self._specification.ignored_checks:
@@ -169,12 +182,15 @@ class ModelRunner:
         if is_launched:
             self.files.check_restart(None)
         self._searches.report_pending(self.step, includes_startup=is_launched)
+        self.files.record_exit(self.step)
+        self._has_late_effects = self._read_write_record().has_late_effects
         handle_exit()
-        self.files.finish(self.step)
+        self.files.run_directory.finish(self.step)
 
     def write_restart(self) -> None:
         """Have the model write the restart files of its boundary."""
-        self.files.write_restart(self._model, self.step)
+        with self._measure_run_time():
+            self.files.write_restart(self._model, self.step)
         self.is_written = True
         self.written_steps.add(self.step)
 
@@ -223,6 +239,10 @@ class ModelRunner:
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.is_beginning, self.is_final = index.is_beginning, index.is_final and not is_import
         self._words[STEP] = self.step = piece.header.step
+        # A resume may have corrected --final-step.
+        self.is_final |= self.step == self._settings.final_step and not (
+            self.is_beginning or is_import
+        )
         self._watch.restore(piece.header.files, self.step + 1)
         self._marker.restore_partial_line(piece.header.partial_line)
         self._searches.discard_pending()
@@ -276,6 +296,15 @@ class ModelRunner:
         if self._settings.restart_marker:
             return MarkerModel(launch, self._settings)
         return ClientModel(launch, restart_directory, self._searches.add_client_pattern)
+
+    @contextlib.contextmanager
+    def _measure_run_time(self) -> Iterator[None]:
+        start_time = time.monotonic()
+        yield
+        self.files.run_seconds += time.monotonic() - start_time
+
+    def _read_write_record(self) -> WriteRecord:
+        return msgspec.msgpack.decode(self._watch.save(), type=FileRecord).writes
 
     def _may_repeat(self) -> bool:
         """A marker of the restored step could also come from a model that started over."""
@@ -343,8 +372,12 @@ class ModelRunner:
             raise ModelFailure("has no restart files at the step where the ranks have moved")
         self._check_imported_step()
         step = None if self.is_beginning else self.step
+        if step is None or self.files.variables is None:
+            self.files.variables = self._variables.create_record(link)
+        self._variables.check_record(self.files.variables)
         report_read(self._command[0])
         directory = self.files.run_directory.prepare_launch(step, self.environment)
+        self.files.sampler = self.files.create_sampler(link.output.path)
         self._searches.discard_pending()
         self._watch.begin_launch()
         self.is_restarted, self._boundary_count = step is not None, 0

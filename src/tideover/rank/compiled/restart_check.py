@@ -1,17 +1,18 @@
 """Compares steps after a restart with the same steps of the process that ran through them.
 
 The job continues in its own process, so the check changes no result. It covers an early interval
-and, after a real restart, the last interval up to the exit.
+and, after a real restart, the last interval up to the exit. If a restart may have destroyed a file
+that neither shows, a run from the job's beginning decides.
 """
 
 import contextlib
 import os
-import re
 import shlex
 import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 import psutil
 
@@ -20,10 +21,12 @@ from tideover.console import print_message
 from tideover.errors import ProgramError
 from tideover.memory import read_memory
 from tideover.output.scanner import list_tree
+from tideover.rank.compiled.file_tails import is_intact
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_runner import ModelRunner
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.trial_launch import ModelState, SavedBoundary
+from tideover.rank.compiled.write_evidence import create_name_pattern
 from tideover.rank.files.scope import FileScope
 from tideover.rank.messages import RankSpecification
 from tideover.rank.shared_words import IS_WAITING, STEP_STRIDE
@@ -35,13 +38,13 @@ CLIENT_BOUNDARY_COUNT, MARKER_BOUNDARY_COUNT = 256, 8
 COPY_TIME_SHARE, MAX_LAST_INTERVAL_SECONDS = 0.01, 600.0
 MAX_LISTED_FILE_COUNT = 4
 _OUTSIDE_EFFECTS = (
-    "the model writes outside its working directory, or starts a program after its last step"
+    "the model writes outside its working directory, or its last commands use the network"
 )
 _TIMEOUT_FACTOR, _MIN_TIMEOUT_SECONDS = 3, 30.0
 # The saved boundary and two trials, with room for what they write.
 _DISK_FACTOR, _MEMORY_FACTOR = 4, 1.5
-# A time in a file must differ between two trials, also if it has whole seconds.
-_TRIAL_DISTANCE_SECONDS = 1.1
+# A time in a file must differ between two trials, also with the 2 s resolution of a ZIP archive.
+_TRIAL_DISTANCE_SECONDS = 2.1
 
 
 class InexactOutputError(ProgramError):
@@ -63,6 +66,9 @@ class RestartCheck:
         self._is_exempt = FileScope([], []).exclude([], [], specification.ignored_files).is_exempt
         self._early_start: SavedBoundary | None = None
         self._last_start: SavedBoundary | None = None
+        self._returned_start: SavedBoundary | None = None
+        self._returned_paths: set[str] = set()
+        self._omission = ""  # Why the latest trial has not run.
         # The seconds from the launch to its first boundary, and when the saved boundaries ended.
         self._launch_seconds = self._early_time = self._last_time = 0.0
         self._copy_seconds, self._fence_count = 0.0, 0
@@ -74,6 +80,10 @@ class RestartCheck:
             self.discard()
             self._fence_count = 0
             self._launch_seconds = time.monotonic() - runner.launch_time
+        if runner.boundary_count and runner.is_restarted:
+            self._check_returned_files()
+            if runner.is_final:
+                self._refuse_undecidable_files()
         if not (runner.boundary_count and files.restart_check != "none"):
             return
         if files.restart_check == "early":
@@ -82,7 +92,7 @@ class RestartCheck:
             elif self._early_start and self._has_interval_ended():
                 # Without a restart, the output of a job that ends here is exact anyway.
                 if runner.is_restarted or not runner.is_final:
-                    self._compare_interval(self._early_start, runner.step, self._early_time)
+                    self._compare_interval(self._early_start, runner.step)
                 self._early_start.delete()
                 self._early_start, files.restart_check = None, "last"
         if self._is_last_start_due():
@@ -97,14 +107,117 @@ class RestartCheck:
             if self._pass_fence({"old": ""} if is_old else {}):
                 self._report_omission(f"step {self._last_start.step} is too early to repeat from")
             else:
-                self._compare_interval(self._last_start, None, self._last_time)
+                self._compare_interval(self._last_start, None)
         self.discard()
+        if self._runner.is_restarted:
+            self._check_ambiguous_files()
 
     def discard(self) -> None:
         """Forget the boundaries of a process that has ended."""
-        for boundary in filter(None, (self._early_start, self._last_start)):
+        for boundary in filter(None, (self._early_start, self._last_start, self._returned_start)):
             boundary.delete()
-        self._early_start = self._last_start = None
+        self._early_start = self._last_start = self._returned_start = None
+
+    def _check_returned_files(self) -> None:
+        """A trial over one boundary shows whether it was the start-up that removed such a file."""
+        runner, paths = self._runner, self._returned_paths
+        if start := self._returned_start:
+            if not self._compare_interval(start, runner.step, paths):
+                self._refuse_ambiguity(paths)
+            runner.files.returned_paths.difference_update(paths)
+            start.delete()
+            self._returned_start = None
+        elif runner.is_written and not runner.is_final:
+            self._returned_paths = paths = self._select_checked_paths(runner.files.returned_paths)
+            if self._pass_fence({"returned": ""} if paths else {}):
+                self._returned_start = self._save_boundary()
+                if not self._returned_start:
+                    self._refuse_ambiguity(paths)
+
+    def _refuse_undecidable_files(self) -> None:
+        """After the last checkpoint, a resume would restart the model at its last step."""
+        paths = set[str]().union(*self._list_ambiguous_paths())
+        if (plan := self._plan_whole_run(paths)) == "too long" or (
+            plan == "repeat" and not self._agree_on_trial(is_saved=True)
+        ):
+            self._refuse_ambiguity(paths)
+
+    def _check_ambiguous_files(self) -> None:
+        runner, directory = self._runner, self._runner.files.run_directory
+        paths, copies = self._list_ambiguous_paths()
+        exit_paths = self._select_checked_paths(
+            runner.files.exit_tails.keys() - directory.list_restart_paths(runner.step)
+        )
+        trial = None
+        if self._plan_whole_run(paths | copies | exit_paths) == "repeat":
+            if not self._specification.rank:
+                print_message("repeating the run without a restart, to check its output")
+            self._last_start = SavedBoundary(
+                self._specification, self._settings, self._link, runner, is_beginning=True
+            )
+            trial = self._compare_interval(self._last_start, None, paths | exit_paths)
+        elif exit_paths:
+            raise ProgramError(
+                f"the model was restarted at its last step, so {min(exit_paths)!r} lacks any value "
+                "that only a step computes. If the restart files hold all that the final output "
+                f"needs, resume with {Check.RESTART.option}. Otherwise pass an earlier checkpoint "
+                "to --restart-from"
+            )
+        if trial is None:
+            self._refuse_ambiguity(paths | copies)
+        elif trial.run_directory:
+            for path in copies - list_tree(trial.run_directory.path).keys():
+                (directory.path / path).unlink()
+        self.discard()
+
+    def _list_ambiguous_paths(self) -> tuple[set[str], set[str]]:
+        """Return those of the output files, and those of the `RestartCopies`."""
+        files, directory = self._runner.files, self._runner.files.run_directory
+        last_paths = directory.list_restart_paths(self._runner.step)
+        return (
+            self._select_checked_paths(files.list_ambiguous_paths()),
+            self._select_checked_paths(
+                directory.copies.list_ambiguous_paths(directory.path, last_paths)
+            ),
+        )
+
+    def _plan_whole_run(self, paths: set[str]) -> Literal["needless", "too long", "repeat"]:
+        """Decide on a run from the job's beginning, which would check `paths`."""
+        entries = {"needed": ""} if paths else {}
+        is_long = self._runner.files.run_seconds > MAX_LAST_INTERVAL_SECONDS
+        if is_long or self._specification.imported_step:
+            entries["long"] = ""
+        if "needed" not in (entries := self._pass_fence(entries)):
+            return "needless"
+        self._omission = "the run is too long to repeat"
+        return "too long" if "long" in entries else "repeat"
+
+    def _select_checked_paths(self, paths: set[str]) -> set[str]:
+        specification = self._specification
+        if (
+            Check.LOST_OUTPUT in specification.ignored_checks
+            or not specification.is_divergence_fatal
+        ):
+            return set()
+        return {path for path in paths if not self._is_exempt_name(path)}
+
+    def _has_prefix(self, trial: ModelState, path: str) -> bool:
+        """A file that the exit appends to may differ earlier, as a log of many launches does."""
+        tail, own_root = self._runner.files.exit_tails.get(path), self._link.output.path
+        with contextlib.suppress(OSError):
+            if tail and trial.run_directory and is_intact(own_root, tail):
+                is_ambiguous = path in self._runner.files.list_ambiguous_paths()
+                return is_ambiguous or is_intact(trial.run_directory.path, tail)
+        return True
+
+    def _refuse_ambiguity(self, paths: set[str]) -> None:
+        if paths:
+            raise ProgramError(
+                f"a restart has overwritten, removed or left behind {min(paths)!r}. A run without "
+                f"a restart might not have, and the job cannot check that, since {self._omission}. "
+                "If the file needs none of its earlier content, resume with --ignore-file "
+                f"{shlex.quote(create_name_pattern(min(paths)))}"
+            )
 
     def _is_last_start_due(self) -> bool:
         runner = self._runner
@@ -140,22 +253,30 @@ class RestartCheck:
         return boundary
 
     def _compare_interval(
-        self, start: SavedBoundary, end_step: int | None, start_time: float
-    ) -> None:
-        seconds = self._launch_seconds + time.monotonic() - start_time
+        self, start: SavedBoundary, end_step: int | None, selected_paths: set[str] | None = None
+    ) -> ModelState | None:
+        """Return the trial's files, or None if no trial could decide."""
+        seconds = self._launch_seconds + self._runner.files.run_seconds - start.run_seconds
         timeout_seconds = _MIN_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * seconds
         if not self._agree_on_trial(is_saved=True):
-            return
+            return None
         if end_step is not None:
             self._write_restart()
         with self._pause_step():
-            trial_time = time.monotonic()
             if not (first := self._run_trial(start, end_step, timeout_seconds)):
-                return
+                return None
+            trial_time = time.monotonic()
             paths = start.get_job_state().list_differences(first)
+            if selected_paths is not None:
+                paths = {path for path in paths & selected_paths if self._has_prefix(first, path)}
             paths = {path for path in paths if not self._is_exempt_name(path)}
-            self._runner.files.add_transient_paths(start.list_removed_paths())
-            log_paths = start.get_job_state().list_logs(first, paths, start.creation_time)
+            self._runner.files.sampler.add_transient_paths(start.list_removed_paths())
+            launch_time = time.time() - (time.monotonic() - self._runner.launch_time)
+            job = start.get_job_state()
+            if start.is_restart:
+                log_paths = job.list_logs(first, paths, start.creation_time, launch_time)
+            else:
+                log_paths = first.list_logs(job, paths, launch_time, launch_time)
             paths -= log_paths
             self._runner.check_model_waits()
             kinds = {"differs": paths, "log": log_paths}
@@ -165,14 +286,15 @@ class RestartCheck:
                     f"warning: a restart changes start-up messages or timers in {entries['log']!r}"
                 )
             if "differs" not in entries:
-                return
+                return first
             self._link.wait_until(lambda: time.monotonic() > trial_time + _TRIAL_DISTANCE_SECONDS)
             if not (second := self._run_trial(start, end_step, timeout_seconds)):
-                return
+                return None
             # A file that differs between two restarts, such as a log with timers, shows nothing.
             if paths := paths - first.list_differences(second):
-                raise _create_error(sorted(paths), start.step, end_step)
+                raise _create_error(sorted(paths), start, end_step)
             self._pass_fence()
+        return first
 
     def _run_trial(
         self, start: SavedBoundary, end_step: int | None, timeout_seconds: float
@@ -215,6 +337,7 @@ class RestartCheck:
         return self._link.pass_fence(f"check-{self._fence_count}", entries)
 
     def _report_omission(self, reason: str) -> None:
+        self._omission = reason
         if not self._specification.rank:
             print_message(
                 f"warning: the job cannot check that the model's restart is exact: {reason}. Use "
@@ -245,10 +368,11 @@ def _measure_tree(root: Path) -> int:
     return 0
 
 
-def _create_error(paths: list[str], start_step: int, end_step: int | None) -> ProgramError:
+def _create_error(paths: list[str], start: SavedBoundary, end_step: int | None) -> ProgramError:
     end = "the exit" if end_step is None else f"step {end_step}"
+    trial = f"a trial restart at step {start.step}" if start.is_restart else "a run without one"
     message = (
-        f"the model's restart is not exact: after a trial restart at step {start_step}, "
+        f"the model's restart is not exact: after {trial}, "
         f"{len(paths)} file(s) differ at {end}: "
         f"{', '.join(map(repr, paths[:MAX_LISTED_FILE_COUNT]))}. The restart files "
         "must hold the whole state and follow all output of their step, also that of threads and "
@@ -259,7 +383,7 @@ def _create_error(paths: list[str], start_step: int, end_step: int | None) -> Pr
             f"{message}. The job has been restarted, so its output may be wrong. If the difference "
             "is harmless, resume with --ignore-divergence"
         )
-    pattern = shlex.quote(re.sub(r"[0-9]+", "*", paths[0]))
+    pattern = shlex.quote(create_name_pattern(paths[0]))
     return ProgramError(
         f"{message}. If a file may differ, as a log may, pass --ignore-file {pattern}; "
         f"{Check.RESTART.option} turns this check off"

@@ -16,12 +16,15 @@ class CopyRecord(msgspec.Struct):
     Attributes:
         paths: The files that have been put back.
         has_leftovers: In a trial restart, the model has kept a copy that it otherwise removes.
-        has_permanent_files: It has removed a restart file, and kept one of an earlier marker.
+        has_permanent_files: It has removed a restart file, and kept one of an earlier marker, or it
+            has kept more files than `rolling_count`.
+        rolling_count: The most files of its own that a process has had right after a removal.
     """
 
     paths: set[str] = set()
     has_leftovers: bool = False
     has_permanent_files: bool = False
+    rolling_count: int = 0
 
 
 class RestartCopies:
@@ -67,6 +70,9 @@ class RestartCopies:
         removed_step = max((steps[path] for path in steps.keys() - kept_steps), default=-1)
         self.record.has_permanent_files = min(kept_steps.values(), default=step) < removed_step
         self._written_steps = kept_steps | dict.fromkeys(paths, step)
+        if removed_step >= 0:
+            self.record.rolling_count = max(self.record.rolling_count, len(self._written_steps))
+        self.record.has_permanent_files |= 0 < self.record.rolling_count < len(self._written_steps)
 
     def observe_trial(self, root: Path, trial_root: Path, trial_copies: "RestartCopies") -> None:
         """Call when a trial restart has reached the step of the job's own process."""
@@ -74,6 +80,12 @@ class RestartCopies:
             (trial_root / path).exists() and not (root / path).exists()
             for path in trial_copies.record.paths
         )
+
+    def list_ambiguous_paths(self, root: Path, last_paths: Collection[str]) -> set[str]:
+        """Return the copies that an uninterrupted process may have either kept or removed."""
+        if not (self.record.has_leftovers and self.record.has_permanent_files):
+            return set()
+        return {path for path in self.record.paths.difference(last_paths) if (root / path).exists()}
 
     def remove_outdated_files(self, root: Path, last_paths: Collection[str]) -> None:
         """A rolling model may remove only the files of its own process. Call after the exit."""

@@ -18,10 +18,11 @@ from tideover.alignment import round_up
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.output.manifest import is_valid_path
 from tideover.output.scanner import read_symbolic_link
+from tideover.rank.compiled.file_tails import FileTail
 from tideover.rank.compiled.hard_links import create_hard_link
-from tideover.rank.compiled.history_files import FileTail
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.restart_copies import CopyRecord
+from tideover.rank.compiled.write_evidence import EvidenceRecord
 from tideover.store.digests import PartDigests, fill_and_hash
 
 _MAGIC = b"TDFILES\x01"  # The last byte is the format version.
@@ -53,7 +54,8 @@ class RestartIndex(msgspec.Struct, frozen=True):
     """`is_beginning`: the model starts without restart files. `is_final`: no step follows.
 
     `startup_searches` is `ModelSearches.startup_patterns`, `inputs` is
-    `RunDirectory.input_states`, and `transient_paths` is that of `HistoryMonitor`.
+    `RunDirectory.input_states`, `transient_paths` and `evidence` are those of `HistoryMonitor`,
+    and `run_seconds` is the time that the model took for all steps so far.
     """
 
     is_beginning: bool
@@ -65,6 +67,9 @@ class RestartIndex(msgspec.Struct, frozen=True):
     restart_check: PendingCheck = "none"
     copies: CopyRecord = msgspec.field(default_factory=CopyRecord)
     transient_paths: tuple[str, ...] = ()
+    evidence: EvidenceRecord = msgspec.field(default_factory=EvidenceRecord)
+    run_seconds: float = 0.0
+    variables: dict[str, str | None] | None = None  # A `VariableRecord`.
 
 
 def describe_files(

@@ -89,7 +89,13 @@ class RunDirectory:
         return root
 
     def finish_launch(self) -> None:
-        """Call in `MPI_Init`. An input that the hook or a wrapper removes is in the next launch."""
+        """Call in `MPI_Init`. An input that the hook or a wrapper changes is supplied again."""
+        if self._settings.is_script:
+            self.synchronize("init")
+            for path in self._temporary_signatures:
+                with contextlib.suppress(OSError):
+                    if not self._is_below_link(path):
+                        self._temporary_signatures[path] = get_signature((self.path / path).lstat())
         self._record_present_inputs()
         self.copies.put_back_files(self.path)
 

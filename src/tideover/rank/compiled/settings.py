@@ -24,6 +24,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
         final_step: The step of the last marker.
         restart_hook: A command, with `{step}` and `{rank}`, that precedes each restart.
         is_script: The executable is a script, which runs before each `MPI_Init`.
+        signal_library: The path of the library from child_signals.c, if it can be preloaded.
         may_mount: The client's files may go to a private tmpfs.
         shared_directory: Holds one run directory for all ranks, in place of one for each.
         boundary_timeout_seconds: With images, the longest time without a step boundary.
@@ -38,6 +39,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     final_step: int | None = None
     restart_hook: tuple[str, ...] = ()
     is_script: bool = False
+    signal_library: str | None = None
     may_mount: bool = True
     shared_directory: str | None = None
     uses_images: bool = False

@@ -40,19 +40,24 @@ class ModelState(NamedTuple):
             paths -= others.copies.record.paths  # See `remove_outdated_files`.
         return paths
 
-    def list_logs(self, trial: "ModelState", paths: set[str], start_time: float) -> set[str]:
+    def list_logs(
+        self, trial: "ModelState", paths: set[str], start_time: float, launch_time: float
+    ) -> set[str]:
         """Return those of the differing `paths` for which `has_equal_records` is true."""
         if not ((own := self.run_directory) and (other := trial.run_directory)):
             return set()
         return {
             path
             for path in paths
-            if has_equal_records(own.path / path, other.path / path, start_time)
+            if has_equal_records(own.path / path, other.path / path, start_time, launch_time)
         }
 
 
 class SavedBoundary:
-    """A copy of the files of the boundary at which `runner` waits. All ranks create one."""
+    """A copy of the files of the boundary at which `runner` waits. All ranks create one.
+
+    With `is_beginning` it stands for the start of the job instead, which has only the inputs.
+    """
 
     def __init__(
         self,
@@ -60,8 +65,12 @@ class SavedBoundary:
         settings: ModelSettings,
         link: DriverLink,
         runner: ModelRunner,
+        *,
+        is_beginning: bool = False,
     ) -> None:
-        self.step, self.creation_time = runner.step, time.time()
+        self.step, self.creation_time = 0 if is_beginning else runner.step, time.time()
+        self.run_seconds = 0.0 if is_beginning else runner.files.run_seconds
+        self.is_restart = not is_beginning
         self._specification, self._settings = specification, settings
         self._link, self._runner = link, runner
         name = f"trial-{secrets.token_hex(8)}"
@@ -71,8 +80,14 @@ class SavedBoundary:
         self._has_run_directory = not (settings.shared_directory and specification.rank)
         self._trial_count = 0
         directory = runner.files.run_directory
+        self._input_states: dict[str, InputState] = {}
+        if is_beginning:
+            (self._local_root / "client").mkdir(parents=True)
+            if self._has_run_directory:
+                (self._run_root / "run").mkdir(parents=True)
+            return
         _copy_tree(runner.files.restart_directory, self._local_root / "client")
-        self._input_states: dict[str, InputState] = directory.list_remaining_inputs()
+        self._input_states = directory.list_remaining_inputs()
         if self._has_run_directory:
             _copy_tree(directory.path, self._run_root / "run", directory.list_temporary_paths())
 
@@ -99,25 +114,32 @@ class SavedBoundary:
         path = self._run_root / f"run-{self._trial_count}"
         state = ModelState(None, self._local_root / f"client-{self._trial_count}")
         _copy_tree(self._local_root / "client", state.restart_directory)
+        sampler = None
         if self._has_run_directory:
             _copy_tree(self._run_root / "run", path)
             directory = RunDirectory(self._specification, self._settings, link, path)
-            directory.input_states = dict(self._input_states)
-            directory.prepare_launch(self.step, runner.environment)
+            directory.input_states = dict(self._input_states) if self.is_restart else None
+            directory.prepare_launch(self.step if self.is_restart else None, runner.environment)
+            sampler = runner.files.create_sampler(path) if self.is_restart else None
             state = state._replace(run_directory=directory)
         link.relaunch_count += 1
         is_sender = self._settings.shared_directory and self._has_run_directory
         entries = link.pass_fence("trial-start", {"path": str(path)} if is_sender else {})
         if self._settings.shared_directory:
             path = self._run_root.parent.joinpath(*Path(entries["path"]).parts[-2:])
-        model = runner.start_model(path, state.restart_directory, is_trial=True)
+        restart_directory = state.restart_directory if self.is_restart else None
+        model = runner.start_model(path, restart_directory, is_trial=True)
         try:
             link.deadline = time.monotonic() + timeout_seconds
             failures = {}
             try:
                 model.wait_for_mpi_init()
+                if self._settings.is_script:
+                    runner.files.run_directory.synchronize("init")
                 if state.run_directory:
                     state.run_directory.finish_launch()
+                if sampler and model.wait_for_boundary():
+                    sampler.sample_startup()
                 self._run_model(model, end_step, state.restart_directory)
             except ModelFailure as failure:
                 failures["failure"] = f"rank {self._specification.rank} {failure}"
@@ -142,7 +164,7 @@ class SavedBoundary:
     def _run_model(self, model: ModelProcess, end_step: int | None, directory: Path) -> None:
         has_markers = self._settings.restart_marker is not None
         while (boundary := model.wait_for_boundary()) is not None:
-            if boundary.step < self.step + has_markers:
+            if self.is_restart and boundary.step < self.step + has_markers:
                 raise ProgramError(
                     f"in a trial restart at step {self.step} the model reported step "
                     f"{boundary.step} next, but it must continue from the restart files"

@@ -6,14 +6,20 @@ import time
 from tideover.checks import Check
 from tideover.console import print_message
 from tideover.errors import ProgramError
+from tideover.rank.agent_link import Rollback
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_runner import ModelRunner
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.verification_schedule import VerificationSchedule
 from tideover.rank.messages import RankSpecification
+from tideover.rank.shared_words import IS_WAITING
 
 # The other ranks get this time, and twice the first rank's, to print the job's first marker.
 MARKER_TIMEOUT_SECONDS = 10.0
+_MARKER_RULE = (
+    "Every rank must print the --restart-marker, and must not wait for a rank that has printed it, "
+    "as with markers in rank order. Process images need no marker"
+)
 
 
 class TrialRestarts:
@@ -48,17 +54,23 @@ class TrialRestarts:
         """A checkpoint needs all ranks stopped in their markers at the same time."""
         seconds = MARKER_TIMEOUT_SECONDS + 2 * (time.monotonic() - runner.launch_time)
         self._link.deadline = time.monotonic() + seconds
+        self._link.words[IS_WAITING] = 1
         try:
             self._link.pass_fence("first-marker")
         except TimeoutError:
             raise ProgramError(
                 f"this rank is stopped in its first restart marker, and {seconds:.0f} s later "
-                "another rank has printed none, so no checkpoint can be saved. Every rank must "
-                "print the --restart-marker, and must not wait for a rank that has printed it, as "
-                "with markers in rank order. Process images need no marker. If a rank is only "
-                f"slower, resume with {Check.MARKERS.option}"
+                f"another rank has printed none, so no checkpoint can be saved. {_MARKER_RULE}. If "
+                f"a rank is only slower, resume with {Check.MARKERS.option}"
             ) from None
+        except Rollback:  # --step-timeout may be shorter than `seconds`.
+            if not self._rank:
+                print_message(
+                    f"warning: a rank had printed no marker before this rollback. {_MARKER_RULE}"
+                )
+            raise
         finally:
+            self._link.words[IS_WAITING] = 0
             self._link.deadline = math.inf
 
     def _restart_if_files_are_missing(self, runner: ModelRunner) -> None:

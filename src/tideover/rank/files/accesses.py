@@ -9,7 +9,7 @@ from typing import Literal
 
 import psutil
 
-from tideover.rank.files.system_call_filter import FileRequest
+from tideover.rank.files.system_call_filter import ACCESS_FLAGS, FileRequest
 
 Use = Literal["lookup", "missed read", "empty read", "listing", "tool listing", "change"]
 Access = tuple[bytes, Use]
@@ -21,10 +21,13 @@ is a child process whose pattern is unknown, such as an interpreter that looks f
 
 # file_names.c opens a file with these flags when the model has tried to read it while it was empty.
 _EMPTY_READ_FLAGS = os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK | os.O_DSYNC
+# The model has removed the last component from the result of getcwd.
+_PARENT_PATH = re.compile(rb"/proc/self/fd/(?![0-9]+(?:/|$))(.+)")
 # The command line of system() or popen(), without a variable, a quote or a substitution.
 _PLAIN_SHELL_COMMAND = re.compile(
     rb"(?:.*/)?(?:ba|da)?sh\0-c\0(?:--\0)?([\w\s./*?<>|&;=,:+%@\[\]!-]*)\0"
 )
+_SHELL_NAMES = ("sh", "bash", "dash")
 _FIND_COMMAND = re.compile(
     rb"(?:[^\0]*/)?find\0(?!(?:.*\0)?-or?\0)(?:(?!!|-not)[^\0]*\0)*?-name\0([^\0/]*)\0"
 )
@@ -42,6 +45,7 @@ class AccessTracker:
         self._driver_pid = driver_pid
         self._accesses: set[Access] = set()
         self._replaced_names: set[bytes] = set()  # Opened for reading too, without their content.
+        self._queries: set[tuple[int, bytes, int]] = set()  # Each thread, name and flags.
 
     def observe(self, request: FileRequest) -> bool:
         """Observe a waiting call. Return whether `take_paths` has anything."""
@@ -53,14 +57,21 @@ class AccessTracker:
                     self._observe_listing(name, request.thread_id)
                 elif name != b".":
                     self._observe_use(name, _classify_use(request, path), request)
+            elif match := _PARENT_PATH.fullmatch(normalised_path):
+                self._observe_use(b"../" + match[1], _classify_use(request, path), request)
         return bool(self._accesses)
 
     def take_paths(self) -> list[Access]:
         """Return the accesses since the last call."""
         accesses, self._accesses = self._accesses, set()
+        self._queries.clear()
         return list(accesses)
 
     def _observe_use(self, name: bytes, use: Use, request: FileRequest) -> None:
+        if request.action == "stat":
+            self._queries.add((request.thread_id, name, request.flags))
+        elif request.flags & os.O_CREAT and self._follows_existence_test(name, request):
+            self._accesses.add((name, "missed read"))
         is_read_write = request.action == "open" and request.flags & os.O_RDWR
         if is_read_write and request.flags & (os.O_TRUNC | os.O_EXCL):
             self._replaced_names.add(name)
@@ -70,6 +81,19 @@ class AccessTracker:
         # NetCDF reads the first page of a file that it has just truncated.
         if use != "empty read" or name not in self._replaced_names:
             self._accesses.add((name, use))
+
+    def _follows_existence_test(self, name: bytes, request: FileRequest) -> bool:
+        """Each OPEN of libgfortran, NetCDF and a tool such as `cp` make a query of their own."""
+        thread_id, flags = request.thread_id, request.flags
+        query_flags = [ACCESS_FLAGS] if flags & os.O_CLOEXEC else [ACCESS_FLAGS, 0]
+        is_tested = any((thread_id, name, item) in self._queries for item in query_flags)
+        if not (is_tested and flags & (os.O_CLOEXEC | os.O_WRONLY | os.O_APPEND)):
+            return False
+        with contextlib.suppress(psutil.Error):
+            process = psutil.Process(thread_id)
+            is_own_test = process.ppid() == self._driver_pid or process.name() in _SHELL_NAMES
+            return is_own_test and _is_missing(request.paths[0], thread_id)
+        return False
 
     def _observe_listing(self, name: bytes, thread_id: int) -> None:
         patterns, is_tool = _list_search_patterns(thread_id), False
@@ -93,8 +117,11 @@ def _classify_use(request: FileRequest, path: bytes) -> Use:
         use: Use = "lookup"
     else:
         expects_content, use = request.action == "replace" and path == request.paths[-1], "change"
-    own_path = path.replace(b"/proc/self/", b"/proc/%d/" % request.thread_id, 1)
-    return "missed read" if expects_content and not os.path.lexists(own_path) else use
+    return "missed read" if expects_content and _is_missing(path, request.thread_id) else use
+
+
+def _is_missing(path: bytes, thread_id: int) -> bool:
+    return not os.path.lexists(path.replace(b"/proc/self/", b"/proc/%d/" % thread_id, 1))
 
 
 def _list_search_patterns(thread_id: int) -> set[bytes] | None:

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import importlib.util
 import os
+import re
 import stat
 import time
 from collections.abc import Callable
@@ -35,6 +36,8 @@ _TAIL_BYTES = 256
 _EXAMINATION_SECONDS = 0.25
 # To describe a version, these read every file of the repository whose timestamp has changed.
 _VERSION_CONTROL_COMMANDS = (b"git\n", b"hg\n", b"svn\n", b"svnversion\n", b"jj\n")
+# The C library asks these for the names of users.
+_NAME_SERVICE_SOCKET = re.compile(rb"/.*/(nscd|sss|userdb)/")
 
 Proceed = Callable[[bytes | None], None]
 """Lets a call start. With a path, an open returns that file instead."""
@@ -77,7 +80,7 @@ class FileLedger:
         self._directories = StepDirectories(scope)
         self._step = -1
         self._restored_step: int | None = None
-        self._is_restored = self._has_returned = False
+        self._is_restored = self._has_returned = self._has_late_program = False
         self._new_inputs: set[bytes] = set()
         self._read_counts: collections.Counter[bytes] = collections.Counter()  # In set-up.
         self._diagnoses: dict[bytes, str] = {}
@@ -146,8 +149,10 @@ class FileLedger:
         paths = [_normalise(path) for path in request.paths]
         if self._is_model_exiting:
             is_change = request.action != "open" or request.flags & WRITE_FLAGS
-            targets = map(self._scope.follow_links, paths if is_change else ())
-            if request.is_exec or any(map(self._scope.includes, targets)):
+            changed_paths = [_get_scope_path(request, path) for path in paths if is_change]
+            targets = map(self._scope.follow_links, changed_paths)
+            self._has_late_program |= request.is_exec
+            if any(map(self._scope.includes, targets)):
                 self._writes.record.has_late_effects = True
         if request.flags & (os.O_DIRECTORY | os.O_PATH):
             if paths and not request.flags & os.O_PATH:
@@ -190,6 +195,14 @@ class FileLedger:
                 self._observe_new_file(real_path)
                 self._check_input_write(path, real_path)
                 self._writes.overwrite(real_path, is_append=False, is_readable=False)
+
+    def observe_connection(self, request: FileRequest) -> None:
+        """A program that a model starts after its last step may send mail or submit a job."""
+        if self._has_late_program and not any(map(_NAME_SERVICE_SOCKET.match, request.paths)):
+            with contextlib.suppress(OSError):
+                if b"/libmpi" in Path(f"/proc/{request.thread_id}/maps").read_bytes():
+                    return
+            self._writes.record.has_late_effects = True
 
     def serve_original(
         self, request: FileRequest, originals: OriginalInputs, send: Callable[[bytes], bool]
@@ -462,7 +475,7 @@ class FileLedger:
         self, request: FileRequest, real_path: bytes, size: int, proceed: Proceed
     ) -> bool:
         """Observe an open with `O_APPEND`. Return False if it gets a substitute."""
-        if self._scope.is_compiled or self.temporary_files.is_private(real_path):
+        if self.temporary_files.is_private(real_path):
             return True
         self.logs.observe_append(real_path, size, may_repeat=self._may_repeat_lines(real_path))
         path = self.logs.select_file(real_path, is_readable=bool(request.flags & os.O_RDWR))

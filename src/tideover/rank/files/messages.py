@@ -45,6 +45,7 @@ class Register(msgspec.Struct, frozen=True):
     is_setup_repeated: bool = False
     refuses_outside_writes: bool = False
     key: bytes = b""
+    job_id: str = ""
 
 
 class Command(msgspec.Struct, frozen=True):

@@ -151,7 +151,12 @@ class _Session:
         self._accesses = AccessTracker(directories, registration.pid) if directories else None
         self._former_paths = FormerPaths(directories, registration.pid) if directories else None
         self._outside_writes = (
-            OutsideWriteCheck(scope, registration.pid, allows_temporary_files=not directories)
+            OutsideWriteCheck(
+                scope,
+                registration.pid,
+                f"{registration.job_id}/{registration.rank}".encode(),
+                allows_temporary_files=not directories,
+            )
             if directories or registration.refuses_outside_writes
             else None
         )
@@ -160,7 +165,7 @@ class _Session:
         self._open_logs = messages.Reply()
         self.listener = -1
         self._descriptor_count = 1
-        self._tasks: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._tasks: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
         self._tasks.put(self._test_memory_access)
         threading.Thread(target=self._run_tasks, daemon=True).start()
 
@@ -177,6 +182,10 @@ class _Session:
             self._tasks.put(None)
 
     def submit_request(self, request: FileRequest) -> None:
+        if request.action == "connect":
+            self._tasks.put(partial(self._apply, partial(self._ledger.observe_connection, request)))
+            self._tasks.put(partial(answer_request, self.listener, request, is_allowed=True))
+            return
         if self._former_paths:
             request = self._former_paths.redirect(request)
         if self._accesses and self._accesses.observe(request):
@@ -256,6 +265,8 @@ class _Session:
             if self._outside_writes and self._outside_writes.uses_scratch_file(request):
                 return
             self._ledger.observe(request, step, proceed)
+            if self._outside_writes:
+                proceed(self._outside_writes.create_substitute(request))
 
         answer(self._apply(observe))
 

@@ -62,7 +62,7 @@ def _list_accesses(request: FileRequest) -> tuple[Access, ...]:
     if request.action == "replace":
         return "move", "replace"
     if request.action != "open":
-        return (request.action,)
+        return () if request.action == "connect" else (request.action,)
     if request.flags & os.O_PATH:
         return ("stat",)
     if request.flags & os.O_DIRECTORY:

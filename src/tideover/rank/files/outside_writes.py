@@ -3,42 +3,53 @@
 A rollback cannot undo such a change: a node that was declared lost may still write to the file.
 """
 
+import contextlib
+import io
 import os
 import re
+import shutil
 import stat
 
 from tideover.errors import ProgramError
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, FileRequest
 from tideover.real_paths import resolve_path
-from tideover.system_calls import list_descriptor_paths
+from tideover.system_calls import create_memory_file, list_descriptor_paths
 
 # The modes with which mkstemp and mkdtemp create.
 PRIVATE_FILE_MODE, PRIVATE_DIRECTORY_MODE = 0o600, 0o700
 # Any but the standard streams. The model's $PWD has this form.
 _DESCRIPTOR_LINK = re.compile(rb"/proc/self/fd/([3-9]|\d\d+)(?=/|\Z)")
+_OWNER_ATTRIBUTE = "user.tideover.owner"
 _SHARED_MEMORY_PREFIX = b"/dev/shm/"
 # LLVM's and Intel's OpenMP libraries create this file to detect a second copy of themselves.
 _OPENMP_REGISTRATION_PREFIX = b"/dev/shm/__KMP_REGISTERED_LIB_"
+_MAX_SUBSTITUTE_BYTES = 64 << 20  # For each rank, in memory.
 
 
 class OutsideWriteCheck:
     """Violations raise `ProgramError`. The calls of `driver_pid` do not count.
+
+    `owner` identifies the job's rank, in an extended attribute of its scratch directories.
 
     Attributes:
         has_new_files: Whether `check_open_files` is due at the end of the step.
         scratch_paths: The real paths that `mkstemp` and `mkdtemp` have created, in that order.
     """
 
-    def __init__(self, scope: FileScope, driver_pid: int, *, allows_temporary_files: bool) -> None:
+    def __init__(
+        self, scope: FileScope, driver_pid: int, owner: bytes, *, allows_temporary_files: bool
+    ) -> None:
         self._allows_temporary_files = allows_temporary_files
         self.has_new_files = False
         self._scope = scope.include_system_directories()
-        self._driver_pid = driver_pid
+        self._driver_pid, self._owner = driver_pid, owner
         self.scratch_paths: dict[bytes, None] = {}
         # An input may be open for reading and writing, so only a change shows a write.
         # For each such file: the thread that opened it, and its size and modification time.
         self._open_files: dict[bytes, tuple[int, tuple[int, int] | None]] = {}
+        self._substitutes: dict[bytes, io.FileIO] = {}
+        self._substitute_bytes = 0
 
     @property
     def has_open_files(self) -> bool:
@@ -59,11 +70,30 @@ class OutsideWriteCheck:
         """Observe a call before its execution."""
         for name in request.paths:
             path = self._resolve_outside_path(name, request)
+            if path and os.path.dirname(path) in self.scratch_paths:
+                with contextlib.suppress(OSError):  # The file system may have no such attributes.
+                    os.setxattr(os.path.dirname(path), _OWNER_ATTRIBUTE, self._owner)
             if path is None or self._is_scratch(path):
                 continue
             if change := self._find_change(path, request):
                 _, separator, rest = name.partition(b"/../")
                 raise self._create_error(change, path, b"../" + rest if separator else path)
+
+    def create_substitute(self, request: FileRequest) -> bytes | None:
+        """Under `verify`, return a copy of the file that an observed call opens for an update."""
+        if not (self._allows_temporary_files and request.flags & os.O_RDWR and request.paths):
+            return None
+        path = self._resolve_outside_path(request.paths[0], request)
+        if path not in self._open_files or path is None:
+            return None
+        if path not in self._substitutes:
+            if self._substitute_bytes + os.path.getsize(path) > _MAX_SUBSTITUTE_BYTES:
+                return None
+            self._substitute_bytes += os.path.getsize(path)
+            self._substitutes[path] = io.FileIO(create_memory_file("tideover-input"))
+            shutil.copy2(os.fsdecode(path), os.fsdecode(self._locate_content(path)))
+            self._open_files[path] = request.thread_id, _read_signature(self._locate_content(path))
+        return self._locate_content(path)
 
     def check_open_files(self) -> None:
         """Check the files that were opened for reading and writing, and forget the closed ones."""
@@ -74,10 +104,14 @@ class OutsideWriteCheck:
             for path in list_descriptor_paths(thread_id).values()
         }
         for path, (_, signature) in list(self._open_files.items()):
-            if _read_signature(path) != signature:
+            if _read_signature(self._locate_content(path)) != signature:
                 raise self._create_error("writes", path, path)
-            if path not in open_paths:
+            if path not in open_paths and path not in self._substitutes:
                 del self._open_files[path]
+
+    def _locate_content(self, path: bytes) -> bytes:
+        substitute = self._substitutes.get(path)
+        return b"/proc/self/fd/%d" % substitute.fileno() if substitute else path
 
     def _find_change(self, path: bytes, request: FileRequest) -> str | None:
         """Return what the call does to `path`, as the verb of a message."""
@@ -89,6 +123,7 @@ class OutsideWriteCheck:
         if request.action == "remove":  # An earlier process may have created a temporary file.
             return "removes" if os.path.lexists(path) and not is_temporary else None
         if request.mode == PRIVATE_DIRECTORY_MODE and is_temporary:
+            self._remove_leftover(path)
             self._add_scratch_path(path)
         return None
 
@@ -137,6 +172,12 @@ class OutsideWriteCheck:
             return None
         is_driver = os.path.exists(f"/proc/{self._driver_pid}/task/{request.thread_id}")
         return None if is_driver else path
+
+    def _remove_leftover(self, path: bytes) -> None:
+        """The rank's own directory is no scratch path only if a lost step has created it."""
+        with contextlib.suppress(OSError):
+            if os.getxattr(path, _OWNER_ATTRIBUTE, follow_symlinks=False) == self._owner:
+                shutil.rmtree(path)
 
     def _add_scratch_path(self, path: bytes) -> None:
         if not os.path.lexists(path):

@@ -46,7 +46,8 @@ class WriteRecord(msgspec.Struct):
         truncated_paths: Those of them that were created or truncated, and not for appending.
         scratch_paths: Those that are also read, or whose names should be unique.
         step_files: For a hash of each path that later steps wrote, the last step, or `APPENDED`.
-        has_late_effects: After its last step, a compiled model wrote one, or started a program.
+        has_late_effects: After its last step, a compiled model wrote one, or started a program
+            that made a connection.
     """
 
     setup_paths: set[bytes] = set()

@@ -16,9 +16,10 @@ from typing import Literal, NamedTuple
 
 from tideover.system_calls import create_memory_file
 
-Action = Literal["open", "create", "remove", "replace", "stat", "list"]
+Action = Literal["open", "create", "remove", "replace", "stat", "list", "connect"]
 
 WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+ACCESS_FLAGS = os.O_NOCTTY  # Those of a "stat" that is a call of access(2).
 
 
 class _SystemCall(NamedTuple):
@@ -57,12 +58,14 @@ _SYSTEM_CALLS = {
     "rename": _SystemCall(82, None, "replace", ((1, None), (0, None))),
     "renameat": _SystemCall(264, 38, "replace", ((3, 2), (1, 0))),
     "renameat2": _SystemCall(316, 276, "replace", ((3, 2), (1, 0))),
+    "connect": _SystemCall(42, 203, "connect", (), flags=0),
 }
+_SOCKET_PATH_OFFSET = 2  # In sockaddr_un.
 # gfortran's INQUIRE uses these.
 _ACCESS_CALLS = {
-    "access": _SystemCall(21, None, "stat", ((0, None),), flags=0),
-    "faccessat": _SystemCall(269, 48, "stat", ((1, 0),), flags=0),
-    "faccessat2": _SystemCall(439, 439, "stat", ((1, 0),), flags=0),
+    "access": _SystemCall(21, None, "stat", ((0, None),), flags=ACCESS_FLAGS),
+    "faccessat": _SystemCall(269, 48, "stat", ((1, 0),), flags=ACCESS_FLAGS),
+    "faccessat2": _SystemCall(439, 439, "stat", ((1, 0),), flags=ACCESS_FLAGS),
 }
 # Only a model that is protected by images needs these, and that runs only on x86-64.
 _QUERY_CALLS = {
@@ -156,6 +159,7 @@ def install_filter(
     includes_listings: bool = False,
     includes_queries: bool = False,
     includes_access: bool = False,
+    includes_connections: bool = False,
 ) -> int:
     """Filter this thread and its future threads and children. Return the listener's descriptor.
 
@@ -167,7 +171,7 @@ def install_filter(
     """
     version = read_kernel_version()
     instructions = _compile_filter(
-        includes_reads, includes_listings, includes_queries, includes_access
+        includes_reads, includes_listings, includes_queries, includes_access, includes_connections
     )
     code = ctypes.create_string_buffer(b"".join(_INSTRUCTION.pack(*i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
@@ -201,6 +205,8 @@ def receive_request(listener: int) -> FileRequest | None:
         paths = [_read_path(thread_id, arguments, *indices) for indices in call.paths]
         if call.action == "list":
             paths = [os.readlink(b"/proc/%d/fd/%d" % (thread_id, arguments[0]))]
+        elif call.action == "connect":
+            paths = [read_string(thread_id, arguments[1] + _SOCKET_PATH_OFFSET)]
         if number == _OPENAT2:
             flags, mode = _OPEN_HOW.unpack_from(_read_memory(thread_id, arguments[2]))
     except OSError:
@@ -275,7 +281,11 @@ def _read_path(
 
 
 def _compile_filter(
-    includes_reads: bool, includes_listings: bool, includes_queries: bool, includes_access: bool
+    includes_reads: bool,
+    includes_listings: bool,
+    includes_queries: bool,
+    includes_access: bool,
+    includes_connections: bool,
 ) -> list[tuple[int, int, int, int]]:
     allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
     exempt_flags = os.O_PATH if includes_listings else os.O_DIRECTORY | os.O_PATH
@@ -286,6 +296,8 @@ def _compile_filter(
         (_LOAD, 0, 0, _NUMBER_OFFSET),
     ]
     for number, call in _CALLS_BY_NUMBER.items():
+        if call.action == "connect" and not includes_connections:
+            continue
         branch = [notify if includes_reads or call.flags else allow]
         if includes_access and call in _ACCESS_CALLS.values():
             branch = [notify]

@@ -118,7 +118,8 @@ class FileWatch:
             listed_directory=os.fsencode(directories[0]) if tracks_listings else None,
             tracked_directories=tuple(map(os.fsencode, tracked_directories)),
             ignored_patterns=specification.ignored_files,
-            is_setup_repeated=specification.is_setup_repeated,
+            is_setup_repeated=specification.is_setup_repeated and not run_directories,
+            job_id=specification.job_id,
             refuses_outside_writes=refuses_outside_writes,
             key=specification.image_key,
         )
@@ -139,6 +140,7 @@ class FileWatch:
                     includes_reads=True,
                     includes_listings=tracks_listings or bool(tracked_directories),
                     includes_queries=bool(tracked_directories),
+                    includes_connections=bool(run_directories and not tracked_directories),
                     includes_access=not run_directories and specification.rank_count > 1,
                 )
             except OSError as error:

@@ -189,8 +189,8 @@ class WrittenFiles:
             self._has_reported_log = True
             print_message(
                 f"warning: the model appends to {self._scope.describe(path)}, outside its working "
-                "directory, so a rollback repeats records there. If it is output, give the model a "
-                "relative path"
+                "directory, so a rollback may repeat records there. If it is output, give the "
+                "model a relative path"
             )
 
     def _create_conflict_error(self, path: bytes) -> ProgramError:

@@ -1,0 +1,15 @@
+# EXEC-40: a restart at the last step gave wrong final output
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** After a loss or a stop during the final output, a diagnostic that each step computes was 0, with exit
+  code 0.
+- **Cause:** The last checkpoint precedes the exit. A model that restarts there runs no step, and no trial covered that
+  launch.
+- **Fix:** The files of such a launch are compared with those of a run from the beginning. A run of over 10 minutes
+  stops instead, and names the two ways to continue.
+- **Rejected:** A last checkpoint after the exit: `--restart-from` needs the files from before it. A trial before the
+  job's own exit: it would be the first to make any outside write of the exit.
+- **Cost:** A correct long run that is restarted at its last step needs a resume with `--ignore-check restart`. A short
+  one runs twice. If it writes outside its working directory, it only gets a warning.
+- **Tests:** `test_output_of_a_launch_at_the_last_step_is_checked`,
+  `test_extended_run_may_be_restarted_at_its_last_step` (expected to fail)

@@ -1,0 +1,8 @@
+# EXEC-44: an input that a wrapper script edits became an output file
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** The first reclaim failed the job, or `--restart-from` kept the source's namelist in place of a new one.
+- **Cause:** The inputs' signatures were taken before the wrapper ran.
+- **Fix:** With a script they are taken again in `MPI_Init`.
+- **Cost:** One more fence at each launch in a shared directory.
+- **Test:** `test_input_that_a_wrapper_script_edits_is_no_output`

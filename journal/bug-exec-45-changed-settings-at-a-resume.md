@@ -1,0 +1,12 @@
+# EXEC-45: a resume accepted another variable or standard input, and no lower `--final-step`
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** With restart files, a model continued with another `KAPPA`. With images, `< b.in` resumed the job of `<
+  a.in`. Both had exit code 0. A job whose `--final-step` was too high could not be finished.
+- **Cause:** Nothing compared the first two, and only the piece said whether its step was the last.
+- **Fix:** Each launch compares the variables that the command's executables and scripts name, by the rules for a Python
+  program's children. The job's description has a digest of the standard input. A restored step that equals
+  `--final-step` is the last.
+- **Open:** A variable whose name is computed, or is only in a shared library (K10).
+- **Cost:** Each driver scans the executable once. A resume with images needs its `< FILE` again.
+- **Tests:** `tests/compiled/test_changed_resumes.py`

@@ -1,0 +1,35 @@
+"""A resume with other settings is refused, or has the result of the first command."""
+
+import pytest
+
+from tests.compiled.test_inexact_restarts import MARKER_OPTIONS, assert_error, build_marker_model
+from tests.compiled.test_working_directory import build_gated_model, run_with_resume
+from tests.sandbox.compiled_models import build_model, run_job, run_reference, start_job
+
+
+@pytest.mark.parametrize(
+    "values", [("1", "2"), ("1", ""), ("", "1")], ids=["changed", "unset", "set"]
+)
+def test_resume_refuses_another_value_of_a_variable_that_the_model_reads(sandbox, values):
+    build_gated_model(sandbox, uses_client=True, step='u += !getenv("KAPPA");')
+    prefixes = [("env", f"KAPPA={value}") if value else () for value in values]
+    assert_error(run_with_resume(sandbox, prefixes=prefixes), "first launch: KAPPA.")
+    launcher = start_job(sandbox, prefix=(*prefixes[0], "env", "UNRELATED=1"))
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+
+
+def test_resume_may_lower_the_final_step(sandbox):
+    options = (*MARKER_OPTIONS, "--checkpoint-interval", "1ms")
+    build_marker_model(sandbox, step_seconds=0, step="if (step == 199) sleep(3);")
+    expected = run_reference(sandbox)
+    assert_error(run_job(sandbox, *options, "--final-step", 220), "--final-step 220")
+    sandbox.assert_output(run_job(sandbox, *options), expected)
+
+
+def test_resume_with_images_refuses_another_standard_input(sandbox):
+    build_model(sandbox, "c")
+    for name, exit_code in (("first", 0), ("first", 0), ("second", 1)):
+        (sandbox.current_directory / name).write_text(name)
+        launcher = start_job(sandbox, prefix=("sh", "-c", f'exec "$@" < {name}', "sh"))
+        assert launcher.wait_for_exit() == exit_code, launcher.describe_result()
+    assert_error(launcher, "standard input")
