@@ -5,6 +5,7 @@ from textwrap import dedent
 import pytest
 
 from tests.hidden_state.test_rehearsal import COUNTER_SETUP, assert_hidden_state_is_found
+from tests.sandbox.fault_runs import assert_finishes_without_faults
 
 # Set-up code, and a step that computes `value`.
 STEPS = {
@@ -56,3 +57,12 @@ def test_rehearsal_accepts_correct_program(sandbox, name):
     expected = sandbox.run_reference()
     sandbox.assert_output(launcher := sandbox.start_launcher("--spares", 0), expected)
     assert "is incomplete" not in launcher.stderr_path.read_text()
+
+
+def test_recorded_function_can_be_passed_to_pool(sandbox):
+    sandbox.write_program(
+        setup="import subprocess\n" + STEPS["pool"][0],
+        step='assert pool.map(os.system, ["true"]) == pool.map(subprocess.call, ["true"])',
+        step_count=12,
+    )
+    assert_finishes_without_faults(sandbox)

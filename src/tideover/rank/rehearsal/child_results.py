@@ -144,6 +144,8 @@ def _intercept_calls(patches: contextlib.ExitStack, intercept: _Interceptor) -> 
                     setattr(pipe, method, functools.partial(read_pipe, weakref.ref(pipe), method))
             return intercept(name, call, owner)
 
+        if call_function.__module__ == "posix":  # A pool pickles `os.system` by its name.
+            call_function.__module__ = "os"
         return call_function
 
     for owner, names in _FUNCTIONS.items():
