@@ -7,8 +7,7 @@
 - **Fix:** A text is stored only if all users may read the file and each of its words is a number or a name. A password
   that looks like a name, has no label such as `password`, and is in a file that all users may read is still stored.
 - **Failed attempts:** To store only files of numbers would deny a replacement the original of most parameter files.
+  No rule tells `archive = correct-horse` from `scheme = flux-limited`, whose original a replacement is promised. Encryption with a key
+  from the token worked (`e8fd90b`), and was reverted because it is a feature.
 - **Cost:** An edit of any other file, as under a umask of 027, now stops the job at a replacement.
 - **Tests:** `test_credential_is_not_stored_so_its_change_stops_a_replacement`
-- **Second fix:** No rule tells such a password from a parameter, so the stored texts are now encrypted with a key from the token. Only
-  replacements of the same launch read them, and they have that token. Each input's digest is still stored without a key, so that a resume
-  needs no old token; it can confirm a guess of a whole file. Test: `test_stored_input_is_encrypted_and_reaches_replacement`.

@@ -1,7 +1,6 @@
 """Finds or creates the secret that authenticates a job's connections and its file server."""
 
 import ctypes
-import hashlib
 import hmac
 import os
 import secrets
@@ -63,14 +62,8 @@ def load_or_create_token(token_file: Path | None = None) -> str:
 
 
 def derive_image_key(token: str) -> bytes:
-    """Return the key for images' environments and stored inputs. It does not reveal `token`."""
+    """Return the key for the environment in a process image. It does not reveal `token`."""
     return hmac.digest(os.fsencode(token), b"tideover process image", "sha256")
-
-
-def apply_key_stream(key: bytes, nonce: bytes, data: bytes) -> bytes:
-    """Encrypt or decrypt `data`, with SHAKE256 of `key` and `nonce` as the key stream."""
-    stream = hashlib.shake_256(key + nonce).digest(len(data))
-    return (int.from_bytes(data) ^ int.from_bytes(stream)).to_bytes(len(data))
 
 
 def _create_token_file(path: Path) -> None:

@@ -1,12 +1,10 @@
 """The token and the text of commands never reach the store."""
 
-import contextlib
 import json
 
 import pytest
 
 from tests.sandbox.harness import PYTHON, read_files
-from tests.sandbox.jobs import require_step, require_success
 
 
 @pytest.mark.parametrize("option", ["--request-command", "--release-command", "--fallback-command"])
@@ -30,27 +28,6 @@ def test_variable_that_is_no_option_is_not_stored(sandbox):
     assert not [
         name for name, data in read_files(sandbox.store).items() if b"private-value" in data
     ]
-
-
-def test_stored_input_is_encrypted_and_reaches_replacement(sandbox):
-    (path := sandbox.current_directory / "settings").write_text("archive = correct-horse")
-    path.chmod(0o644)
-    sandbox.write_program(
-        setup='with open("settings") as file:\n    text = file.read()',
-        step='state["u"] += len(text)',
-    )
-    expected, launcher = sandbox.run_reference(), sandbox.start_launcher()
-    require_step(sandbox, 10)
-    require_success(sandbox.run_tideover("checkpoint"), "the store has a checkpoint")
-    stored_data = b""
-    for piece_path in sandbox.store.rglob("*.piece"):
-        with contextlib.suppress(FileNotFoundError):
-            stored_data += piece_path.read_bytes()
-    assert b"settings" in stored_data
-    assert b"correct-horse" not in stored_data
-    path.write_text("archive = none")
-    sandbox.reclaim_node(sandbox.get_status(), 0)
-    sandbox.assert_output(launcher, expected)
 
 
 @pytest.mark.xfail(reason="K35: set-up's os.urandom derives from a seed in the store", strict=True)

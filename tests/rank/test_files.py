@@ -88,6 +88,10 @@ def test_replacement_reads_what_the_original_read(change):
         ("settings", "url = postgres://user:hunter2@localhost", 0o644),
         ("settings", "0123456789abcdef0123456789abcdef", 0o644),
         ("settings", "archive = correct-horse", 0o640),
+        pytest.param(
+            *("settings", "archive = correct-horse", 0o644),
+            marks=pytest.mark.xfail(reason="K34: it looks like a parameter", strict=True),
+        ),
         ("settings", "archive = x7Qm2ZpLw9Rt", 0o644),
         ("settings", "archive = 3f2a9c1e-7b4d-4e8a-9c6f-1d2e3a4b5c6d", 0o644),
     ],

@@ -18,7 +18,6 @@ import numpy as np
 
 from tideover.compiled.image.format import SealedVariable
 from tideover.compiled.image.paused_process import PausedProcess, Ranges
-from tideover.job_token import apply_key_stream
 
 # Settings of the system and of runtime libraries, and the identifiers of sessions and batch jobs.
 _PUBLIC_NAME = re.compile(
@@ -91,20 +90,22 @@ class SealedVariables:
 
     def _seal(self, name: bytes, address: int, value: bytes) -> SealedVariable:
         nonce = os.urandom(_NONCE_BYTES)
-        digest, ciphertext = (
-            _compute_digest(nonce, value),
-            apply_key_stream(self._key, nonce, value),
-        )
+        digest, ciphertext = _compute_digest(nonce, value), self._apply_key(nonce, value)
         return SealedVariable(name, address, nonce, digest, ciphertext)
 
     def _unseal(self, entry: SealedVariable) -> bytes:
         own_value, size = os.environb.get(entry.name, b""), len(entry.ciphertext)
-        for value in (apply_key_stream(self._key, entry.nonce, entry.ciphertext), own_value):
+        for value in (self._apply_key(entry.nonce, entry.ciphertext), own_value):
             if _compute_digest(entry.nonce, value) == entry.digest:
                 return value
         if self._is_checked:
             return _UNKNOWN_BYTE * size
         return (own_value if len(own_value) <= size else b"").ljust(size, b"\0")
+
+    def _apply_key(self, nonce: bytes, data: bytes) -> bytes:
+        """Encrypt or decrypt, with SHAKE256 of the key and the nonce as the key stream."""
+        stream = hashlib.shake_256(self._key + nonce).digest(len(data))
+        return (np.frombuffer(data, np.uint8) ^ np.frombuffer(stream, np.uint8)).tobytes()
 
 
 def _compute_digest(nonce: bytes, value: bytes) -> bytes:

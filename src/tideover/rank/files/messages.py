@@ -28,7 +28,6 @@ class Register(msgspec.Struct, frozen=True):
         tracked_directories: Those for an `AccessTracker`, if the rank's model is protected by
             images. It then has an `OutsideWriteCheck` too.
         refuses_outside_writes: It has one in any case, which then allows temporary files.
-        key: Encrypts the inputs in the bootstrap log.
     """
 
     rank: int
@@ -44,7 +43,6 @@ class Register(msgspec.Struct, frozen=True):
     ignored_patterns: tuple[str, ...] = ()
     is_setup_repeated: bool = False
     refuses_outside_writes: bool = False
-    key: bytes = b""
     job_id: str = ""
 
 

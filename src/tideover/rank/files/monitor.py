@@ -29,7 +29,7 @@ from tideover.rank.files.former_paths import FormerPaths
 from tideover.rank.files.input_files import InputFiles
 from tideover.rank.files.ledger import FileLedger
 from tideover.rank.files.listings import ListingTracker, MissTracker
-from tideover.rank.files.original_inputs import OriginalInputs, apply_key
+from tideover.rank.files.original_inputs import OriginalInputs
 from tideover.rank.files.output_requests import OutputRequests
 from tideover.rank.files.outside_logs import OutsideLogs, get_substitute_directory
 from tideover.rank.files.outside_writes import OutsideWriteCheck
@@ -140,10 +140,7 @@ class _Session:
             TemporaryFiles(scope, registration.rank, registration.pid),
             is_strict=registration.is_strict,
         )
-        self._original_inputs = OriginalInputs(
-            self._original, scope, fingerprints, registration.key
-        )
-        self._key = registration.key
+        self._original_inputs = OriginalInputs(self._original, scope, fingerprints)
         directory = registration.listed_directory
         self._listings = ListingTracker(directory) if directory else None
         self._misses = MissTracker(directory) if directory else None
@@ -288,7 +285,6 @@ class _Session:
             self._words[messages.IS_RECORD_CURRENT] = is_current and not has_open_files
             is_setup = command.name == "finish_setup"
             record = self._ledger.get_bootstrap_record() if is_setup else self._ledger.record
-            record.contents = apply_key(record, self._key)
             self._send(messages.Reply(record=msgspec.msgpack.encode(record)))
         elif command.name == "list_written_hashes":
             hashes = self._ledger.list_written_hashes()

@@ -1,8 +1,7 @@
 """Gives a replacement's set-up the small inputs as the original read them.
 
 A parameter file can then be edited for the next experiment while a job runs. The contents are in
-the bootstrap log, which is in the store, so they are encrypted. A resume has no such log, so an
-edit still stops it.
+the bootstrap log, which is in the store. A resume has no such log, so an edit still stops it.
 """
 
 import os
@@ -13,7 +12,6 @@ from collections.abc import Container
 import xxhash
 
 from tideover.console import print_message
-from tideover.job_token import apply_key_stream
 from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
 from tideover.rank.files.record import FileRecord, InputRecord
 from tideover.rank.files.scope import FileScope
@@ -44,28 +42,17 @@ def read_contents(record: InputRecord, written_paths: Container[bytes]) -> dict[
     return contents
 
 
-def apply_key(record: FileRecord, key: bytes) -> dict[bytes, bytes]:
-    """Encrypt or decrypt `record.contents`. A content's digest is its nonce."""
-    fingerprints = record.inputs.fingerprints
-    return {
-        path: apply_key_stream(key, b"input%b" % (fingerprints[path].digest or b""), content)
-        for path, content in record.contents.items()
-    }
-
-
 class OriginalInputs:
     """The result of `read_contents` in the `original`, if this process replays a set-up."""
 
     def __init__(
-        self, original: FileRecord | None, scope: FileScope, fingerprints: Fingerprints, key: bytes
+        self, original: FileRecord | None, scope: FileScope, fingerprints: Fingerprints
     ) -> None:
         self._scope, self._fingerprints = scope, fingerprints
         self._versions: dict[bytes, tuple[bytes, Fingerprint]] = {}
         self._reported_paths: set[bytes] = set()
         if original is not None:
-            for path, content in apply_key(original, key).items():
-                if xxhash.xxh3_128_digest(content) != original.inputs.fingerprints[path].digest:
-                    continue  # The original had another token.
+            for path, content in original.contents.items():
                 name = path.removeprefix(original.inputs.working_prefix)
                 version = content, original.inputs.fingerprints[path]
                 for own_path in (path, os.path.join(scope.working_prefix, name)):

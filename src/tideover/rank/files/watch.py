@@ -121,7 +121,6 @@ class FileWatch:
             is_setup_repeated=specification.is_setup_repeated and not run_directories,
             job_id=specification.job_id,
             refuses_outside_writes=refuses_outside_writes,
-            key=specification.image_key,
         )
         with _exit_with_monitor():
             with self._registry, monitor_end:
