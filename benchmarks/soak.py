@@ -65,6 +65,7 @@ PHASE_SELECTORS = {
 FAULTS_PER_BURST = 6
 BURST_SECONDS = 1.5
 STEP_SECONDS = 0.05
+GATE_LEAD_SECONDS = 20  # Far more than the delay of the event log.
 BOOT_DELAYS_S = [0, 0.3, 0, 0.1, 1.2]
 FAULT_OPTIONS = (
     *("--spares=2", "--failure-timeout=1s", "--pack-delay=1s", "--notice=2s"),
@@ -174,8 +175,17 @@ def run_faults(job, arguments):
     print_faults(job, events)
 
 
-def run_gated_program(job, arguments, *program):
-    """Run a program that ends once the file `gate` exists. Return the summary and the events."""
+def set_last_step(job):
+    """End the program at a step that no rank has reached, and that no rollback changes."""
+    highest = max(job.read_events(history.StepReached), key=lambda entry: entry.step)
+    step_count = highest.step + math.ceil(
+        GATE_LEAD_SECONDS / max(highest.step_seconds, STEP_SECONDS)
+    )
+    (job.directory / f"gate-{step_count}").touch()
+
+
+def run_gated_program(job, arguments, *program, open_gate=set_last_step):
+    """Run a program that `open_gate` ends after the faults. Return the summary and the events."""
     events = create_events(arguments.seed, arguments.count, arguments.period)
     seconds = max(event.get("time_s", 0) for event in events) + arguments.period
     events = [{"time_s": 0, **event} for event in events]
@@ -187,7 +197,7 @@ def run_gated_program(job, arguments, *program):
     )
     run_until(job, seconds)
     job.wait_for_commit()
-    gated_jobs.open_gate(job)
+    open_gate(job)
     return job.finish(), events
 
 
@@ -196,7 +206,9 @@ def run_images(job, arguments):
     inputs = {"forcing/values": "Any text serves as the forcing."}
     job.environment["CONTROL_DIRECTORY"] = str(job.directory)
     program = ["--ignore-file", "trace.[0-9]*", "--exec", executable, 0, round(STEP_SECONDS * 1e6)]
-    summary, events = run_gated_program(job, arguments, *builds.write_inputs(job, inputs), *program)
+    summary, events = run_gated_program(
+        job, arguments, *builds.write_inputs(job, inputs), *program, open_gate=gated_jobs.open_gate
+    )
     files = read_files(job.output_path)
     rank_count = arguments.nodes * arguments.ranks_per_node
 

@@ -23,7 +23,8 @@ def run_until_gate(job, advance, state):
             with open(f"trace-{comm.rank}", "a") as trace:
                 print(os.getpid(), step, file=trace)
             time.sleep(IDLE_SECONDS)
-            is_last = comm.bcast(step > 0 and os.path.exists("gate"))
+            is_open = os.path.exists("gate") or os.path.exists(f"gate-{step + 1}")
+            is_last = comm.bcast(step > 0 and is_open)
         advance(state, step)
         state["step_count"] = step + 1 if is_last else None
 

@@ -23,7 +23,8 @@ def poll_gate(state):
         is_last = step_count == STEP_COUNT
     else:
         time.sleep(IDLE_SECONDS)
-        is_last = MPI.COMM_WORLD.bcast(step_count > 1 and os.path.exists("gate"))
+        is_open = os.path.exists("gate") or os.path.exists(f"gate-{step_count}")
+        is_last = MPI.COMM_WORLD.bcast(step_count > 1 and is_open)
     if is_last:
         with state.settings.unlock():
             state.settings.runlen = 0
