@@ -90,12 +90,34 @@ SAVED = {
         "import jinja2\nreports = jinja2.Environment(loader=jinja2.DictLoader({'t': '{{ x }}'}))",
         "state['u'] += step and int(reports.get_template('t').render(x=step))",
     ),
+    "layout of arrays": (
+        "view, records = np.zeros(12)[:6], np.zeros(2, [('a', 'f8')])",
+        """
+        if step == 1:
+            view.shape, records.dtype.names = (2, 3), ("bb",)
+        state["u"] += len(view) + len(records.dtype.names[0])
+        """,
+    ),
+    "long chain of objects": (
+        "class Cell:\n    pass\nlast = Cell()",
+        """
+        global last
+        for index in range(2000):
+            last.child, parent, last = (cell := Cell()), last, cell
+            cell.parent, cell.value = parent, np.full(4, step + index)
+        while hasattr(cell, "parent"):
+            state["u"], cell = state["u"] + cell.value, cell.parent
+        """,
+    ),
     "rebound fields of a jitclass": (
         JITCLASS_SETUP,
         """
         if step == 1:
             table.select_row(1)
             table.pulse = None
+            tables.extend(List([Table()] * 2))
+        tables[-1].row[:] += step
+        state["u"] += sum(item.series.sum() for item in tables)
         table.row[:] += 1
         table.rows.append(step)
         tables[0].pulse += 1
@@ -135,8 +157,12 @@ def test_readers_survive_reclaim(sandbox):
         lines, reader = enumerate(open("rows.csv")), csv.reader(open("rows.csv"))
         """,
         step="""
+        global late_reader
+        if step == 24:
+            late_reader = csv.reader(open("rows.csv"))
         if step % 24 == 0:
             state["u"] += next(lines)[0] + float(next(reader)[0]) * reader.line_num
+            state["u"] += step and float(next(late_reader)[0]) * late_reader.line_num
         """,
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy")

@@ -1,8 +1,9 @@
-"""The global options of NumPy, matplotlib, pandas and xarray, and the filters of `warnings`.
+"""The global options of NumPy, matplotlib, pandas, xarray and `csv`, and the filters of `warnings`.
 
 No function here imports a library, unless it restores one of its options.
 """
 
+import csv
 import enum
 import functools
 import importlib
@@ -26,6 +27,7 @@ _COLLECTION_TYPES = {kind.__name__: kind for kind in (list, tuple)}
 # Each process selects its own back end, when it first plots.
 _BACKEND_KEYS = ("backend", "backend_fallback", "interactive")
 _DEFAULT = object()
+_DIALECT_KEYS = [key for key in dir(csv.get_dialect("excel")) if not key.startswith("_")]
 
 
 class Options:
@@ -68,6 +70,7 @@ def create_library_options() -> list[Options]:
         Options("matplotlib", _read_plot_options, _assign_plot_option),
         Options("pandas", _read_pandas_options, _assign_pandas_option),
         Options("xarray", _read_xarray_options, _assign_xarray_option),
+        Options("csv", _read_dialects, _assign_dialect),
         Options("warning_filters", _read_warning_filters, _assign_warning_filters),
     ]
 
@@ -166,6 +169,20 @@ def _assign_xarray_option(key: str, value: Any) -> None:
     """xarray keeps no defaults, so an option stays if a rollback precedes the import."""
     if value is not _DEFAULT:
         importlib.import_module("xarray.core.options").OPTIONS[key] = value
+
+
+def _read_dialects() -> dict[str, Any]:
+    return {
+        name: {key: getattr(csv.get_dialect(name), key) for key in _DIALECT_KEYS}
+        for name in csv.list_dialects()
+    }
+
+
+def _assign_dialect(name: str, options: Any) -> None:
+    if options is _DEFAULT:
+        csv.unregister_dialect(name)
+    else:
+        csv.register_dialect(name, **options)
 
 
 def _read_warning_filters() -> dict[str, Any]:

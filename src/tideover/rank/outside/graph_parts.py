@@ -86,10 +86,7 @@ def split_object(value: Any, packages: Container[str]) -> Parts | None:
     if kind is defaultdict:
         return Parts("defaultdict", [value.default_factory], _list_items(value))
     if is_graph_object(value):
-        attributes = list(itertools.chain.from_iterable(read_attributes(value).items()))
-        class_part = kind if _has_name(kind) else _split_generated_class(value) or kind
-        content = [base(value[:]) for base in (tuple, str) if issubclass(kind, base)]
-        return Parts(INSTANCE_TAG, [class_part, *content], _list_items(value), attributes)
+        return split_instance(value)
     if kind is types.MethodType and type(value.__func__) is types.FunctionType:
         return Parts("method", [value.__func__, value.__self__])
     if kind is types.BuiltinMethodType and issubclass(type(value.__self__), _CONTAINER_TYPES):
@@ -101,6 +98,15 @@ def split_object(value: Any, packages: Container[str]) -> Parts | None:
     if issubclass(kind, enum.Enum) and value.name in kind.__members__:
         return Parts("attribute", [kind, value.name])
     return _split_code(value, packages) if callable(value) else None
+
+
+def split_instance(value: Any) -> Parts:
+    """Return the class, the items and the attributes of `value`."""
+    kind = type(value)
+    attributes = list(itertools.chain.from_iterable(read_attributes(value).items()))
+    class_part = kind if _has_name(kind) else _split_generated_class(value) or kind
+    content = [base(value[:]) for base in (tuple, str) if issubclass(kind, base)]
+    return Parts(INSTANCE_TAG, [class_part, *content], _list_items(value), attributes)
 
 
 def has_own_reduction(kind: type) -> bool:
@@ -127,7 +133,8 @@ def build_object(tag: str, arguments: list[Any], packages: Container[str]) -> An
         case "tuple" | "frozenset", _:
             return (tuple if tag == "tuple" else frozenset)(arguments)
         case "instance", [kind, *content]:
-            base = next((x for x in _CONTAINER_TYPES if issubclass(kind, x)), object)
+            bases = (*_CONTAINER_TYPES, types.SimpleNamespace)
+            base = next((x for x in bases if issubclass(kind, x)), object)
             return base.__new__(kind, *content)
         case "partial", [function, positional, *keywords]:
             return functools.partial(function, *positional, **dict(keywords))

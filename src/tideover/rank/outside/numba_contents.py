@@ -5,6 +5,8 @@ dict that describes a view of memory or a container that a step has created. num
 a new object at each access, so the objects from step 0 are found by their addresses.
 """
 
+import functools
+import gc
 import sys
 from collections import defaultdict
 from collections.abc import Iterable
@@ -60,7 +62,11 @@ def get_fields(instance: Any) -> dict[str, Any]:
 
 def put_fields(instance: Any, fields: dict[str, Any]) -> None:
     """Invert `get_fields`."""
-    for name, item in _resolve_items(fields, list_jitclass_fields(instance)).items():
+    _assign_fields(instance, _resolve_items(fields, list_jitclass_fields(instance)))
+
+
+def _assign_fields(instance: Any, fields: dict[str, Any]) -> None:
+    for name, item in fields.items():
         setattr(instance, name, _build_item(item, instance._numba_type_.struct[name]))
 
 
@@ -117,12 +123,21 @@ def _copy_items(values: Iterable[Any]) -> list[Any]:
             content.append(_describe_view(item, bases, copies))
         elif (address := _find_address(item)) in _initial_objects:
             content.append([_initial_objects[address]])
-        elif address and type(item).__module__ != _JITCLASS_MODULE:
+        elif type(item).__module__ == _JITCLASS_MODULE:
+            content.append(copies.setdefault(address, _describe_instance(item)))
+        elif address:
             get_content = get_typed_pairs if hasattr(item, "keys") else get_typed_items
-            content.append({"items": get_content(item)})
+            content.append(copies.setdefault(address, {"items": get_content(item)}))
         else:
-            content.append([item] if address or type(item) is np.ndarray else item)
+            content.append([item] if type(item) is np.ndarray else item)
     return content
+
+
+def _describe_instance(instance: Any) -> Any:
+    """A recursive class may form cycles. No checkpoint can hold its instance, which is refused."""
+    kinds, name = instance._numba_type_.struct.values(), instance._numba_type_.classname
+    is_recursive = any("DeferredType" in str(kind) for kind in kinds)
+    return [instance] if is_recursive else {"fields": get_fields(instance), "class": name}
 
 
 def _describe_view(array: Any, bases: list[Any], copies: dict[object, Any]) -> Any:
@@ -141,10 +156,20 @@ def _describe_view(array: Any, bases: list[Any], copies: dict[object, Any]) -> A
 
 
 def _build_item(item: Any, numba_type: Any) -> Any:
-    """Create the container that `item` describes. `numba_type` is False if it is unknown."""
+    """Create the object that `item` describes. `numba_type` is False if it is unknown."""
     if type(item) is not dict:
         return item
+    if "result" not in item:  # Several items may be one object.
+        item["result"] = _create_object(item, numba_type)
+    return item["result"]
+
+
+def _create_object(item: dict[str, Any], numba_type: Any) -> Any:
     typed, kind = sys.modules["numba.typed"], getattr(numba_type, "type", numba_type)  # Optional.
+    if "fields" in item:
+        instance = _compile_allocator(kind or _find_instance_type(item["class"]))()
+        _assign_fields(instance, _resolve_items(item["fields"], {}))
+        return instance
     if type(content := item["items"]) is dict:
         container = typed.Dict.empty(kind.key_type, kind.value_type) if kind else typed.Dict()
         put_typed_pairs(container, content)
@@ -152,6 +177,34 @@ def _build_item(item: Any, numba_type: Any) -> Any:
         container = typed.List.empty_list(kind.item_type) if kind else typed.List()
         put_typed_items(container, content)
     return container
+
+
+def _find_instance_type(class_name: str) -> Any:
+    """A container has no type before its first item."""
+    metaclass = sys.modules["numba.experimental.jitclass.base"].JitClassType
+    classes: Any = (item for item in gc.get_objects() if type(item) is metaclass)
+    return next(item for item in classes if item.__name__ == class_name).class_type.instance_type
+
+
+@functools.cache
+def _compile_allocator(instance_type: Any) -> Any:
+    """Return a function that creates an instance with zeroed fields, without its `__init__`."""
+    import numba
+    from numba.experimental.jitclass import base
+
+    def generate_code(context: Any, builder: Any, *_: object) -> Any:
+        data_type = context.get_data_type(instance_type.get_data_type())
+        size = context.get_constant(numba.uintp, context.get_abi_sizeof(data_type))
+        destructor = vars(base)["imp_dtor"](context, builder.module, instance_type)
+        instance = context.make_helper(builder, instance_type)
+        instance.meminfo = context.nrt.meminfo_alloc_dtor(builder, size, destructor)
+        data = context.nrt.meminfo_data(builder, instance.meminfo)
+        instance.data = builder.bitcast(data, data_type.as_pointer())
+        builder.store(data_type(None), instance.data)
+        return instance._getvalue()
+
+    allocate = vars(numba.extending)["intrinsic"](lambda _: (instance_type(), generate_code))
+    return numba.njit(lambda: allocate())
 
 
 def _overwrite_array(target: Any, item: Any, restored: list[Any]) -> bool:
@@ -181,6 +234,8 @@ def _resolve_items(content: dict[Any, Any], current: dict[Any, Any]) -> dict[Any
             if id(memory) not in arrays:
                 arrays[id(memory)] = memory[0] if type(memory) is list else memory.copy()
             resolved[key] = np.ndarray(shape, dtype, arrays[id(memory)], offset, strides)
+        elif type(item) is dict:
+            resolved[key] = arrays.setdefault(id(item), dict(item))
         elif type(item) is np.ndarray:
             if id(item) not in arrays:
                 target: Any = current.get(key)

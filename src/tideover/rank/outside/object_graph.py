@@ -36,6 +36,7 @@ class PartEncoder(Protocol):
 
     def encode(self, value: Any) -> Any: ...
     def has_node(self, value: Any) -> bool: ...
+    def is_plain_instance(self, value: Any) -> bool: ...
     def __contains__(self, value_id: object) -> bool: ...
 
 
@@ -46,10 +47,15 @@ class PartDecoder(Protocol):
 
 
 class GraphEncoder:
-    """The graph of one checkpoint. `packages` are those that a restore may import."""
+    """The graph of one checkpoint. `packages` are those that a restore may import.
+
+    Attributes:
+        splits_instances: The program's instances are nodes too, since some form a long chain.
+    """
 
     def __init__(self, origins: GraphOrigins, encoder: PartEncoder, packages: Container[str]):
         self._origins, self._encoder, self._packages = origins, encoder, packages
+        self.splits_instances = False
         self._values: list[Any] = []
         self._indexes: dict[int, int] = {}
         self._nodes: list[Any] = []
@@ -122,6 +128,8 @@ class GraphEncoder:
         if not issubclass(kind, io.IOBase):
             with contextlib.suppress(UnsavableError):
                 return ["external", self._add_external(value)]
+        if kind in (set, frozenset) and (parts := graph_parts.split_object(value, ())):
+            return self._encode_parts(index, value, parts)
         if self._paths is not None and not hasattr(kind, "__next__"):
             self._origins.add_object(self._paths[index], value)
         self._external_ids.add(id(value))
@@ -135,6 +143,10 @@ class GraphEncoder:
                 return None
         elif kind is np.ndarray or issubclass(kind, LostValue) or self._encoder.has_node(value):
             return None
+        elif self.splits_instances and self._encoder.is_plain_instance(value):
+            return graph_parts.split_instance(value)
+        elif kind in (set, frozenset) and len(value) > 1:
+            return None  # `values` keeps its order.
         return graph_parts.split_object(value, self._packages)
 
     def _add_external(self, value: Any) -> int:
@@ -268,6 +280,6 @@ def _create_placeholder(value: Any) -> LostValue:
     name = (value if is_definition else type(value)).__qualname__
     return create_lost_value(
         value,
-        f"a step has put a {name} into a figure or a tree, and no checkpoint can hold that. "
-        "Create it in set-up, or keep the data in the state",
+        f"a step has put a {name} into a figure or a graph of objects, and no checkpoint can "
+        "hold that. Create it in set-up, or keep the data in the state",
     )

@@ -27,6 +27,10 @@ class UnsavableError(Exception):
         self.value = value
 
 
+class TooDeepError(UnsavableError):
+    """`value` is nested too deeply for a recursive encoder."""
+
+
 def _is_inspection(frame: FrameType) -> bool:
     while frame.f_back and frame.f_globals.get("__name__") in _DISPATCHING_MODULES:
         frame = frame.f_back

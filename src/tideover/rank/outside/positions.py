@@ -140,6 +140,11 @@ def put_archive_position(archive: tarfile.TarFile, position: int) -> None:
         archive.next()
 
 
+def set_line_number(reader: Any, line_number: int) -> None:
+    """Assign the read-only `line_num` of a `csv.reader`."""
+    _map_words(reader)[_find_line_number_index()] = line_number
+
+
 def _map_words(value: Any) -> Any:
     return (ctypes.c_ssize_t * (type(value).__basicsize__ // _WORD_BYTES)).from_address(id(value))
 

@@ -28,6 +28,7 @@ from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.mpi.requests import Status
 from tideover.rank.libraries.packages import is_package_from_source
 from tideover.rank.mappings import AlignedMemory
+from tideover.rank.outside.array_layouts import create_layout_content, has_variable_layout
 from tideover.rank.outside.cached_results import KEYWORD_MARKER, is_cached_function
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.graph_parts import is_graph_object
@@ -315,6 +316,8 @@ class Search:
         ):
             self.holders.append(namespace := Namespace(name, identifier, value, is_attribute))
             self._postpone((f"{name}.{key}", key, item) for key, item in namespace.list_items())
+        if has_variable_layout(value):
+            self.holders.append(create_layout_content(name, identifier, value))
         if base is not value:
             yield f"{name}\0", identifier, base
         elif value.dtype.hasobject:

@@ -46,6 +46,7 @@ from tideover.rank.outside.placeholders import (
     LostKey,
     LostProperty,
     LostValue,
+    TooDeepError,
     TrueLostValue,
     UnsavableError,
     create_lost_value,
@@ -142,11 +143,18 @@ class ValueEncoder:
         if is_graph_object(value) or value in self.graph:
             return ("graph", self.graph.add_value(value))
         if len(self._pending_ids) > MAX_DEPTH and id(value) not in self._nodes:
-            raise UnsavableError(value)
+            raise TooDeepError(value)
         if id(value) in self._pending_ids:
             self._cycle_ids.append(id(value))
         elif id(value) not in self._nodes:
-            self._add_node(value)
+            try:
+                self._add_node(value)
+            except TooDeepError:
+                is_splittable = kind in (dict, list, tuple) or self.is_plain_instance(value)
+                if self._pending_ids or not is_splittable:
+                    raise
+                self.graph.splits_instances = True
+                return ("graph", self.graph.add_value(value))
         return ("shared", self._nodes[id(value)][1])
 
     def _add_node(self, value: Any) -> None:
@@ -182,6 +190,14 @@ class ValueEncoder:
     def __contains__(self, value_id: object) -> bool:
         """Return whether the object with this id is saved as a reference."""
         return value_id in self._names or value_id in self._state_objects
+
+    def is_plain_instance(self, value: Any) -> bool:
+        """Return whether `value` is the program's, and can be hashed before it has attributes."""
+        kind: Any = type(value)
+        is_own = kind is types.SimpleNamespace or (
+            id(kind) in self._names and _is_plain_class(kind)
+        )
+        return is_own and kind.__hash__ in (None, object.__hash__)
 
     def has_node(self, value: Any) -> bool:
         """Return whether `value` is saved as a reference, or was encoded."""

@@ -27,7 +27,12 @@ from tideover.rank.files.offsets import native_streams, python_streams
 from tideover.rank.files.offsets.native_streams import NativeStream
 from tideover.rank.files.offsets.pipe_streams import PipeStreams
 from tideover.rank.files.offsets.python_streams import OpenArguments, StreamPosition
-from tideover.rank.files.offsets.stream_variables import Binding, StreamVariables, VariableName
+from tideover.rank.files.offsets.stream_variables import (
+    Binding,
+    StreamVariables,
+    VariableName,
+    find_line_number,
+)
 from tideover.rank.files.scope import FileScope
 from tideover.rank.messages import RankSpecification
 from tideover.system_calls import scan_directory
@@ -60,6 +65,7 @@ class _SavedInput(msgspec.Struct, frozen=True):
     field_names: list[str] | None
     context_digest: int | None = None
     context_offset: int | None = None
+    line_number: int = -1  # Of its CSV reader.
 
 
 class _SavedInputs(msgspec.Struct, frozen=True):
@@ -247,6 +253,7 @@ class OpenInputs:
             field_names,
             digest,
             context_offset,
+            find_line_number(stream, item.bindings),
         )
 
     def _is_checked(self, path: bytes) -> bool:
@@ -293,7 +300,10 @@ class OpenInputs:
                 return
             stream = python_streams.open_stream(path, item.arguments)
         python_streams.set_position(stream, item.position)
-        are_bound = [variables.bind(binding, stream, item.field_names) for binding in item.bindings]
+        are_bound = [
+            variables.bind(binding, stream, item.field_names, item.line_number)
+            for binding in item.bindings
+        ]
         if is_reopened and item.is_required and not any(are_bound) and self._is_checked(path):
             raise DivergenceError(
                 f"{self._scope.describe(path)} was open at the checkpoint, in an object that a "

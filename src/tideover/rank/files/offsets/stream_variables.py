@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from tideover.rank.outside.positions import CSV_READER_TYPE, set_line_number
 from tideover.rank.variables import (
     MAX_ITEM_COUNT,
     MAX_VARIABLE_COUNT,
@@ -25,7 +26,6 @@ Key = str | int
 # The expression that leads to a dictionary, list or closure cell, and the key in it.
 VariableName = tuple[str, Key]
 
-_CSV_READER = type(csv.reader([]))
 _DIALECT_NAMES = ("delimiter", "doublequote", "escapechar", "quotechar", "quoting")
 _MAX_ITERATOR_DEPTH = 6
 
@@ -78,15 +78,19 @@ class StreamVariables:
         """Return whether a generator, `map` or the like refers to `stream`."""
         return id(stream) in self._iterated_ids
 
-    def bind(self, binding: Binding, stream: Any, field_names: list[str] | None) -> bool:
+    def bind(
+        self, binding: Binding, stream: Any, field_names: list[str] | None, line_number: int
+    ) -> bool:
         """Assign `stream` or a reader of it. Return whether the variable's container exists."""
         value: Any = self.values.get(binding.name)
         if _unwrap_reader(value) is not stream:
             create_reader: Any = csv.DictReader if binding.is_dict_reader else csv.reader
             value = stream if binding.dialect is None else create_reader(stream, **binding.dialect)
+        reader = value.reader if binding.is_dict_reader else value
+        if line_number >= 0 and type(reader) is CSV_READER_TYPE:
+            set_line_number(reader, line_number)
         if binding.is_dict_reader:
-            # It reads the header only while `line_num` is 0.
-            value.fieldnames, value.line_num = field_names, 0
+            value.fieldnames, value.line_num = field_names, reader.line_num
         return self.assign(binding.name, value)
 
     def assign(self, name: VariableName, value: object) -> bool:
@@ -146,6 +150,12 @@ class StreamVariables:
                 yield f"{name}[{key!r}]", value
 
 
+def find_line_number(stream: object, bindings: list[Binding]) -> int:
+    """Return the `line_num` of the CSV reader among `bindings`, or -1. It has no weak reference."""
+    referrers = gc.get_referrers(stream) if any(item.dialect for item in bindings) else []
+    return max((item.line_num for item in referrers if type(item) is CSV_READER_TYPE), default=-1)
+
+
 def _is_own_module(name: Any) -> bool:
     return is_program_module(name) and not is_installed(name)
 
@@ -159,7 +169,7 @@ def _iterate_cells(function: types.FunctionType) -> Iterator[tuple[str, object]]
 def _unwrap_reader(value: Any) -> Any:
     """Return the stream of a CSV reader, and any other value unchanged."""
     reader = value.reader if type(value) is csv.DictReader else value
-    if type(reader) is not _CSV_READER:
+    if type(reader) is not CSV_READER_TYPE:
         return value
     return next((item for item in gc.get_referents(reader) if isinstance(item, io.IOBase)), value)
 
