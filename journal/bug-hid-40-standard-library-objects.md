@@ -10,4 +10,5 @@
 - **Test.** Their cases in `SAVED` of `tests/rank/test_outside_variables.py`, `test_globals_of_a_script_that_runpy_has_loaded` and
   `test_scheduler_of_the_standard_library`.
 - **Second fix.** An independent tester found more. A `SimpleQueue` and a handler's `setStream` are saved. A compressor stops the job
-  (HID-60), and so does a cursor from which steps fetch rows without a query. Test: `tests/rank/test_native_objects.py`.
+  (HID-60), and so do a cursor from which steps fetch rows without a query, and an open transaction that a later step may roll back.
+  Still open: `cache_info()`, whose counters have no interface. Test: `tests/rank/test_native_objects.py`.

@@ -151,7 +151,6 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
             "import queue\nresults = queue.SimpleQueue()",
             "results.put(step)",
             "results.qsize()",
-            marks=pytest.mark.xfail(reason="HID-40: a native object of the standard library"),
         ),
     ],
     ids=[
@@ -265,6 +264,15 @@ def test_local_variables_of_queue_worker_survive_reclaim(sandbox):
 
 
 @pytest.mark.xfail(reason="K1: a saved flag guards a registration in a library", strict=True)
+def test_registered_mime_type_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup="import mimetypes",
+        step='step == 1 and mimetypes.add_type("model/ocean", ".ocean")',
+        end='mimetypes.types_map[".ocean"]',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
 def test_registration_in_general_package_survives_reclaim(sandbox):
     sandbox.write_program(
         setup="import csv\nis_registered = False",

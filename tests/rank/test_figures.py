@@ -59,6 +59,12 @@ FRAMES = {
         "axes.annotate('x', (0, 0), (1, 1), arrowprops={'arrowstyle': '->'}, bbox={})",
         "artist.set_UVC(field, field * step); figure.savefig(io.BytesIO(), format='pdf')",
     ),
+    "background for blitting": (
+        "from matplotlib.backends.backend_agg import FigureCanvasAgg;"
+        "FigureCanvasAgg(figure).draw(); artist = figure.canvas.copy_from_bbox(axes.bbox)",
+        "axes.plot([0, step]); figure.canvas.draw(); figure.canvas.restore_region(artist);"
+        "state['u'] += zlib.crc32(figure.canvas.buffer_rgba())",
+    ),
     "pixels that accumulate": (
         "from matplotlib.backends.backend_agg import FigureCanvasAgg;"
         "(artist := FigureCanvasAgg(Figure((1, 1), 40))).figure.subplots(); artist.draw()",

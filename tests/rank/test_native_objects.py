@@ -127,6 +127,14 @@ SAVED = {
 }
 REFUSED = {
     "compressor": ("import zlib\nsource = zlib.compressobj()", "source.compress(b'u')"),
+    "cursor": (
+        "import sqlite3\nsource = sqlite3.connect(':memory:').execute('values (1), (2), (3), (4)')",
+        "state['u'] += source.fetchone()",
+    ),
+    "pending rollback": (
+        "import sqlite3\n(source := sqlite3.connect(':memory:')).execute('create table t(x)')",
+        "source.rollback() if step == 4 else source.execute('insert into t values (0)')",
+    ),
     "indexes": ("source = np.ndindex(4, 4)", READ_STEP),
 }
 

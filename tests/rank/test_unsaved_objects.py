@@ -9,24 +9,8 @@ from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tideover.rank.failures import DivergenceError
 
-DATABASE_SETUP = """
-import sqlite3
-database = sqlite3.connect(":memory:")
-database.executescript("create table t(x); insert into t values (1), (2), (3), (4), (5), (6)")
-"""
 # Set-up code and the body of a step.
 PROGRAMS = {
-    "HID-40: cursor": (
-        DATABASE_SETUP + "cursor = database.execute('select x from t')",
-        "state['u'] += cursor.fetchone()",
-    ),
-    "HID-40: pending rollback": (
-        DATABASE_SETUP,
-        """
-        database.rollback() if step == 4 else database.execute("insert into t values (0)")
-        state["u"] += database.execute("select count(*) from t").fetchone()
-        """,
-    ),
     "HID-40: cache statistics": (
         "get_rate = functools.cache(lambda: 1)",
         "state['u'] += get_rate() + get_rate.cache_info().hits",

@@ -285,6 +285,16 @@ class StepCode:
         fetched = {get_identifier(x.value) for x in methods if x.attr.startswith("fetch")}
         return identifier in fetched | self.advanced and all(x.attr != "execute" for x in methods)
 
+    def rolls_back(self, identifier: str) -> bool:
+        """Return whether steps call `identifier.rollback`, other than to pass an exception on."""
+        handlers = (node for node in self.step_nodes if isinstance(node, ast.ExceptHandler))
+        fatal = (x for item in handlers if type(item.body[-1]) is ast.Raise for x in ast.walk(item))
+        return any(
+            isinstance(node, ast.Attribute)
+            and (get_identifier(node.value), node.attr) == (identifier, "rollback")
+            for node in self.step_nodes.difference(fatal)
+        )
+
     def list_library_names(self) -> set[str]:
         """Return the imported names, and those of the objects that no checkpoint holds."""
         absent_names = set(self._none_identifiers) - self.assigned  # Only other ranks have them.

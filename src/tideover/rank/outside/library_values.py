@@ -32,6 +32,7 @@ from tideover.rank.outside.library_contents import (
     put_netcdf_settings,
 )
 from tideover.rank.outside.pandas_views import build_view
+from tideover.rank.outside.plots import build_region
 from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
 from tideover.rank.outside.recreated_values import RECREATING_BUILDERS, split_recreated_value
 
@@ -66,6 +67,8 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
     if kind is logging.Formatter:
         symbols = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
         return "formatter", (value._fmt, value.datefmt, symbols.get(type(value._style), "%"))
+    if name == "matplotlib.BufferRegion":
+        return "canvas_region", (value.get_extents(), np.array(value))
     if name == "netCDF4.Dataset" and value.isopen() and is_input(value.filepath()):
         return "netcdf_file", (value.filepath(), get_netcdf_settings(value))
     if name == "netCDF4.Variable" and value.group().isopen():
@@ -179,6 +182,7 @@ _BUILDERS: dict[str, Any] = {
     **READER_BUILDERS,
     **RECREATING_BUILDERS,
     "stream_handler": _build_stream_handler,
+    "canvas_region": build_region,
     "factors": build_factors,
     "pandas_view": build_view,
     "xml_element": build_xml_element,

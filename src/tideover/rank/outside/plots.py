@@ -142,6 +142,15 @@ def put_open_figures(managers: dict[int, Any]) -> None:
         helpers.Gcf.figs.update(managers)
 
 
+def build_region(extents: tuple[int, ...], pixels: Any) -> Any:
+    """Return the result of a canvas's `copy_from_bbox`."""
+    renderer = importlib.import_module("matplotlib.backends.backend_agg").RendererAgg(1, 1, 1)
+    left, top, right, bottom = extents
+    region = renderer.copy_from_bbox(np.array([[left, 1 - bottom], [right, 1 - top]], float))
+    np.asarray(region)[...] = pixels
+    return region
+
+
 def _create_lost_manager(manager: Any) -> Any:
     """Return a manager that pyplot can close, and whose figure stops the job at its first use."""
     message = (

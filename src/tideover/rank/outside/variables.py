@@ -403,6 +403,7 @@ class OutsideVariables:
         if self.are_unchanged:
             self._check_future_changes(encoder)
         changed = self.list_changed(state_arrays)
+        self._check_transactions(changed)
         nodes: dict[Variable, Any] = {}
         obstacles: dict[Location, Any] = {}
         imported = dict.fromkeys(self._list_unchanged_late_variables(changed))
@@ -814,6 +815,13 @@ class OutsideVariables:
     def _check_future_changes(self, encoder: ValueEncoder) -> None:
         """Refuse after step 0 what the source shows that a later checkpoint would refuse."""
         code = self._search.code
+        for name, value in self.list_opaque_objects():
+            is_cursor = get_package(value) == "sqlite3" and hasattr(value, "fetchone")
+            if is_cursor and code.continues_query(self._search.identifiers[name]):
+                self._refuse(
+                    f"steps fetch rows from {format_name(name)}, and no checkpoint can hold a "
+                    "cursor's position. Fetch all rows in set-up, or execute a query in each step"
+                )
         for holder in self._list_holders(Content):
             is_endless = type(holder.owner) in (itertools.count, itertools.cycle)
             if is_endless and not holder.is_writable and holder.identifier in code.advanced:
@@ -832,6 +840,19 @@ class OutsideVariables:
                 variable.identifier
             ):
                 self._refuse_loss(variable, "some steps assign", "a value that cannot be saved")
+
+    def _check_transactions(self, changed: list[Variable]) -> None:
+        """A restore commits the open transaction of a database in memory."""
+        for variable in changed:
+            owner, code = variable.holder.owner, self._search.code
+            is_open = (
+                type(owner).__module__ == "sqlite3" and variable.read() and owner.in_transaction
+            )
+            if is_open and code.rolls_back(variable.identifier):
+                self._refuse(
+                    f"a step may roll back a transaction of {variable} that an earlier step has "
+                    "begun, and no checkpoint can hold that. End it within its step"
+                )
 
     def _refuse_loss(self, variable: Variable, action: str, reason: str) -> None:
         if self._search.usage.may_affect_results(variable.identifier):
