@@ -9,3 +9,5 @@
   saved, and so are the three readers' positions (`rank/outside/positions.py`).
 - **Cost.** A checkpoint with an advanced iterator needs the same minor version of Python.
 - **Test.** `tests/rank/test_native_objects.py`.
+- **Second fix.** A developer found that `nditer` and `ndenumerate` were missed, and that `csv.reader(line for line in file if ...)` now
+  stopped. A generator's position is therefore only its live variables and its stack (`rank/outside/generators.py`).

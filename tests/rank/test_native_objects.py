@@ -32,6 +32,22 @@ SAVED = {
         "import csv\nreader = csv.DictReader(list('x123456'))",
         "state['u'] += step and float(next(reader)['x']) * reader.line_num",
     ),
+    "filtered CSV text": (
+        "import csv\nsource = csv.reader(line for line in '1#23#456' if line != '#')",
+        "state['u'] += step and float(next(source)[0])",
+    ),
+    "generator that filters": (
+        """
+        def generate_values(text):
+            with io.StringIO(text) as lines:
+                for line in lines:
+                    if value := int(line):
+                        yield value
+        source = generate_values("\\n".join("10230456"))
+        """,
+        READ_STEP,
+    ),
+    "ended generator": ("source = (index for index in range(2))", READ_STEP),
     "packed records": ("import struct\nsource = struct.iter_unpack('b', b'abcdefg')", READ_STEP),
     "slice": ("source = itertools.islice(range(99), 3, 11, 2)", READ_STEP),
     "pairs": ("source = zip(range(9), list(range(9)))", READ_STEP),
@@ -135,6 +151,17 @@ REFUSED = {
         "import sqlite3\n(source := sqlite3.connect(':memory:')).execute('create table t(x)')",
         "source.rollback() if step == 4 else source.execute('insert into t values (0)')",
     ),
+    "items of an array": ("source = np.nditer(np.arange(9))", READ_STEP),
+    "enumerated array": ("source = np.ndenumerate(np.arange(9))", "state['u'] += next(source)[1]"),
+    "generator with a sum": (
+        """
+        def generate_sums(total=0):
+            for index in range(9):
+                yield (total := total + index)
+        source = generate_sums()
+        """,
+        READ_STEP,
+    ),
     "indexes": ("source = np.ndindex(4, 4)", READ_STEP),
 }
 
@@ -152,7 +179,7 @@ def test_change_is_restored_twice(start_process, name):  # noqa: F811
 
 @pytest.mark.parametrize("name", REFUSED)
 def test_change_is_refused(start_process, name):  # noqa: F811
-    (process := start_process(build_source(*REFUSED[name]))).run_until(3)
+    (process := start_process(build_source(*REFUSED[name]))).run_until(1 if name == "cursor" else 3)
     with pytest.raises(DivergenceError, match="source`"):
         process.save()
 

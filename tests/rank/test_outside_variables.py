@@ -699,7 +699,7 @@ SAVED = {
         """,
 }
 REFUSED = {
-    "frames": "frames = (index for index in range(100))\nexpression = 'next(frames)'",
+    "frames": "frames = (index for index in set(range(100)))\nexpression = 'next(frames)'",
     "counter": "counter = itertools.count(0, 0.5)\nexpression = 'next(counter)'",
     "values": "values = iter(set(range(100)))\nexpression = 'next(values)'",
     "pairs": "pairs = zip(set(range(100)), range(100))\nexpression = 'next(pairs)[0]'",

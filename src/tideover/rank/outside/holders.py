@@ -23,7 +23,13 @@ import numpy as np
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside import positions
 from tideover.rank.outside.cached_results import get_cache_entries, put_cache_entries
+from tideover.rank.outside.generators import (
+    can_end_generator,
+    get_generator_position,
+    put_generator_position,
+)
 from tideover.rank.outside.library_contents import (
+    ContentAccess,
     find_content_access,
     get_handler_settings,
     get_logging_setup,
@@ -308,6 +314,12 @@ class CacheContent(Content):
         )
 
 
+class _GeneratorContent(Content):
+    @property
+    def is_writable(self) -> bool:
+        return bool(self._initial) and can_end_generator(self.owner)
+
+
 class ArrayContent(Holder):
     """An array that owns its memory.
 
@@ -406,6 +418,9 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
         return Content(*arguments, *access)
     if positions.is_reader(value):
         return Content(*arguments, positions.get_offset, positions.put_offset, operator.eq)
+    if kind is types.GeneratorType:
+        access = ContentAccess(get_generator_position, put_generator_position, _are_identical_lists)
+        return _GeneratorContent(*arguments, *access)
     if positions.has_position(value):
         if not positions.has_counters(value):
             return Content(*arguments, positions.get_position, None, _are_identical_lists)

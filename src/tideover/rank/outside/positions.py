@@ -10,7 +10,6 @@ import mmap
 import operator
 import sys
 import tarfile
-import types
 from collections import deque
 from typing import Any
 
@@ -54,7 +53,7 @@ def has_position(value: object) -> bool:
     """Return whether `value` is an iterator or a native object such as a compressor."""
     kind: Any = type(value)
     package = str(kind.__module__).partition(".")[0]
-    if is_iterator(value) or kind in (CSV_READER_TYPE, np.flatiter):
+    if is_iterator(value) or kind in (CSV_READER_TYPE, np.flatiter, np.nditer):
         return True
     return (
         package in sys.stdlib_module_names
@@ -71,13 +70,12 @@ def has_counters(value: object) -> bool:
 
 
 def get_position(value: Any) -> list[Any]:
-    """The referents are a generator's variables and stack, or the iterators inside an iterator."""
+    """The referents are the iterators inside an iterator."""
     if type(value) is np.flatiter:
         return [value.index]
+    if type(value) is np.nditer:
+        return [] if value.finished else [value.iterindex]
     position: list[Any] = [operator.length_hint(value), *gc.get_referents(value)]
-    if type(value) is types.GeneratorType:
-        position.append(value.gi_frame and value.gi_frame.f_lasti)
-        return [item for item in position if type(item) is not types.FrameType]
     if type(value).__name__.startswith(("combinations", "permutations", "product")):
         position += (item for part in position[1:] if type(part) is tuple for item in part)
     return position + list(_read_words(value).values())

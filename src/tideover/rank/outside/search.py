@@ -468,7 +468,7 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield f"{name}.buffer", value.buffer
     elif issubclass(kind, logging.StreamHandler) and type(vars(value).get("stream")) is io.StringIO:
         yield f"{name}.stream", value.stream
-    elif kind in (CSV_READER_TYPE, csv.DictReader, np.ndindex):
+    elif kind in (CSV_READER_TYPE, csv.DictReader, np.ndenumerate, np.ndindex):
         parts = vars(value).values() if kind.__dictoffset__ else gc.get_referents(value)
         yield from ((f"{name}\0", item) for item in parts if hasattr(type(item), "__next__"))
     elif kind is Element:
