@@ -65,7 +65,7 @@ def test_ignore_divergence_keeps_input_check(sandbox):
 
 def test_each_exemption_keeps_other_checks(sandbox):
     sandbox.write_program(
-        setup="numbers = (index for index in range(99))",
+        setup="numbers = (index for index in set(range(99)))",
         step='state["u"] += next(numbers)',
         step_count=20,
     )

@@ -438,7 +438,8 @@ def list_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     elif issubclass(kind, np.random.BitGenerator):
         yield f"{name}.seed_seq", value.seed_seq
     elif is_iterator(value):
-        yield from ((f"{name}\0", item) for item in gc.get_referents(value))
+        variables = getattr(getattr(value, "gi_frame", None), "f_locals", None)  # Only a copy.
+        yield from ((f"{name}\0", x) for x in gc.get_referents(value) if x is not variables)
     elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):
         for key, data in list_xarray_data(value).items():
             if type(data) is np.ndarray:
