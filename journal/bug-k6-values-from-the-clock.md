@@ -20,3 +20,5 @@
 - **Fourth fix.** A stamp that named both a scratch directory and an output file split that file at a takeover. It is now restored. Test:
   `test_stamp_in_names_of_output_file_and_scratch_directory_survives_reclaim`. Other such text stays each process's own, since the original's
   directory may be on a lost disk, and most programs use it only for scratch.
+  A tester also found that two loggers of one set-up counted as a second lookup. Calls now count once per function and side of `job.run`.
+  Test: `test_stamp_in_names_of_two_loggers_survives_reclaim`.

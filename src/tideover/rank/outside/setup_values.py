@@ -63,8 +63,9 @@ class SetupValues:
         self._identifiers, local_texts = self._find_identifiers()
         # An inserted variable of the environment does not make a stamp each process's own.
         self._local_texts = assigned_texts | (local_texts - assigned)
-        # A logger is looked up again by a step, or by a second call with the same identifier.
-        counts = Counter(_list_logger_identifiers([*(item[0] for item in nodes), *step_nodes]))
+        # A logger is looked up again by a step, or with the same identifier in a second section.
+        sections = (*_split_sections(nodes), step_nodes)
+        counts = Counter(x for section in sections for x in set(_list_logger_identifiers(section)))
         self._logger_identifiers = {name for name, count in counts.items() if count > 1}
         setup_paths.stop()
 
@@ -259,6 +260,19 @@ def keep_current_text(variable: Variable, value: Any) -> Any:
     current = variable.split_items(variable.read()).items()
     texts = {key: item for key, item in current if isinstance(item, str | Path)}
     return variable.join_items(variable.split_items(value) | texts)
+
+
+def _split_sections(
+    nodes: list[tuple[ast.AST, _Scope, ast.FunctionDef | None]],
+) -> list[list[ast.Call]]:
+    """Group the calls by their function, and by the number of its `run` calls before them."""
+    calls = [(node, function) for node, _, function in nodes if isinstance(node, ast.Call)]
+    runs = [(node.lineno, owner) for node, owner in calls if get_identifier(node.func) == "run"]
+    sections = defaultdict(list)
+    for node, function in calls:
+        run_count = sum(owner is function and line < node.lineno for line, owner in runs)
+        sections[function, run_count].append(node)
+    return list(sections.values())
 
 
 def _list_logger_identifiers(nodes: Iterable[ast.AST]) -> Iterator[str]:
