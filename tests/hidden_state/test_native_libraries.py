@@ -8,6 +8,7 @@ from tests.sandbox.fault_runs import DELAY_SETUP, assert_survives_node_loss, ass
 from tests.sandbox.jobs import require_success
 
 WRITE_RESULT = '(output_directory / f"result_{comm.rank}").write_text(str(%s))'
+CALLER_DEFINITION = "get_rate = %s(lambda: rate)\nadd_rate = numba.njit(lambda u: u + get_rate())"
 THREADED_SOURCES = {
     "joined_in_the_call": """
         #include <thread>
@@ -169,3 +170,23 @@ def test_globals_that_numba_has_compiled_survive_fault(sandbox, assert_survives)
         """,
     )
     assert_survives(sandbox)
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        pytest.param("add_rate = numba.vectorize(lambda value: value + rate)", id="vectorize"),
+        pytest.param(CALLER_DEFINITION % 'numba.njit(inline="always")', id="inlined"),
+        pytest.param(
+            CALLER_DEFINITION % "numba.extending.register_jitable",
+            marks=pytest.mark.xfail(reason="K1: numba.extending has its own cache", strict=True),
+            id="registered",
+        ),
+    ],
+)
+def test_global_of_other_compiled_function_survives_reclaim(sandbox, definition):
+    sandbox.write_program(
+        setup=f"import numba\nrate = 0\n{definition}",
+        step='global rate\nrate = step\nif step in (30, 199): state["u"] = add_rate(state["u"])',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")

@@ -31,7 +31,7 @@ def create_frozen_contents(objects: Mapping[str, Any]) -> Iterator[Content]:
     def visit_dispatcher(key: int) -> Iterator[Content]:
         if key in pending:
             name, dispatcher = pending.pop(key)
-            frozen = _FrozenValues(dispatcher, copies)
+            frozen = _FrozenValues(getattr(dispatcher, "_dispatcher", dispatcher), copies)
             for value in frozen.read_variables().values():
                 yield from visit_dispatcher(id(value))
             label = f"the values that numba has compiled into {name}"
@@ -49,12 +49,7 @@ class _FrozenValues:
         self._cells = dict(
             zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
         )
-        names = sorted(_list_names(function.__code__))
-        self._items = {name: (function.__globals__, name) for name in names}
-        for name in names:
-            module = function.__globals__.get(name)
-            if type(module) is types.ModuleType and is_own_module(module.__name__):
-                self._items |= {f"{name}.{key}": (vars(module), key) for key in names}
+        self._items = _locate_globals(function, {function})
         self._initial = {key: _freeze(item, copies) for key, item in self.read_variables().items()}
         self._changes: dict[str, _Changes] = {str(item): {} for item in dispatcher.overloads}
         dispatcher.compile = self._compile_signature
@@ -79,6 +74,9 @@ class _FrozenValues:
             dict(content),
             self._dispatcher.overloads,
         )
+        if not hasattr(type(self._dispatcher), "recompile"):  # That of `vectorize`.
+            self._changes = previous | self._changes
+            return
         keys = [key for key in map(str, overloads) if key in previous]
         if all(_are_equal(previous[key], self._changes.get(key, {})) for key in keys):
             self._changes = {key: previous[key] for key in keys} | self._changes
@@ -95,7 +93,7 @@ class _FrozenValues:
         self._changes = dict.fromkeys(self._changes, self._list_changes())
         type(self._dispatcher).recompile(self._dispatcher)
 
-    def _compile_signature(self, signature: Any) -> Any:
+    def _compile_signature(self, signature: Any, **options: Any) -> Any:
         from numba.core import compiler_lock, sigutils
 
         arguments = tuple(sigutils.normalize_signature(signature)[0])
@@ -109,7 +107,7 @@ class _FrozenValues:
                         self._assign_variable(name, frozen[0])
                         assignments.callback(self._assign_variable, name, value)
             try:
-                return type(self._dispatcher).compile(self._dispatcher, signature)
+                return type(self._dispatcher).compile(self._dispatcher, signature, **options)
             except Exception:
                 self._changes.pop(str(arguments), None)
                 raise
@@ -123,8 +121,27 @@ class _FrozenValues:
 
 
 def _is_jitted(value: Any) -> bool:
-    is_dispatcher = type(value).__name__ == "CPUDispatcher"
+    if type(value).__name__ == "DUFunc":
+        value = value._dispatcher
+    is_dispatcher = type(value).__name__ in ("CPUDispatcher", "UFuncDispatcher")
     return is_dispatcher and is_own_module(value.py_func.__globals__.get("__name__"))
+
+
+def _locate_globals(function: Any, visited: set[Any]) -> dict[str, tuple[dict[str, Any], str]]:
+    """Return the namespace and the key of each name that `function` or an inlined callee has."""
+    names = sorted(_list_names(function.__code__))
+    items = {name: (function.__globals__, name) for name in names}
+    for name in names:
+        module = function.__globals__.get(name)
+        if type(module) is types.ModuleType and is_own_module(module.__name__):
+            items |= {f"{name}.{key}": (vars(module), key) for key in names}
+    for name, (owner, key) in list(items.items()):
+        callee = owner.get(key)
+        is_inlined = _is_jitted(callee) and callee.targetoptions.get("inline", "never") != "never"
+        if is_inlined and callee.py_func not in visited:
+            visited.add(callee.py_func)
+            items |= {f"{name}:{x}": y for x, y in _locate_globals(callee.py_func, visited).items()}
+    return items
 
 
 def _list_names(code: types.CodeType) -> set[str]:
