@@ -15,3 +15,5 @@
 - **Cost.** Each checkpoint holds the figures whole, changed or not. A block that fills an unsavable cache and also creates or adds to a
   figure stops the job. Of the figures that only pyplot holds, those with labels and the 20 most recent are saved.
 - **Test.** `tests/rank/test_figures.py` and `tests/rank/test_library_contents.py`.
+- **Regression.** An independent tester found that the native part of a `Triangulation` became a placeholder. It is now created again. Test:
+  "triangles".

@@ -28,6 +28,11 @@ FRAMES = {
         "[x.remove() for x in artist]; artist = axes.bar([str(step)], 1), axes.contourf(field)",
     ),
     "labels of contours": ("artist = axes.contour(field)", "step == 4 and axes.clabel(artist)"),
+    "triangles": (
+        "from matplotlib import tri; artist = tri.Triangulation([0, 1, 0, 2], [0, 0, 1, 2])",
+        "artist.set_mask([step % 2, 0]); axes.tricontourf(artist, [0, 1, 2, step]);"
+        "state['u'] += artist.get_trifinder()(0.2, 0.2)",
+    ),
     "twin axes": ("artist = axes.twinx()", "artist.plot([step, 2 * step], [0, 1])"),
     "generated norm class": (
         "figure.colorbar(artist := axes.imshow(field, norm='log'))",

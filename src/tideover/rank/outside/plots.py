@@ -1,6 +1,6 @@
 """The parts of matplotlib that `object_graph` cannot copy by their attributes.
 
-These are weak references, native pixels, and the registries of figures and of shared axes.
+These are weak references, native objects, and the registries of figures and of shared axes.
 """
 
 import functools
@@ -67,6 +67,11 @@ def detach_links(value: Any, attributes: dict[str, Any]) -> None:
             for name, grouper in _list_groupers(value).items()
             if value in grouper
         }
+    elif "Triangulation" in names:  # Its first use creates it again.
+        attributes["_cpp_triangulation"] = None
+    elif "TrapezoidMapTriFinder" in names:
+        del attributes["_cpp_trifinder"]
+        attributes[_LINKS_KEY] = ()
     elif "RendererAgg" in names:
         native = attributes[_NATIVE_RENDERER_KEY]
         for key in [k for k, x in attributes.items() if getattr(x, "__self__", x) is native]:
@@ -106,6 +111,8 @@ def attach_links(value: Any) -> None:
                 grouper.remove(axes)
             if group:
                 grouper.join(*group)
+    elif "TrapezoidMapTriFinder" in names:
+        value.__init__(value._triangulation)
     else:
         _attach_pixels(value, *links)
 
