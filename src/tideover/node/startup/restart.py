@@ -49,6 +49,13 @@ def add_origin(
             f"{proposed.group_count * proposed.group_size}; the rank counts must be equal"
         )
     _check_same_mode(name, job.identity, proposed.identity)
+    tail = CommitLog(source.store).read_tail()
+    failure = tail.failure if tail else None
+    if failure and failure.is_permanent and settings.is_divergence_fatal:
+        raise ConfigurationError(
+            f"--restart-from {name}: that job's checkpoints are incomplete, so an import needs "
+            f"--ignore-divergence. It failed with: {failure.message}"
+        )
     source.read_checkpoint(step, lambda checkpoint: checkpoint.read_entry(0))
     return replace(proposed, origin=Origin(name, job.job_id, job.seed, step))
 
