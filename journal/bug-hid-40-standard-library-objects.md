@@ -11,4 +11,4 @@
   `test_scheduler_of_the_standard_library`.
 - **Second fix.** An independent tester found more. A `SimpleQueue` and a handler's `setStream` are saved. A compressor stops the job
   (HID-60), and so do a cursor from which steps fetch rows without a query, and an open transaction that a later step may roll back.
-  Still open: `cache_info()`, whose counters have no interface. Test: `tests/rank/test_native_objects.py`.
+  The counters of `cache_info()` are saved. Tests: `tests/rank/test_unsaved_objects.py` and `tests/rank/test_native_objects.py`.

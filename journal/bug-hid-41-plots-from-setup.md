@@ -12,7 +12,8 @@
   An attribute that no step has changed keeps the restoring set-up's value, such as the limits of an extended run. A part that cannot be
   saved is kept if it dates from step 0, and otherwise stops the job at its first use. xarray's `DataTree` is saved in the same way.
 - **Rejected.** `pickle`: it creates new objects, and matplotlib drops the canvas and most callbacks.
-- **Cost.** Each checkpoint holds the figures whole, changed or not. A block that fills an unsavable cache and also creates or adds to a
+- **Cost.** Each checkpoint holds the figures whole, changed or not. Measured once, on a busy machine: 0.1 s of CPU time and 1.6 MB for an
+  image with a colorbar, 0.7 s for nine of them, and 1.7 s with 1,000 lines. A block that fills an unsavable cache and also creates or adds to a
   figure stops the job. Of the figures that only pyplot holds, those with labels and the 20 most recent are saved.
 - **Test.** `tests/rank/test_figures.py` and `tests/rank/test_library_contents.py`.
 - **Regression.** An independent tester found that the native part of a `Triangulation` became a placeholder. It is now created again. Test:

@@ -9,8 +9,8 @@
   copied, once each.
 - **Cost.** One holder for each such array or variable.
 - **Test.** Their cases in `tests/rank/test_library_contents.py`.
-- **Still open.** A column that a step takes from a
-  frame with `copy=False` becomes a copy. No fix was tried.
+- **Second fix.** A column that a step took from a frame with `copy=False` became a copy. It is now a view again, and shares pandas' record
+  of references with the frame from set-up. Test: `tests/rank/test_unsaved_objects.py`.
 - **Regression.** An independent tester found that a field which selects a row of another was restored into the row of step 0, which corrupted
   the table. The largest arrays are now filled first, and a field gets a new array if a write would change one of them. Test: "field of a
   jitclass that selects a row of another". HID-61 has since replaced the copies by views.

@@ -1,13 +1,10 @@
-"""Changes outside the state that a restore still loses. Each must be exact or refused."""
-
-import contextlib
+"""Changes outside the state that earlier versions lost in a restore."""
 
 import pytest
 
 from tests.rank.test_library_contents import build_source
 from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
-from tideover.rank.failures import DivergenceError
 
 # Set-up code and the body of a step.
 PROGRAMS = {
@@ -22,27 +19,22 @@ PROGRAMS = {
         data[:] += 1
         if step < 2:
             column = frame[step]
+        if step == 4:
+            frame.iloc[0, 1] = 0
         state["u"] += column.to_numpy()
         """,
     ),
 }
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param(name, marks=pytest.mark.xfail(reason=name, raises=AssertionError, strict=True))
-        for name in PROGRAMS
-    ],
-)
-def test_change_is_restored_or_refused(start_process, name):  # noqa: F811
-    with contextlib.suppress(DivergenceError):
-        original = start_process(source := build_source(*PROGRAMS[name]))
-        original.run_until(3)
-        checkpoint = original.save()
-        expected = original.run_until(5)
-        (replacement := start_process(source)).restore(checkpoint)
-        assert replacement.run_until(5) == expected
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_change_is_restored(start_process, name):  # noqa: F811
+    original = start_process(source := build_source(*PROGRAMS[name]))
+    original.run_until(3)
+    checkpoint = original.save()
+    expected = original.run_until(6)
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(6) == expected
 
 
 def test_count_of_worker_process_survives_reclaim(sandbox):

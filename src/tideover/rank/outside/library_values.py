@@ -31,7 +31,7 @@ from tideover.rank.outside.library_contents import (
     put_handler_settings,
     put_netcdf_settings,
 )
-from tideover.rank.outside.pandas_views import build_view
+from tideover.rank.outside.pandas_views import build_shared_view, build_view
 from tideover.rank.outside.plots import build_region
 from tideover.rank.outside.process_values import PROCESS_BUILDERS, split_process_value
 from tideover.rank.outside.recreated_values import RECREATING_BUILDERS, split_recreated_value
@@ -184,6 +184,7 @@ _BUILDERS: dict[str, Any] = {
     "stream_handler": _build_stream_handler,
     "canvas_region": build_region,
     "factors": build_factors,
+    "pandas_shared_view": build_shared_view,
     "pandas_view": build_view,
     "xml_element": build_xml_element,
     "xml_tree": ElementTree,

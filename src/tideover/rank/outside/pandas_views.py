@@ -4,7 +4,8 @@ pandas has no public interface for the blocks that hold its columns.
 """
 
 import importlib
-from collections.abc import Container
+import itertools
+from collections.abc import Container, Iterable
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,13 @@ def is_view_of(value: Any, base_ids: Container[int]) -> bool:
 def has_pandas_sibling(value: Any) -> bool:
     """Return whether a write copies a block first, because another pandas object has it."""
     return any(block.refs.has_reference() for block in value._mgr.blocks)
+
+
+def find_sibling(value: Any, candidates: Iterable[Any], base_ids: Container[int]) -> Any:
+    """Return one of `candidates` that shares a block with `value`, or None."""
+    ids = {id(block.refs) for block in _list_array_blocks(value, base_ids)}
+    views = (item for item in candidates if item is not value and is_view_of(item, base_ids))
+    return next((x for x in views if any(id(block.refs) in ids for block in x._mgr.blocks)), None)
 
 
 def are_same_tables(first: Any, second: Any) -> bool:
@@ -78,6 +86,17 @@ def build_view(class_name: str, *content: Any) -> Any:
     put_blocks(
         value := pandas.Series() if class_name == "Series" else pandas.DataFrame(), [*content]
     )
+    return value
+
+
+def build_shared_view(sibling: Any, *arguments: Any) -> Any:
+    """Like `build_view`. A write to the result or to `sibling` copies their shared blocks first."""
+    value = build_view(*arguments)
+    for block, other in itertools.product(value._mgr.blocks, sibling._mgr.blocks):
+        is_plain = type(block.values) is type(other.values) is np.ndarray
+        if is_plain and np.shares_memory(block.values, other.values):
+            block.refs = other.refs
+            block.refs.add_reference(block)
     return value
 
 

@@ -5,6 +5,7 @@ The interpreter shows most of them only in the C structure of the object.
 
 import csv
 import ctypes
+import functools
 import gc
 import mmap
 import operator
@@ -141,6 +142,19 @@ def put_archive_position(archive: tarfile.TarFile, position: int) -> None:
 def set_line_number(reader: Any, line_number: int) -> None:
     """Assign the read-only `line_num` of a `csv.reader`."""
     _map_words(reader)[_find_line_number_index()] = line_number
+
+
+def get_cache_counts(wrapper: Any) -> tuple[int, ...]:
+    """Return the hits and the misses of a function with `functools.cache` or `lru_cache`."""
+    return tuple(wrapper.cache_info()[:2])
+
+
+def put_cache_counts(wrapper: Any, counts: tuple[int, ...]) -> None:
+    """Invert `get_cache_counts`."""
+    deque(map(probe := functools.cache(int), [*range(33), *[0] * 77]), maxlen=0)
+    indexes = {word: index for index, word in _read_words(probe).items()}
+    for marker, count in zip(get_cache_counts(probe), counts, strict=True):
+        _map_words(wrapper)[indexes[marker]] = count
 
 
 def _map_words(value: Any) -> Any:

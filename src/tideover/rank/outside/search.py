@@ -11,6 +11,7 @@ import io
 import logging
 import logging.handlers
 import mmap
+import operator
 import queue
 import sys
 import tempfile
@@ -36,6 +37,7 @@ from tideover.rank.outside.holders import (
     WHOLE,
     ArrayContent,
     CacheContent,
+    Content,
     Holder,
     Namespace,
     create_content,
@@ -48,7 +50,13 @@ from tideover.rank.outside.library_contents import (
 )
 from tideover.rank.outside.library_objects import has_only_attributes, is_transparent
 from tideover.rank.outside.numba_contents import list_jitclass_fields, list_shared_arrays
-from tideover.rank.outside.positions import CSV_READER_TYPE, is_iterator, is_reader
+from tideover.rank.outside.positions import (
+    CSV_READER_TYPE,
+    get_cache_counts,
+    is_iterator,
+    is_reader,
+    put_cache_counts,
+)
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
@@ -217,6 +225,9 @@ class Search:
         for name, identifier, value in holding_objects:
             if is_cached_function(value) and _has_own_attributes(value.__wrapped__):
                 self.holders.append(cache := CacheContent(name, identifier, value))
+                if self.usage.may_affect_results("cache_info"):
+                    access = get_cache_counts, put_cache_counts, operator.eq
+                    self.holders.append(Content(f"{name}.cache_info()", identifier, value, *access))
                 yield "the keywords of a cache", "", KEYWORD_MARKER
                 entries = enumerate(cache.read(WHOLE))
                 yield from (

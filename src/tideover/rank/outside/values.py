@@ -40,7 +40,12 @@ from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve
 from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
 from tideover.rank.outside.object_graph import GraphDecoder, GraphEncoder
-from tideover.rank.outside.pandas_views import get_blocks, has_pandas_sibling, is_view_of
+from tideover.rank.outside.pandas_views import (
+    find_sibling,
+    get_blocks,
+    has_pandas_sibling,
+    is_view_of,
+)
 from tideover.rank.outside.placeholders import (
     STALE_KEY_TYPES,
     LostKey,
@@ -283,9 +288,13 @@ class ValueEncoder:
                 list(attributes),
                 self._encode_items(attributes.values()),
             )
-        if is_view_of(value, self) and not has_pandas_sibling(value):
+        if is_view_of(value, self):
             content = [kind.__name__, *get_blocks(self, value)]
-            return ("library", "pandas_view", self._encode_items(content))
+            if not has_pandas_sibling(value):
+                return ("library", "pandas_view", self._encode_items(content))
+            sibling = find_sibling(value, map(resolve_value, self._objects.values()), self)
+            if sibling is not None:
+                return ("library", "pandas_shared_view", self._encode_items([sibling, *content]))
         self.has_waited |= wait_for_task(value)
         if recipe := split_library_value(value):
             if isinstance(value, logging.FileHandler):  # Its stream may then stay open.
