@@ -174,7 +174,8 @@ def test_remaining_hidden_state_is_exact_or_stops_job(sandbox, setup, step, resu
 def test_values_from_clock_that_setup_inserts_survive_reclaim(sandbox):
     sandbox.write_program(
         setup="""
-        seeds, stamp, stamps = [], str(time.time_ns()), set()
+        seeds, stamps = [], set()
+        stamp = str(time.time_ns())
         seeds.append(time.time_ns())
         stamps.add(stamp)
         state["seed"] = seeds[0]
