@@ -54,25 +54,9 @@ class World(Scheduler):
         records = self.store.records
         while records[-1].kind != "finish" or self.get_live_hosts():
             self.run_next()
-            excess_seconds = (
-                self.now - self._injector.quiet_time - run_seconds - RECOVERY_BOUND_SECONDS
-            )
-            if excess_seconds > 0 and excess_seconds > self._compute_repeated_seconds():
+            if self.now > self._injector.quiet_time + run_seconds + RECOVERY_BOUND_SECONDS:
                 require(False, f"no end long after the last fault; the tail is {records[-1].kind}")
         self.entries.sort(key=lambda entry: entry.time)
-
-    def _compute_repeated_seconds(self):
-        """Return the time for the steps that a late rollback adds to an open-ended job."""
-        restored_steps = [
-            entry.step
-            for entry in self.entries
-            if isinstance(entry, history.RecoveryFinished)
-            and entry.time > self._injector.quiet_time
-        ]
-        if self.step_count == math.inf or not restored_steps:
-            return 0.0
-        step_count = self.step_count - min(restored_steps) - self.scenario.step_count
-        return step_count * self.scenario.step_seconds
 
     def draw(self, mean):
         spread = self.scenario.time_spread
