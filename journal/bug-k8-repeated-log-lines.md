@@ -9,6 +9,7 @@ Found in the project's own records.
 - **Later fixes.** Lines are compared without their timestamps and durations. Ignoring all numbers was rejected, since another rank's row could then replace one that was lost in a buffer. Repeated steps also rotated a log again (found by an independent tester (a language model)): a digest now finds the checkpoint's position in a rotated part, and `logging` does not rotate during the repetition.
 - **Regression,** found by another tester: a model's times and speeds were ignored too, so new lines matched another rank's and were lost. A time now counts only if it is the current one, and a duration only after a word such as `took`.
 - **Rejected.** Truncation: ranks capture at different times, and other programs may append too, so it would destroy their lines.
-- **Not tried.** If a lost step was the first to append to an older log, no piece has its size. A search for the first repeated line could find an earlier run's, and would then drop all new lines.
+- **An older log.** If a lost step was the first to append to it, no piece has its size. That size and the time are now an extended attribute of the log until `job.run` returns. A search for the first repeated line could instead find an earlier run's, and would then drop all new lines.
+- **Not tried.** gfortran opens a log like an input or a scratch file, so a substitute could discard data that the program needs.
 - **Cost.** Up to three more calls to the monitor per checkpoint for a rank with such a log. Forwarded lines can be one checkpoint late. Still repeated: the cases in [the manual](../docs/files.md#logs).
 - **Test.** `tests/rank/test_outside_logs.py` and `test_outside_logs_equal_those_of_mpiexec`.

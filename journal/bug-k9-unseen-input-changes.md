@@ -6,7 +6,10 @@ Found in the project's own records. Fixed in part.
 - **Cause.** Only regular files counted as open inputs.
 - **Fix.** A checkpoint compares the buffers of each pipe from set-up, and stops if steps have read one. Replies of a child that gets requests are exempt, and so are unbuffered pipes and programs with several threads, where a reader may only copy a log.
 - **Later fix.** When `job.run` returns, one reduction exchanges the inputs that were modified after set-up, and a rank that read other content stops the job, unless a step of any rank wrote the file (a regression that an independent tester found). An exchange through the store at each checkpoint was rejected, since it grows with the square of the nodes.
-- **Still open.** In these cases the result is that of `mpiexec` with the same change at some time, and a check could not tell them from correct programs:
-  - A growing file that a step reads to its end makes the same system calls as one of which it uses one record, and appends are promised to work.
-  - A test for existence in a step is how programs watch for a stop file.
-- **Test.** `tests/rank/test_pipe_inputs.py` and `test_k9_edit_between_reads_of_two_ranks`; two other `test_k9_*` are expected to fail.
+- **Tests for existence.** A piece has the last result of each test or failed `open` by the program's own code. A result that differs between two steps stops the job when `job.run` returns, since only a reduction tells whether another rank made the change. A wait within one step is exempt, and so is a stop file: one with such a name, or after which `until` ends the run.
+- **Regression.** At first that stopped the fault tests' own workload, which sleeps until a file appears. A test that only makes a step sleep, print or exit no longer counts.
+- **A growing file.** `np.fromfile(path).sum()` makes the same system calls as `np.fromfile(path)[step]`, whose file is promised to be allowed to grow. So the source decides: a file may not grow if the reading function reduces its records or uses the last one.
+- **Rejected.** Serving the file's first length would starve a program that needs the appended records. Refusing every file that was read to its end breaks the promise for `loadtxt`.
+- **Cost.** Each `os.stat` in a step walks a few frames. A piece has 10 bytes per tested outside path.
+- **Still open.** A reduction in another function, and a step's listing of an outside directory or a test in native code. The result is that of `mpiexec` with the same change at some time.
+- **Test.** `tests/rank/test_pipe_inputs.py`, `tests/rank/test_whole_reads.py` and `test_k9_*`.

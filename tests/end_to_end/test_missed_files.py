@@ -119,6 +119,18 @@ def test_merge_of_a_listing_in_another_function_stops_the_job(sandbox):
     sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
 
 
+@pytest.mark.xfail(reason="K7: the filter does not report stat(2)", strict=True)
+def test_native_stat_of_another_ranks_file_stops_the_job(sandbox):
+    sandbox.write_program(
+        setup="import ctypes; libc = ctypes.CDLL(None)",
+        step=f"{TILE}comm.Barrier(); path = bytes(output_directory / 'tile_1.npy')\n"
+        "state['u'] += libc.stat(path, ctypes.create_string_buffer(512))",
+        step_count=3,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
+
+
 def test_ranks_may_select_their_own_files_from_a_search(sandbox):
     sandbox.write_program(
         setup=f"""

@@ -1,7 +1,5 @@
 """Directories that set-up creates outside the output directory."""
 
-import pytest
-
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.jobs import stop_and_resume_job
 
@@ -27,7 +25,6 @@ def test_replacement_accepts_its_directory_and_gets_the_errors_that_it_handles(s
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="OUT-4: a rank knows only its own UUIDs", strict=False)
 def test_resume_finds_scratch_files_with_a_broadcast_uuid(sandbox):
     sandbox.write_program(
         setup="""

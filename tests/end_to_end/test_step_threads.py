@@ -1,13 +1,23 @@
 """Daemon threads that a step starts."""
 
+import logging
 import os
 import queue
 import threading
 import time
 
+import pytest
+
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.harness import wait_until
-from tideover.output.worker_activity import is_in_endless_loop, is_in_timer_loop, polls_for_items
+from tideover.output.worker_activity import (
+    Activity,
+    get_activity,
+    is_in_endless_loop,
+    is_in_timer_loop,
+    polls_for_items,
+    polls_for_requests,
+)
 
 
 def test_thread_that_sleeps_in_a_loop_before_it_writes_is_awaited(sandbox):
@@ -86,4 +96,29 @@ def test_thread_whose_helper_takes_the_items_polls():
         assert polls_for_items(thread)
     finally:
         is_released.set()
+        thread.join()
+
+
+@pytest.mark.parametrize(
+    "target",
+    ["path", "none", pytest.param("logger", marks=pytest.mark.xfail(reason="K11", strict=True))],
+)
+def test_thread_that_polls_a_flag_is_awaited_if_it_can_write_output(tmp_path, target):
+    flags, logger = {"is_running": True}, logging.Logger("results")
+    logger.addHandler(logging.FileHandler(tmp_path / "log", delay=True))
+    destination = {"path": tmp_path / "log", "logger": logger}.get(target)
+
+    def poll():
+        while flags["is_running"]:
+            if flags.get("is_due"):
+                print(destination)
+            time.sleep(0.1)
+
+    (thread := threading.Thread(target=poll, daemon=True)).start()
+    try:
+        assert wait_until(lambda: get_activity(thread) is Activity.SLEEPING)
+        is_awaited = wait_until(lambda: polls_for_requests(thread, tmp_path), timeout_seconds=2)
+        assert bool(is_awaited) == (target != "none")
+    finally:
+        flags["is_running"] = False
         thread.join()

@@ -34,7 +34,6 @@ def test_pickle_of_history_outside_state_has_the_same_bytes(sandbox):
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="PY-40: a restored array gets NumPy's shared dtype object")
 def test_pickle_of_received_arrays_has_the_same_bytes(sandbox):
     sandbox.write_program(
         setup='import pickle; state["history"] = []',
@@ -44,11 +43,36 @@ def test_pickle_of_received_arrays_has_the_same_bytes(sandbox):
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="PY-40: the state and the other variables have separate tables")
+def test_pickle_of_library_names_and_shared_dtypes_has_the_same_bytes(sandbox):
+    sandbox.write_program(
+        setup="""
+        import pickle
+        state["history"], state["u"] = [], comm.allgather(state["u"])[1 - comm.rank]
+        particle = np.dtype([("position", float), ("index", int)])
+        """,
+        step="""
+        names = list(np.get_printoptions())
+        state["history"] += [state["u"].copy(), np.zeros(2, particle), np.array(["ab"]), names]
+        """,
+        end='(output_directory / f"{comm.rank}.pkl").write_bytes(pickle.dumps(state["history"]))',
+    )
+    assert_survives_reclaim(sandbox)
+
+
 def test_pickle_of_string_in_and_outside_state_has_the_same_bytes(sandbox):
     sandbox.write_program(
         setup='import pickle; state["names"] = []; names = []',
         step='names.append(f"step {step}"); state["names"].append(names[-1])',
         end='(output_directory / f"{comm.rank}").write_bytes(pickle.dumps(names + state["names"]))',
+    )
+    assert_survives_reclaim(sandbox)
+
+
+@pytest.mark.xfail(reason="PY-40: a library's tuple has no label")
+def test_pickle_of_a_tuple_of_a_library_has_the_same_bytes(sandbox):
+    sandbox.write_program(
+        setup='import functools, pickle; state["names"] = []',
+        step='state["names"].append(step and functools.WRAPPER_UPDATES)',
+        end='(output_directory / f"{comm.rank}").write_bytes(pickle.dumps(state["names"]))',
     )
     assert_survives_reclaim(sandbox)

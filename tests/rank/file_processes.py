@@ -131,6 +131,7 @@ class RankProcess:
         self._files.select_local_files(self._local_prefix)
         self._run_step("")
         self._run_step(first_step)
+        self._files.note_identifiers(None)
         record = self._files.finish_setup()
         self._inputs.finish_setup()
         self._save()

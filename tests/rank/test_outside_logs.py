@@ -61,7 +61,6 @@ def test_log_that_a_lost_step_created_is_continued(is_replaced):
     assert Path("log").read_text() == "data" * 3
 
 
-@pytest.mark.xfail(reason="K8: no piece has this log's earlier size", strict=True)
 def test_older_log_that_a_lost_step_first_appended_to_is_continued():
     append_text("old")
     wait_for_clock_tick()

@@ -1,5 +1,6 @@
 """Temporary files that steps leave for the code after job.run are complete, or it is stopped."""
 
+import contextlib
 import os
 import shutil
 import tempfile
@@ -47,6 +48,11 @@ PROGRAMS = {
     ),
     "UUID in the file names": (
         "import uuid; directory = f'{tempfile.gettempdir()}/model_{uuid.uuid4().hex[:12]}'",
+        "Path(directory + '_{0}').write_text('{0}')",
+        MERGE.replace("/*", "_*"),
+    ),
+    "time in the file names": (
+        "import time; directory = f'{tempfile.gettempdir()}/model_{time.time_ns()}'",
         "Path(directory + '_{0}').write_text('{0}')",
         MERGE.replace("/*", "_*"),
     ),
@@ -238,6 +244,36 @@ def test_prefix_of_a_directory_may_have_another_length():
     assert replacement.evaluate("result") == b"data"
 
 
+def test_directories_whose_prefixes_have_other_lengths_are_not_exchanged():
+    setup = "directory, _ = [tempfile.mkdtemp(prefix='{}' + name) for name in ('temp', 'sal')]"
+    original = RankProcess(setup.format("node9"))
+    original.run_steps("write(f'{directory}/a')")
+    piece = original.save()
+    replacement = create_replacement(setup.format("node10"), original)
+    replacement.restore(piece)
+    replacement.return_and_run(MERGE)
+    assert replacement.evaluate("result") == b"data"
+
+
+@pytest.mark.parametrize("pattern", ["part_*", "*.cfg"])
+def test_merge_of_a_current_directory_on_another_disk_is_an_error(tmp_path, monkeypatch, pattern):
+    def start_process(original=None):
+        (tmp_path / "run").mkdir()
+        monkeypatch.chdir(tmp_path / "run")
+        return RankProcess(original=original, local_prefix=bytes(tmp_path / "run") + b"/")
+
+    original = start_process()
+    original.run_steps("write('part_1')")
+    piece = original.save()
+    (tmp_path / "run").rename(tmp_path / "lost")
+    replacement = start_process(original)
+    replacement.restore(piece)
+    replacement.run_steps("write('part_2')")
+    error = pytest.raises(ProgramError, match="'part_1' has stayed")
+    with error if pattern == "part_*" else contextlib.nullcontext():
+        replacement.return_and_run(f"glob.glob('{pattern}'); read('part_2')")
+
+
 def test_dataset_that_stays_open_is_an_error_after_a_fault():
     setup = f"{DIRECTORY_SETUP}; dataset = netCDF4.Dataset(f'{{directory}}/a.nc', 'w')"
     original = RankProcess(setup, "dataset.sync()")
@@ -354,3 +390,15 @@ def test_open_file_that_grows_beyond_the_limit_prevents_the_checkpoint():
     process.run_steps(f"file.write(bytes({MAX_SAVED_BYTES + 1}))")
     with pytest.raises(ProgramError, match="steps extend the open temporary file"):
         process.save()
+
+
+@pytest.mark.xfail(reason="OUT-4: an identifier needs six digits", strict=True)
+def test_file_names_may_have_a_short_number_of_the_process():
+    setup = "directory = tempfile.gettempdir() + '/model_{}'"
+    original = RankProcess(setup.format("0159"))
+    original.run_steps("write(f'{directory}_1')")
+    piece = original.save()
+    replacement = create_replacement(setup.format("0200"), original)
+    replacement.restore(piece)
+    replacement.return_and_run(MERGE.replace("/*", "_*"))
+    assert replacement.evaluate("result") == b"data"

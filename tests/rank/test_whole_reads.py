@@ -20,6 +20,11 @@ from tideover.rank.files.whole_reads import find_whole_reads
         ("with open(p) as file:\n    u += sum(file.read(8))", False),
         ("end = np.loadtxt(p)[-1, 0]\nif time > end: wait()", False),
         ("print(np.loadtxt(p).max())", False),
+        pytest.param(
+            "u += compute_total(np.loadtxt(p))\ndef compute_total(rows): return rows.sum()",
+            True,
+            marks=pytest.mark.xfail(reason="K9: an argument is not followed", strict=True),
+        ),
     ],
 )
 def test_dependence_on_the_end_of_a_file(tmp_path, source, is_whole):

@@ -140,7 +140,7 @@ def wait_for_background_writers(
 
     `rank_pids` are not examined, since each file that this opens waits for the file monitor.
     """
-    wait_for_polling_threads()
+    wait_for_polling_threads(directory)
     wait_for_writers(
         lambda: (
             daemon_workers.describe_worker()

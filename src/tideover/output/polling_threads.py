@@ -8,7 +8,12 @@ from pathlib import Path
 
 import psutil
 
-from tideover.output.worker_activity import Activity, get_activity, polls_for_items
+from tideover.output.worker_activity import (
+    Activity,
+    get_activity,
+    polls_for_items,
+    polls_for_requests,
+)
 
 # The second sleep may follow the removal of an item, and precede its write.
 _IDLE_SLEEP_COUNT = 3
@@ -19,11 +24,16 @@ _POLL_SECONDS = 0.001
 _timers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 
 
-def wait_for_polling_threads() -> None:
-    """Wait until each such thread has completed an iteration after the last step, and is idle."""
+def wait_for_polling_threads(directory: Path | None = None) -> None:
+    """Wait until each such thread has completed an iteration after the last step, and is idle.
+
+    With the output `directory`, that includes the threads that poll a variable.
+    """
     threads = (item for item in threading.enumerate() if item.daemon and item not in _timers)
     sleeps: dict[threading.Thread, set[tuple[int, int]]] = {
-        thread: set() for thread in threads if polls_for_items(thread)
+        thread: set()
+        for thread in threads
+        if polls_for_items(thread) or (directory and polls_for_requests(thread, directory))
     }
     deadline = time.monotonic() + _TIMEOUT_SECONDS
     while sleeps and time.monotonic() < deadline:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import psutil
 
-from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
+from tideover.output.thread_references import is_own_code, writes_on_request
 
 # A thread whose innermost frame has one of these names waits for work.
 _IDLE_FUNCTIONS = {
@@ -71,10 +71,7 @@ def get_activity(thread: threading.Thread) -> Activity:
 
 def runs_own_code(thread: threading.Thread) -> bool:
     """Return whether the thread's stack has a function that is no library's."""
-    return any(
-        INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(frame.f_code.co_filename).parts)
-        for frame in _list_examined_frames(thread)
-    )
+    return any(is_own_code(frame.f_code) for frame in _list_examined_frames(thread))
 
 
 def is_in_timer_loop(thread: threading.Thread) -> bool:
@@ -122,6 +119,13 @@ def polls_for_items(thread: threading.Thread) -> bool:
     owners |= {owner for owner, name in uses if name in ("empty", "qsize")} & sources
     owners -= {owner for owner, name in uses if name in ("append", "appendleft", "insert")}
     return thread is not threading.current_thread() and bool(owners) and runs_own_code(thread)
+
+
+def polls_for_requests(thread: threading.Thread, directory: Path) -> bool:
+    """Return whether the thread may write below `directory` when a step has set a variable."""
+    if thread is threading.current_thread() or get_activity(thread).is_idle:
+        return False
+    return writes_on_request(_list_examined_frames(thread), directory)
 
 
 def has_writing_code(thread: threading.Thread) -> bool:

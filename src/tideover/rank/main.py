@@ -178,6 +178,8 @@ def _check_immediate_exit(job: ProtectedJob, link: AgentLink) -> None:
         exit_process(status)
 
     vars(os).update(_exit=exit_after_check)
+    # A signal handler could raise in the wrapper, and a worker would return into the step loop.
+    os.register_at_fork(after_in_child=lambda: vars(os).update(_exit=exit_process))
 
 
 def _end_last_step(job: ProtectedJob, link: AgentLink) -> None:

@@ -156,11 +156,12 @@ class ProtectedJob(Job):
                 if self._may_rehearse:
                     with _suspend_garbage_collection():
                         checks.start()
+            stepper.files.note_identifiers(vars(advance)["__wrapped__"])
             self._finish_setup(step_count)
             has_ended = self._pass_boundary(is_ended)
             stepper.check_first_step()
             self._check_imported_step()
-            stepper.files.start_steps()
+            stepper.files.start_steps(vars(advance)["__wrapped__"])
             if not has_ended:
                 checks.pass_boundary(is_final=False, is_forwarding=forwarder.is_active)
             while not has_ended:
@@ -202,7 +203,9 @@ class ProtectedJob(Job):
         try:
             endpoint, files = self._link.endpoint, self._stepper.files
             end_step = self._stepper.step - _STOP_FILE_STEP_COUNT * is_ended_by_until
-            changes = [item for item in files.list_presence_changes() if item.step < end_step]
+            is_checked = self._specification.is_divergence_fatal
+            changes = files.list_presence_changes() if is_checked else []
+            changes = [item for item in changes if item.step < end_step]
             own = versions, {key for item in changes for key in item.hashes}
             versions, hashes = reduce_over_job(
                 endpoint,

@@ -276,11 +276,14 @@ class Stepper:
             process,
             self._end_condition.get_result(self.step),
             self._origins.constants.describe_identities(
-                encoded_state.records, encoded_state.immutables
+                encoded_state.records, encoded_state.immutables, encoded_state.dtypes
             ),
             self._late_imports.save() if self._late_imports else b"",
             self._origins.constants.describe_identities(
-                (), variables.immutables if variables else ()
+                (),
+                variables.immutables if variables else (),
+                variables.dtypes if variables else (),
+                [*encoded_state.immutables, *encoded_state.dtypes] if variables else (),
             ),
         )
 
@@ -358,6 +361,7 @@ class Stepper:
             restore_state(self._state, piece.state, self._origins, piece.header.identities)
             creations.finish_restore(self.specification.launch_id, piece.header.step)
 
+        self._origins.constants.restored_values.clear()
         with refuse_dropped_objects(self._state, self._origins, signatures):
             load_state()
         self._process.restore(piece.header.process)
@@ -368,6 +372,7 @@ class Stepper:
                 is_import=is_import,
                 identities=piece.header.variable_identities,
             )
+        self._origins.constants.restored_values.clear()
         self._process.restore_streams(piece.header.process)
         self._end_condition.restore_result(piece.header.step, piece.header.until_result)
         self._flow_control.restore(piece.header.barrier_step)

@@ -141,11 +141,7 @@ class FileLedger:
 
     def observe(self, request: FileRequest, step: int, proceed: Proceed) -> None:
         """Observe a call before its execution. `proceed` may be called to let it start early."""
-        if step != self._step:
-            self._step, self._probe = step, (b"", 0)
-            self._writes.begin_step(step)
-            self._new_inputs.clear()
-            self._directories.begin_step()
+        self._enter_step(step)
         paths = [_normalise(path) for path in request.paths]
         if self._is_model_exiting:
             is_change = request.action != "open" or request.flags & WRITE_FLAGS
@@ -285,9 +281,11 @@ class FileLedger:
         """Note what set-up has looked for; see `LookupRecorder`."""
         self._inputs.add_lookups(patterns)
 
-    def add_identifiers(self, identifiers: list[bytes]) -> None:
-        """Note the values of `SetupIdentifiers`."""
-        self.temporary_files.identifiers = identifiers
+    def check_searches(self, patterns: list[bytes], step: int) -> None:
+        """Observe the program's own searches of the current directory."""
+        self._enter_step(step)
+        for pattern in patterns if self._is_strict else ():
+            self._directories.observe_search(pattern, has_returned=self._has_returned)
 
     def exempt_sources(self, paths: list[bytes]) -> None:
         """Note the files that set-up has copied to the output. A restore brings back the copies."""
@@ -309,6 +307,7 @@ class FileLedger:
     def finish_steps(self, step: int) -> None:
         """Note the return of `job.run` before `step`."""
         self._has_returned = True
+        self.logs.remove_attributes()
         if self._is_strict:
             self.temporary_files.finish_steps()
             self.new_versions = self._inputs.list_new_versions(self._writes)
@@ -358,6 +357,13 @@ class FileLedger:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
         self.temporary_files.restore(original.temporary_files if original else [])
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
+
+    def _enter_step(self, step: int) -> None:
+        if step != self._step:
+            self._step, self._probe = step, (b"", 0)
+            self._writes.begin_step(step)
+            self._new_inputs.clear()
+            self._directories.begin_step()
 
     def _observe_creation(self, mode: int, real_path: bytes) -> None:
         """Only a directory has a `mode`."""

@@ -76,6 +76,7 @@ class Command(msgspec.Struct, frozen=True):
         "exempt_sources",
         "allow_growth",
         "refuse_growth",
+        "check_searches",
         "add_test_results",
         "list_presence_changes",
         "select_local_files",

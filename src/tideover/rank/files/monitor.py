@@ -321,13 +321,17 @@ class _Session:
         elif command.name == "check_open_files":
             self._ledger.check_open_files(command.open_files)
         elif command.name in (
-            "add_identifiers",
             "add_lookups",
             "allow_growth",
             "refuse_growth",
             "exempt_sources",
         ):
             getattr(self._ledger, command.name)(command.patterns)
+        elif command.name == "check_searches":
+            self._ledger.check_searches(command.patterns, self._words[messages.STEP])
+        elif command.name == "add_identifiers":
+            identifiers = msgspec.msgpack.decode(command.record, type=dict[int, bytes])
+            self._ledger.temporary_files.identifiers = identifiers
         elif command.name == "add_test_results":
             results = msgspec.msgpack.decode(command.record, type=dict[bytes, bool])
             self._ledger.add_test_results(results, command.step)

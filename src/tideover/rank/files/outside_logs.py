@@ -180,6 +180,8 @@ class OutsideLogs:
         self._initial_sizes: dict[bytes, int] = {}
         self._used_paths: set[bytes] = set()  # Open at any time since the last `save`.
         self._restore_interval_ns = (0, 0)
+        # Until the next checkpoint, only the log itself has the time and offset of a first append.
+        self._attribute_name = b"user.tideover." + os.path.basename(directory)
 
     @property
     def is_idle(self) -> bool:
@@ -189,12 +191,15 @@ class OutsideLogs:
     def observe_append(self, path: bytes, size: int, *, may_repeat: bool) -> None:
         """Observe the opening of the log `path`. `may_repeat`: it has the lines of lost steps."""
         if path not in self.record.sizes:
-            is_lost = may_repeat and size > 0 and self._is_from_lost_step(path)
-            self._initial_sizes[path] = self.record.sizes[path] = 0 if is_lost else size
-            if is_lost:
-                self._begin_repetition(path, 0)
+            offset = self._find_lost_lines(path, size) if may_repeat else size
+            self._initial_sizes[path] = self.record.sizes[path] = offset
+            if offset < size:
+                self._begin_repetition(path, offset)
             elif self._is_repeated and may_repeat and size:
                 self._begin_repetition(path, size, is_discarded=True)
+            elif size and self.record.saved_ns:
+                with contextlib.suppress(OSError):  # The file system has no such attributes.
+                    os.setxattr(path, self._attribute_name, b"%d %d" % (time.time_ns(), size))
         self._used_paths.add(path)
 
     def select_file(self, path: bytes, *, is_readable: bool) -> bytes:
@@ -271,6 +276,12 @@ class OutsideLogs:
         for substitute in self._substitutes.values():
             substitute.end()
 
+    def remove_attributes(self) -> None:
+        """Call when no step can be repeated."""
+        for path in self.record.sizes:
+            with contextlib.suppress(OSError):
+                os.removexattr(path, self._attribute_name)
+
     def _begin_repetition(
         self,
         path: bytes,
@@ -285,10 +296,17 @@ class OutsideLogs:
             substitute.begin(offset, rotated_paths, is_discarded=is_discarded)
             self._substitutes[path] = substitute
 
-    def _is_from_lost_step(self, path: bytes) -> bool:
-        """Return whether the file was created after the checkpoint, and before its restore."""
+    def _find_lost_lines(self, path: bytes, size: int) -> int:
+        """Return the offset of the rank's first append, if that was in a lost step, or `size`."""
         saved_ns, restored_ns = self._restore_interval_ns
-        return saved_ns < restored_ns and saved_ns < read_birth_time(path) < restored_ns
+        if size and saved_ns < restored_ns:
+            if saved_ns < read_birth_time(path) < restored_ns:
+                return 0
+            with contextlib.suppress(OSError, ValueError):
+                append_ns, offset = map(int, os.getxattr(path, self._attribute_name).split())
+                if saved_ns < append_ns < restored_ns:
+                    return min(offset, size)
+        return size
 
     def _iterate_open_logs(self, pid: int) -> Iterator[tuple[int, bytes, int]]:
         for descriptor, name in list_descriptor_paths(pid).items():

@@ -1,5 +1,6 @@
 """Notices a merge of an outside directory whose earlier files have stayed on another disk."""
 
+import fnmatch
 import os
 
 import msgspec
@@ -60,10 +61,20 @@ class StepDirectories:
 
     def observe_listing(self, directory: bytes, *, has_returned: bool) -> None:
         """Raise `ProgramError` if no read can follow, because the directory has no step's file."""
-        # Imports list the current directory.
-        if (
-            record := self.record.get(directory)
-        ) and directory + b"/" != self._scope.working_prefix:
+        if directory + b"/" != self._scope.working_prefix:  # Imports list the current directory.
+            self._add_listing(directory, has_returned=has_returned)
+
+    def observe_search(self, pattern: bytes, *, has_returned: bool) -> None:
+        """Like `observe_listing`, for a search of the program's own code."""
+        directory, name_pattern = os.path.split(pattern)
+        if record := self.record.get(directory):
+            names = fnmatch.filter([*record.names, record.missing_name], name_pattern)
+            if any(self._scope.includes(directory + b"/" + name) for name in names):
+                # A plain listing may be for inputs, so only a read of a step's file counts.
+                self._add_listing(directory, has_returned=has_returned and name_pattern != b"*")
+
+    def _add_listing(self, directory: bytes, *, has_returned: bool) -> None:
+        if record := self.record.get(directory):
             self._listed_paths.add(directory)
             paths = (directory + b"/" + name for name in record.names)
             if has_returned and not any(map(os.path.lexists, paths)):

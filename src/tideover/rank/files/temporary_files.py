@@ -21,12 +21,16 @@ import msgspec
 from tideover.errors import ProgramError
 from tideover.rank.files.offsets.native_streams import has_random_access_format
 from tideover.rank.files.scope import FileScope
+from tideover.rank.files.setup_identifiers import (
+    Identifiers,
+    replace_identifiers,
+    select_identifiers,
+)
 from tideover.system_calls import list_descriptor_paths, read_descriptor_flags
 
 # Per rank. Larger files are usually scratch, and the use of one that a fault has lost is an error.
 MAX_SAVED_BYTES = 16 << 20
 _DELETED_SUFFIX = b" (deleted)"
-_MIN_PREFIX_LENGTH = 6  # Of a UUID in a name.
 # A process id, a time or a UUID.
 _NUMBER = re.compile(rb"[0-9a-f-]*[0-9][0-9a-f-]*")
 
@@ -55,7 +59,7 @@ class SavedRoot(msgspec.Struct):
         foreign_path: A file in the root that the rank has not written.
         earlier_paths: Those of the root in the rank's earlier processes.
         pid: That of the process that saved it, unless it equals the rank.
-        identifiers: The values of that process's `SetupIdentifiers`.
+        path_identifiers: Those of that process which `path` has.
         inode: That of a root of set-up.
     """
 
@@ -66,7 +70,7 @@ class SavedRoot(msgspec.Struct):
     foreign_path: bytes = b""
     earlier_paths: list[bytes] = []
     pid: int = 0
-    identifiers: list[bytes] = []
+    path_identifiers: Identifiers = {}
     inode: int = 0
 
 
@@ -94,7 +98,7 @@ class TemporaryFiles:
 
     def __init__(self, scope: FileScope, rank: int, pid: int) -> None:
         self.record: list[SavedRoot] = []
-        self.identifiers: list[bytes] = []
+        self.identifiers: Identifiers = {}
         self._scope, self._rank, self._pid = scope, rank, pid
         self._roots: dict[bytes, _Root] = {}
         self._pending_roots: list[SavedRoot] = []
@@ -277,7 +281,7 @@ class TemporaryFiles:
         own_paths = _replace_pids(pending_roots, self._pid)
         for saved in pending_roots:
             path = own_paths.get(saved.path, saved.path)
-            path = _replace_identifier(path, saved.identifiers, self.identifiers)
+            path = replace_identifiers(path, saved.path_identifiers, self.identifiers)
             root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared
             _restore_root(root, saved)
@@ -301,6 +305,7 @@ class TemporaryFiles:
     def save(self) -> None:
         """Update `record`. Call when the process's buffers are flushed."""
         self._drop_removed_roots()
+        identifiers = select_identifiers(self.identifiers, b"\0".join(self._roots))
         open_paths, files = set(self.list_descriptors().values()), []
         for path, root in self._roots.items():
             current = dict(_iterate_files(root))
@@ -321,8 +326,7 @@ class TemporaryFiles:
             root.saved.files = changes | dict.fromkeys(root.lost_names, _SavedFile(0, -1, 0))
             root.saved.foreign_path = root.missing_path or self._find_foreign_path(path, root)
             root.saved.pid = 0 if self._pid == self._rank else self._pid
-            has_identifier = any(item[:_MIN_PREFIX_LENGTH] in path for item in self.identifiers)
-            root.saved.identifiers = self.identifiers if has_identifier else []
+            root.saved.path_identifiers = select_identifiers(identifiers, path)
         _read_contents(files)
         for path, file in files:
             if file.content is None and path in open_paths:
@@ -353,6 +357,12 @@ class TemporaryFiles:
         """Return, by saved path, the root that this process's set-up has created in its place."""
         roots = {path: root for path, root in self._roots.items() if root.saved.key}
         matches = {saved.path: roots.pop(saved.path) for saved in record if saved.path in roots}
+        # The same calls of `tempfile` pair in order, also if their prefixes have other lengths.
+        saved_roots = [item for item in record if not (item.is_shared or item.path in matches)]
+        own_roots = [root.saved for root in roots.values() if not root.saved.is_shared]
+        if list(map(_get_file_type, saved_roots)) == list(map(_get_file_type, own_roots)):
+            for saved, own in zip(saved_roots, own_roots, strict=True):
+                matches[saved.path] = roots.pop(own.path)
         # Set-up does not create a directory with a fixed name again, so the order says little.
         pairs = [
             (difflib.SequenceMatcher(None, saved.path, path).ratio(), saved.path, path)
@@ -369,7 +379,7 @@ class TemporaryFiles:
         for saved in record:
             for path, root in list(roots.items()):
                 is_private = not (saved.is_shared or root.saved.is_shared)
-                has_same_type = saved.key.split()[:1] == root.saved.key.split()[:1]
+                has_same_type = _get_file_type(saved) == _get_file_type(root.saved)
                 if saved.path not in matches and is_private and has_same_type:
                     matches[saved.path] = roots.pop(path)
         return matches
@@ -443,6 +453,10 @@ class TemporaryFiles:
         )
 
 
+def _get_file_type(saved: SavedRoot) -> str:
+    return saved.key.partition(" ")[0]
+
+
 def _have_same_kind(saved: SavedRoot, own: SavedRoot) -> bool:
     if not (saved.is_shared and own.is_shared):
         return saved.key == own.key
@@ -469,18 +483,6 @@ def _replace_pids(record: list[SavedRoot], pid: int) -> dict[bytes, bytes]:
                 b"%d" % pid if is_pid else part for part, is_pid in items
             )
     return paths
-
-
-def _replace_identifier(path: bytes, earlier_values: list[bytes], values: list[bytes]) -> bytes:
-    """Replace the longest prefix of one of `earlier_values` in `path`."""
-    prefixes = (
-        (length, earlier[:length], value[:length])
-        for earlier, value in zip(earlier_values, values, strict=False)
-        for length in range(_MIN_PREFIX_LENGTH, len(earlier) + 1)
-        if earlier[:length] in path
-    )
-    _, earlier, value = max(prefixes, default=(0, b"", b""))
-    return path.replace(earlier, value)
 
 
 def _is_stale(root: _Root, name: bytes, alias: bytes) -> bool:

@@ -29,7 +29,7 @@ from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, 
 from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
 from tideover.rank.files.presence import PresenceChange
 from tideover.rank.files.setup_directories import accept_existing_directories
-from tideover.rank.files.setup_identifiers import SetupIdentifiers
+from tideover.rank.files.setup_identifiers import Identifiers, find_identifiers
 from tideover.rank.files.signal_restarts import restart_filtered_calls
 from tideover.rank.files.spooled_files import SpooledFiles
 from tideover.rank.files.step_lookups import StepLookups
@@ -68,13 +68,13 @@ class FileWatch:
         self._registry, self._specification = registry, specification
         self._lock = threading.RLock()
         self.lookups = LookupRecorder(specification.output_directory)
-        self._step_lookups = StepLookups(specification.output_directory)
+        self._step_lookups = StepLookups(specification.output_directory, self._check_search)
         self.is_filtered = self._is_calling = False
         self._record = b""
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
         self._has_local_files = False
         self._logs, self._spooled_files = OpenLogs(), SpooledFiles()
-        self._identifiers = SetupIdentifiers()
+        self._identifiers: Identifiers = {}
         self._pid = os.getpid()
         self._words = memoryview(bytearray(messages.SHARED_BYTES)).cast("q")
 
@@ -129,7 +129,6 @@ class FileWatch:
         os.close(descriptor)
         restart_filtered_calls()
         self._spooled_files.start()
-        self._identifiers.start()
         if specification.is_setup_repeated and not run_directories:
             accept_existing_directories(lambda: self._words[STEP] <= 0)
         suppress_repeated_rotations(self._reopen_logs)
@@ -169,9 +168,6 @@ class FileWatch:
         """Check `step`, and attribute later calls to the next."""
         if step == 0:
             self._spooled_files.stop()
-            self._identifiers.stop()
-            if self._identifiers.values:
-                self._call(Command("add_identifiers", patterns=self._identifiers.values))
         if results := self._step_lookups.take_results():
             record = msgspec.msgpack.encode(results)
             self._call(Command("add_test_results", step=step, record=record))
@@ -208,13 +204,21 @@ class FileWatch:
         if self._has_local_files and os.getpid() == self._pid:
             self._call(Command("take_changes"))
 
+    def note_identifiers(self, advance: object) -> None:
+        """Call after step 0; see `find_identifiers`."""
+        self._identifiers = find_identifiers(advance)
+
     def finish_setup(self) -> bytes:
         """Call after step 0. Return the record for the bootstrap log."""
         self._call_with_logs(Command("forward_lines"), is_optional=True)
         return self._call(Command("finish_setup"))
 
-    def start_steps(self) -> None:
+    def start_steps(self, advance: object = None) -> None:
         """Call when all ranks have finished step 0."""
+        if self._identifiers:  # One that a restore has changed is no longer this process's own.
+            items = find_identifiers(advance).items()
+            own = dict(item for item in self._identifiers.items() if item in items)
+            self._call(Command("add_identifiers", record=msgspec.msgpack.encode(own)))
         self._call_with_logs(Command("start_steps"))
 
     def begin_launch(self) -> None:
@@ -284,6 +288,10 @@ class FileWatch:
         """Compare the inputs with the results of `finish_steps` on all ranks."""
         if versions:
             self._call(Command("check_versions", record=msgspec.msgpack.encode(versions)))
+
+    def _check_search(self, pattern: bytes) -> None:
+        if self._has_local_files and os.getpid() == self._pid:
+            self._call(Command("check_searches", patterns=[pattern]))
 
     def _hold_listener(self, listener: int) -> None:
         """Without a listener, calls fail with ENOSYS between the monitor's death and this rank's.

@@ -60,7 +60,9 @@ class ArrayRestorer:
         ):
             raise CorruptDataError(f"the encoded state has a block that is out of bounds: {block}")
 
-    def restore_arrays(self) -> list[Array]:
+    def restore_arrays(self, array_dtypes: list[np.dtype[Any]]) -> list[Array]:
+        """`array_dtypes` has an equal of its item of `dtypes` for each array."""
+        self._array_dtypes = array_dtypes
         existing = self._find_existing_memory()
         for region_index, region in enumerate(self._header.regions):
             members = self._members[region_index]
@@ -77,7 +79,7 @@ class ArrayRestorer:
             if array is None:
                 array = self._find_existing_array(record, None)
             if array is None:
-                array = np.ndarray(record.shape, self.dtypes[record.dtype_index])
+                array = np.ndarray(record.shape, array_dtypes[index])
             if not record.is_writeable:
                 array.setflags(write=False)
             self._origins.values.set_label(array, record.label)
@@ -147,7 +149,7 @@ class ArrayRestorer:
         """Allocate the region as the member that fills it, if there is one, so that it owns it."""
         for index in members:
             record = self._header.arrays[index]
-            dtype = self.dtypes[record.dtype_index]
+            dtype = self._array_dtypes[index]
             byte_count = dtype.itemsize
             for stride, size in sorted(zip(record.strides, record.shape, strict=True)):
                 if size > 1:
@@ -196,5 +198,5 @@ class ArrayRestorer:
             and (get_address(base), base.nbytes) == (memory.address, region.byte_count)
         ):
             buffer = map_memory(memory.address, region.byte_count, memory.bases, base)
-        dtype = self.dtypes[record.dtype_index]
+        dtype = self._array_dtypes[index]
         return np.ndarray(record.shape, dtype, buffer, record.offset, record.strides or None)

@@ -69,6 +69,11 @@ class EncodedState:
         ]
 
     @property
+    def dtypes(self) -> list[np.dtype[Any]]:
+        """The dtype object of each array."""
+        return [entry.array.dtype for entry in self.arrays]
+
+    @property
     def header(self) -> bytes:
         """Everything but the arrays' contents."""
         return self._header_bytes

@@ -1,8 +1,10 @@
 """Builds the values of a state from its header, reusing the objects that have its labels."""
 
 import contextlib
+import copy
 import importlib
 import struct
+import sys
 from collections import Counter, OrderedDict
 from typing import Any
 
@@ -11,7 +13,13 @@ import numpy as np
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.rank.state import format as form
 from tideover.rank.state.arrays import ArrayRestorer
-from tideover.rank.state.constants import RECORD_KINDS, Identities, is_immutable_node
+from tideover.rank.state.constants import (
+    CANONICAL,
+    RECORD_KINDS,
+    Identities,
+    is_canonical,
+    is_immutable_node,
+)
 from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import Converter, Parts
 from tideover.rank.state.encoder import (
@@ -42,13 +50,12 @@ class StateDecoder:
         self._origins = origins
         self._loads_objects = loads_objects
         self._dtypes = restorer.dtypes
-        self._arrays = restorer.restore_arrays()
+        self._identities = identities or Identities({}, {})
+        self._arrays = restorer.restore_arrays(self._select_dtypes())
         self._mutables: list[Any] = []
         self._labels: list[int] = []
-        self._identities = identities or Identities({}, {})
         self._records: list[Any] = []
-        self._immutables: list[Any] = []
-        self._sources = iter(self._identities.sources or ())
+        self._sources = enumerate(self._identities.sources or (), self._identities.start_index)
         self._path: list[Any] = []
         self._loaded_class_names: set[str] = set()
 
@@ -56,16 +63,47 @@ class StateDecoder:
         value = self._build_value(node)
         if not is_immutable_node(node):
             return value
-        constants, source = self._origins.constants, next(self._sources, None)
-        original = None
-        if source:
-            original = self._immutables[~source] if source < 0 else constants.immutables.get(source)
-        if _is_interchangeable(original, value):
+        constants, (index, source) = self._origins.constants, next(self._sources, (0, None))
+        if source == CANONICAL and type(node) is str:
+            value = sys.intern(node)
+        elif _is_interchangeable(original := self._find_original(index, source), value):
             value = original
         elif source != 0 and type(node) is str:  # An older piece, or another program's.
             value = constants.strings.get(node, node)
-        self._immutables.append(value)
+        if source is not None and source >= 0:
+            constants.restored_values[index] = value
         return value
+
+    def _find_original(self, index: int, source: int | None) -> Any:
+        """A state may be loaded again after the variables that share its values."""
+        constants = self._origins.constants
+        if source is None or source > 0:
+            return constants.immutables.get(source or 0)
+        return constants.restored_values.get(~source if source else index)
+
+    def _select_dtypes(self) -> list[np.dtype[Any]]:
+        """Return the dtype object of each array. An unpickled array has its own."""
+        identities, records = self._identities, self._header.arrays
+        dtypes = [self._dtypes[record.dtype_index] for record in records]
+        start_index = identities.start_index + len(identities.sources or ())
+        sources = identities.dtype_sources or []
+        indices = [~item if item < 0 else index for index, item in enumerate(sources, start_index)]
+        selected = self._origins.constants.restored_values
+        for index, source, dtype in zip(indices, sources, dtypes, strict=False):
+            if source > 0:
+                selected[index] = self._origins.constants.immutables.get(source, dtype)
+        # An array that is restored in place keeps its dtype, which its copies share.
+        for index, record in zip(indices, records, strict=False):
+            array = self._origins.values.objects.get(record.label)
+            if type(array) is np.ndarray and not is_canonical(array.dtype):
+                selected.setdefault(index, array.dtype)
+        for array_index, index in enumerate(indices):
+            dtype = dtypes[array_index]
+            if index not in selected:
+                selected[index] = copy.copy(dtype)
+            if (candidate := selected[index]) is not dtype and repr(candidate) == repr(dtype):
+                dtypes[array_index] = candidate
+        return dtypes
 
     def _build_value(self, node: Value) -> Any:
         if not isinstance(node, form.Node):

@@ -132,7 +132,7 @@ def _add_immutables(name: str, value: Any, constants: Constants) -> bool:
             if name.count("#") < _MAX_CONSTANT_DEPTH
         ]
         is_immutable = kind is tuple and sum(results) == len(value)
-    elif kind in _SCALAR_TYPES:
+    elif kind in _SCALAR_TYPES or np.dtype in kind.__mro__:
         is_immutable = True
     else:
         converter = find_converter(kind) if kind.__module__ in sys.stdlib_module_names else None
