@@ -246,3 +246,12 @@ def test_logs_has_lines_of_warned_node_without_store_access_before_it_exits(sand
     assert wait_until(
         lambda: sandbox.run_tideover("logs").stdout_path.read_text().count(f"line {step}.") == 2
     )
+
+
+def test_job_that_fails_at_once_has_a_resume_command(sandbox):
+    sandbox.write_program(step="raise ValueError", step_count=2)
+    assert sandbox.start_launcher("--nodes", 1).wait_for_exit() == 1
+    status = sandbox.get_status()
+    assert "model.py" in status["resume_command"]
+    # An earlier write would be a periodic one, which occurs only by chance.
+    assert status["reported_at"] >= max(sandbox.store.glob("job/log/*/0*.json")).stat().st_mtime

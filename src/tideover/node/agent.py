@@ -455,6 +455,9 @@ class Agent:
         is_notable = isinstance(entry, history.RecoveryFinished | history.JobEnded)
         if (is_notable or self._reporter.has_breakpoint(entry)) and (status := self.get_status()):
             self._reporter.report_status(status)
+            if isinstance(entry, history.JobEnded):
+                # A short job has had no periodic write. The stored state shows only after a resume.
+                self._store_access.write_status(replace(status, state="starting", message=""))
         stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
         if isinstance(stamped, history.Problem):
             self._last_problem = stamped
