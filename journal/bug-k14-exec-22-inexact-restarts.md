@@ -24,5 +24,7 @@
   `test_exit_is_checked_after_the_start_of_a_program`, `test_trial_at_the_exit_repeats_no_connection_of_a_child`.
 - **`check`** found no violation in a job that had failed on a difference at its exit. It now reports P3. Test:
   `test_difference_at_the_exit_fails_each_resume_until_it_is_accepted`.
+- **A fine timer** exempted its whole file. If two trials differ only in labelled timers, the numbers with five or more
+  decimals are now compared. Test: `test_result_beside_a_fine_timer_is_compared`.
 - **Still open:** state that shows in no compared interval. A value that step m keeps for step n shows only in a process
   that runs from m to n. For any m and n that is the whole run without a restart.

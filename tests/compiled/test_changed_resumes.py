@@ -1,5 +1,7 @@
 """A resume with other settings is refused, or has the result of the first command."""
 
+import shutil
+
 import pytest
 
 from tests.compiled.test_inexact_restarts import MARKER_OPTIONS, assert_error, build_marker_model
@@ -33,3 +35,24 @@ def test_resume_with_images_refuses_another_standard_input(sandbox):
         launcher = start_job(sandbox, prefix=("sh", "-c", f'exec "$@" < {name}', "sh"))
         assert launcher.wait_for_exit() == exit_code, launcher.describe_result()
     assert_error(launcher, "standard input")
+
+
+def test_resume_of_a_backup_keeps_the_shared_directory_of_the_running_job(sandbox):
+    gate_path, options = sandbox.root / "gate", ("--shared-directory", sandbox.root / "shared")
+    build_model(sandbox, "c", 100, step=f'if (step > 9 && !access("{gate_path}", F_OK)) sleep(1);')
+    expected = run_reference(sandbox)
+    gate_path.touch()
+    launcher = start_job(sandbox, *options)
+    assert sandbox.wait_for_step(10)
+    sandbox.run_tideover("stop")
+    assert launcher.wait_for_exit() == 130
+    step = sandbox.get_status()["store_step"]
+    launchers = {}
+    for store in (sandbox.store, shutil.copytree(sandbox.store, sandbox.root / "backup")):
+        sandbox.store = store
+        launchers[store] = start_job(sandbox, *options)
+        assert sandbox.wait_for_step(step + 2)
+    gate_path.unlink()
+    for sandbox.store, launcher in launchers.items():
+        sandbox.assert_output(launcher, expected)
+    assert not any((sandbox.root / "shared").iterdir())

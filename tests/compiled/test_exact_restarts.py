@@ -159,6 +159,18 @@ def test_only_start_lines_and_timers_may_differ(tmp_path, name, job_text, trial_
     assert has_equal_records(*paths, start_time) == expected
 
 
+@pytest.mark.parametrize("value", ["u", "sum"])
+def test_result_beside_a_fine_timer_is_compared(sandbox, value):
+    step = rf"""
+    sprintf(path, "log.%d", rank), sum += u;
+    fprintf(file = fopen(path, "a"), "%.9f cpu %d\n", {value}, getpid()), fclose(file);
+    """
+    build_client_model(sandbox, setup="double sum = 0;", step=step)
+    launcher = run_job(sandbox)
+    assert launcher.returncode == (value == "sum"), launcher.describe_result()
+    assert ("restart is not exact" in launcher.stderr_path.read_text()) == (value == "sum")
+
+
 def test_difference_at_the_exit_fails_each_resume_until_it_is_accepted(sandbox):
     sections = {"setup": "double sum = 0;", "step": "sum += u;", "end": "u = sum / step;"}
     build_gated_model(sandbox, uses_client=True, **sections)

@@ -1,7 +1,6 @@
 """The working directory of a model that is protected by images."""
 
 import os
-import shutil
 import stat
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -173,8 +172,7 @@ class SharedWorkingDirectory(WorkingDirectory):
         model = prepare_model(self._shared.locate_copy(self._world.bcast(self.path.name)))
         # No model may change a name while another rank still records or reopens its files.
         self._world.Barrier()
-        for path in stale_paths:
-            shutil.rmtree(path, ignore_errors=True)
+        self._shared.delete_copies(stale_paths)
         return model
 
     def snapshot(self) -> tuple[dict[str, InputState], OutputSnapshot]:

@@ -12,6 +12,7 @@ _LOG_NAME = re.compile(r"(?<![a-z])(log|std(out|err))|log(?![a-z])", re.IGNORECA
 _START_WORD = re.compile(rb"start|resum|continu|launch|initiali|checkpoint", re.IGNORECASE)
 _START_STEP = re.compile(rb"(start|resum)(ed|ing) (at|from) step [0-9]+$", re.IGNORECASE)
 _NUMBER = re.compile(rb" ?[-+]?(0x[0-9a-f.]+|\.?[0-9][0-9.]*)([edp][-+]?[0-9]+)?", re.IGNORECASE)
+_PRECISE_NUMBER = re.compile(rb"[0-9]*\.[0-9]{4,}[1-9][0-9]*")
 _TIMER = re.compile(
     rb"\b(elapsed|wall.?(clock|time)|cpu|took|timer|timing|run.?time)"
     rb"([][ _:=()]|time|seconds|secs?|m?s|so far|used|was|is)*+"
@@ -60,6 +61,18 @@ def has_equal_records(
         # A line in the format of the later ones is a repeated record.
         and _list_formats(added_lines).isdisjoint(_list_formats(later_lines))
     )
+
+
+def has_changed_result(job_path: Path, trial_path: Path) -> bool:
+    """Return whether the trial's text lacks a number of the job's with five or more decimals."""
+    try:
+        texts = _read_differing_ends(job_path, trial_path)
+    except OSError:
+        return False
+    job_numbers, trial_numbers = (
+        set(_PRECISE_NUMBER.findall(_TIMER.sub(b"", text))) for text in texts
+    )
+    return all(len(text) <= MAX_LOG_BYTES for text in texts) and not job_numbers <= trial_numbers
 
 
 def _read_differing_ends(first_path: Path, second_path: Path) -> tuple[bytes, bytes]:

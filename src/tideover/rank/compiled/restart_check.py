@@ -23,6 +23,7 @@ from tideover.memory import read_memory
 from tideover.output.scanner import list_tree
 from tideover.rank.compiled.file_tails import is_intact
 from tideover.rank.compiled.link import DriverLink
+from tideover.rank.compiled.log_comparison import has_changed_result
 from tideover.rank.compiled.model_runner import ModelRunner
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.trial_launch import ModelState, SavedBoundary
@@ -290,8 +291,17 @@ class RestartCheck:
             self._link.wait_until(lambda: time.monotonic() > trial_time + _TRIAL_DISTANCE_SECONDS)
             if not (second := self._run_trial(start, end_step, timeout_seconds)):
                 return None
-            # A file that differs between two restarts, such as a log with timers, shows nothing.
-            if paths := paths - first.list_differences(second):
+            # A file that differs between two restarts shows nothing, unless only its timers differ.
+            varying_paths = paths & first.list_differences(second)
+            if start.is_restart and job.run_directory and first.run_directory:
+                varying_paths -= {
+                    path
+                    for path in first.list_logs(second, varying_paths, launch_time, launch_time)
+                    if has_changed_result(
+                        job.run_directory.path / path, first.run_directory.path / path
+                    )
+                }
+            if paths := paths - varying_paths:
                 raise _create_error(sorted(paths), start, end_step)
             self._pass_fence()
         return first

@@ -1,6 +1,5 @@
 """The working directory of `--shared-directory`, for a model that writes restart files."""
 
-import shutil
 from pathlib import Path
 
 from tideover.rank.compiled.link import DriverLink
@@ -27,8 +26,7 @@ class SharedRunDirectory(RunDirectory):
         path = super().prepare_launch(restart_step, environment)
         stale_paths = self._shared.list_stale_copies()
         self._link.pass_fence("launch", {"directory": path.name})
-        for stale_path in stale_paths:
-            shutil.rmtree(stale_path, ignore_errors=True)
+        self._shared.delete_copies(stale_paths)
         return path
 
     def prepare_restore(self) -> None:
