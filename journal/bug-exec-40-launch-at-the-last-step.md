@@ -7,6 +7,8 @@
   launch.
 - **Fix:** The files of such a launch are compared with those of a run from the beginning. A run of over 10 minutes
   stops instead, and names the two ways to continue.
+- **Regression,** found by a second tester: a takeover at the last marker hung, since the survivors and the replacement
+  numbered the new fence differently. Test: `test_takeover_at_the_last_marker_finishes_the_job`.
 - **Rejected:** A last checkpoint after the exit: `--restart-from` needs the files from before it. A trial before the
   job's own exit: it would be the first to make any outside write of the exit.
 - **Cost:** A correct long run that is restarted at its last step needs a resume with `--ignore-check restart`. A short

@@ -3,6 +3,9 @@
 - **Found by:** An independent tester (a language model).
 - **Symptom:** The first reclaim failed the job, or `--restart-from` kept the source's namelist in place of a new one.
 - **Cause:** The inputs' signatures were taken before the wrapper ran.
-- **Fix:** With a script they are taken again in `MPI_Init`.
+- **Fix:** An input that has changed by `MPI_Init` is saved with the restart files. It is not published, and
+  `--restart-from` omits it.
+- **Failed attempts:** To supply the original at each launch undid an edit that the wrapper makes only once, as a second
+  tester showed.
 - **Cost:** One more fence at each launch in a shared directory.
 - **Test:** `test_input_that_a_wrapper_script_edits_is_no_output`

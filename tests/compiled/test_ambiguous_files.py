@@ -1,5 +1,7 @@
 """A restart and a correct step can make the same calls to overwrite or remove a file."""
 
+import time
+
 import pytest
 
 from tests.compiled.test_inexact_restarts import (
@@ -155,6 +157,29 @@ def test_start_up_that_removes_one_file_of_a_series_is_reported(sandbox):
     """
     launcher, expected = run_with_restart(sandbox, setup='remove("part.1");', step=step)
     sandbox.assert_output_or_error(launcher, expected, "part")
+
+
+def test_takeover_at_the_last_marker_finishes_the_job(sandbox):
+    gate_path = sandbox.root / "gate"
+    step = f'while (step == 190 && !access("{gate_path}", F_OK)) usleep(10000);'
+    build_marker_model(sandbox, step='if (step == 190) puts("waiting");' + step, step_seconds=0)
+    expected = run_reference(sandbox)
+    gate_path.touch()
+    launcher = start_job(sandbox, *MARKER_OPTIONS)
+    assert wait_until(lambda: "waiting" in launcher.stdout_path.read_text())
+    sandbox.reclaim_node(sandbox.wait_for_step(180))
+    time.sleep(3)  # For the hold. Without one, the job only finishes sooner.
+    gate_path.unlink()
+    sandbox.assert_output(launcher, expected)
+
+
+def test_rewritten_file_does_not_excuse_the_loss_of_one_with_another_number(sandbox):
+    step = """
+    fprintf(file = fopen("fort.10", "w"), "%d", step), fclose(file);
+    if (step > 280) fprintf(history = history ?: fopen("fort.11", "w"), "%d", step);
+    """
+    launcher, _ = run_with_restart(sandbox, step="static FILE *history;" + step)
+    assert_error(launcher, "overwrote 'fort.11'", "checkpoint is intact")
 
 
 def test_marker_model_may_update_the_last_record_of_an_open_file(sandbox):

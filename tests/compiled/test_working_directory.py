@@ -143,6 +143,20 @@ def test_input_that_a_wrapper_script_edits_is_no_output(sandbox, is_shared):
     sandbox.assert_output(run_with_resume(sandbox, "--input", "data.in", *options), expected)
 
 
+def test_input_keeps_the_edit_that_a_wrapper_script_makes_once(sandbox):
+    (sandbox.current_directory / "data.in").write_text("b")
+    step = 'u += fgetc(file = fopen("data.in", "r")), fclose(file);'
+    build_gated_model(sandbox, uses_client=True, step=step)
+    expected = run_reference(sandbox) | {"done.0": b"", "done.1": b""}
+    (sandbox.current_directory / "data.in").write_text("a")
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    edit = "[ -e done.$PMI_RANK ] || { sed -i s/a/b/ data.in; touch done.$PMI_RANK; }"
+    model_path.write_text(f"#!/bin/sh\n{edit}; exec {program_path}\n")
+    model_path.chmod(0o755)
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "data.in"), expected)
+
+
 def test_wrapper_script_gets_again_the_input_that_it_removes(sandbox):
     (sandbox.current_directory / "data.in").write_text("parameters\n")
     build_gated_model(sandbox, uses_client=True)

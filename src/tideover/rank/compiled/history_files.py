@@ -66,6 +66,7 @@ class HistoryMonitor:
         )
         self.tails, self._signatures = tails, signatures
         self.evidence.rewritten_paths &= tails.keys()
+        self.evidence.updated_paths &= tails.keys()
 
     def list_ambiguous_paths(self) -> set[str]:
         """Return the files that only a restarted process is known to overwrite or remove."""
@@ -156,10 +157,8 @@ class HistoryMonitor:
                     "must append to that file after a restart. Its first records are lost"
                 )
             return "appended"
-        if create_name_pattern(path) in self.evidence.updated_patterns:
+        if path in self.evidence.updated_paths:
             return "rewritten"
-        if not is_first_change:
-            self.evidence.updated_patterns.add(create_name_pattern(path))
         if is_first_change and pattern in ("open", "appended"):
             self._report_loss(
                 f"the restarted model overwrote {path!r}, which had {previous.size} bytes at the "

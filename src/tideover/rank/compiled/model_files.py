@@ -167,6 +167,7 @@ class ModelFiles:
             self._history.evidence,
             self.run_seconds,
             self.variables,
+            tuple(sorted(self.run_directory.list_edited_inputs())),
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -183,6 +184,11 @@ class ModelFiles:
         # The job that `--restart-from` extends had other inputs.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.run_directory.input_states = None if is_import else index.inputs
+        if is_import:
+            restart_paths = self.run_directory.list_restart_paths(piece.header.step)
+            for path in set(index.edited_inputs) - restart_paths:
+                (self.run_directory.path / path).unlink()
+        self.run_directory.record_edited_inputs(index.edited_inputs)
         self.run_directory.copies.record = index.copies
         self.restart_check = "early" if is_import else index.restart_check
         self.run_seconds = index.run_seconds

@@ -73,13 +73,14 @@ class RestartCheck:
         # The seconds from the launch to its first boundary, and when the saved boundaries ended.
         self._launch_seconds = self._early_time = self._last_time = 0.0
         self._copy_seconds, self._fence_count = 0.0, 0
+        self._fence_name = "check"
 
     def handle_boundary(self) -> None:
         """Call when the agent lets the model go on, or before it is served at the last step."""
         runner, files = self._runner, self._runner.files
         if runner.boundary_count <= 1:
             self.discard()
-            self._fence_count = 0
+            self._fence_name, self._fence_count = "check", 0
             self._launch_seconds = time.monotonic() - runner.launch_time
         if runner.boundary_count and runner.is_restarted:
             self._check_returned_files()
@@ -103,6 +104,8 @@ class RestartCheck:
 
     def handle_exit(self) -> None:
         """Call after the model's exit. That shows results over the whole run, such as a mean."""
+        # After a takeover at the last step, only the survivors have counted earlier fences.
+        self._fence_name, self._fence_count = "exit-check", 0
         if self._last_start and self._runner.boundary_count:
             is_old = time.monotonic() - self._last_time > MAX_LAST_INTERVAL_SECONDS
             if self._pass_fence({"old": ""} if is_old else {}):
@@ -344,7 +347,7 @@ class RestartCheck:
 
     def _pass_fence(self, entries: dict[str, str] | None = None) -> dict[str, str]:
         self._fence_count += 1
-        return self._link.pass_fence(f"check-{self._fence_count}", entries)
+        return self._link.pass_fence(f"{self._fence_name}-{self._fence_count}", entries)
 
     def _report_omission(self, reason: str) -> None:
         self._omission = reason

@@ -70,6 +70,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     evidence: EvidenceRecord = msgspec.field(default_factory=EvidenceRecord)
     run_seconds: float = 0.0
     variables: dict[str, str | None] | None = None  # A `VariableRecord`.
+    edited_inputs: tuple[str, ...] = ()  # See `RunDirectory`.
 
 
 def describe_files(

@@ -37,7 +37,8 @@ class RunDirectory:
     """A rank's own run directory, which is its output directory.
 
     The inputs and the files that the hook creates are *temporary*: they are neither
-    saved nor published, unless the model changes them.
+    saved nor published, unless the model changes them. One that a wrapper script has *edited* is
+    saved, but not published.
 
     Attributes:
         input_states: The inputs that the model has not removed; None before the first launch.
@@ -54,6 +55,7 @@ class RunDirectory:
         self._settings = settings
         self._link, self._path = link, path
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
+        self._edited_signatures: dict[str, tuple[int, ...]] = {}
         self._linked_inputs: set[Path] = set()
         self._supply = InputSupply(settings.input_files, specification)
         parent = get_trial_directory(specification)
@@ -73,6 +75,7 @@ class RunDirectory:
         if self._temporary_signatures:  # Otherwise the inputs' hard links are those of a piece.
             self.input_states = self.list_remaining_inputs()
         self._remove_temporary_files()
+        self.record_edited_inputs(self.list_edited_inputs())
         saved_tree = list_tree(root)
         if restart_step is not None and (self._settings.restart_hook or self._settings.is_script):
             self._copy_restart_files(restart_step)
@@ -89,15 +92,28 @@ class RunDirectory:
         return root
 
     def finish_launch(self) -> None:
-        """Call in `MPI_Init`. An input that the hook or a wrapper changes is supplied again."""
+        """Call in `MPI_Init`. An input that the hook or a wrapper removes is in the next launch."""
         if self._settings.is_script:
             self.synchronize("init")
-            for path in self._temporary_signatures:
-                with contextlib.suppress(OSError):
-                    if not self._is_below_link(path):
-                        self._temporary_signatures[path] = get_signature((self.path / path).lstat())
+            edited_paths = {
+                path
+                for path, item in self._iterate_signatures(self._temporary_signatures)
+                if item != self._temporary_signatures[path]
+            }
+            self.record_edited_inputs(edited_paths | self._edited_signatures.keys())
         self._record_present_inputs()
         self.copies.put_back_files(self.path)
+
+    def record_edited_inputs(self, paths: Collection[str]) -> None:
+        """Treat the regular files among `paths` as edited, until they change again."""
+        self._edited_signatures = dict(self._iterate_signatures(paths))
+
+    def list_edited_inputs(self) -> set[str]:
+        """Return the edited inputs that the model has not changed."""
+        signatures = self._edited_signatures
+        return {
+            path for path, item in self._iterate_signatures(signatures) if item == signatures[path]
+        }
 
     def observe_marker(self, step: int) -> None:
         """Call at each marker."""
@@ -127,6 +143,7 @@ class RunDirectory:
                 f"no file matches --restart-files {self._settings.restart_patterns[0]!r} at step "
                 f"{step}; the run directory has {', '.join(sorted(tree)[:8]) or 'no file'}"
             )
+        matching_paths |= self.list_edited_inputs()
         restart_tree = {
             path: status
             for path, status in tree.items()
@@ -155,15 +172,18 @@ class RunDirectory:
         return record_hard_links(self.input_states or {}, hard_links)
 
     def list_unpublished_paths(self, step: int) -> set[str]:
-        """Return the temporary files and the restart files."""
+        """Return the temporary files, the edited inputs and the restart files."""
         tree = list_tree(self.path)
-        return self._match_restart_paths(tree, step).union(self._iterate_temporary_paths(tree))
+        return self._match_restart_paths(tree, step).union(
+            self._iterate_temporary_paths(tree), self.list_edited_inputs()
+        )
 
     def finish(self, step: int) -> None:
         """Leave only what is to be published, after the model has exited."""
         root = self.path
         self.copies.remove_outdated_files(root, self.list_restart_paths(step))
-        kept_paths = remove_inputs(root, self._iterate_temporary_paths(list_tree(root)))
+        edited_paths = self.list_edited_inputs() - self.list_restart_paths(step)
+        kept_paths = remove_inputs(root, self.list_temporary_paths() | edited_paths)
         kept_paths &= self._present_names
         for path, status in list_tree(root).items():
             if stat.S_ISLNK(status.st_mode) and path not in kept_paths:
@@ -217,6 +237,13 @@ class RunDirectory:
         for path, signature in self._temporary_signatures.items():
             if path in tree and get_signature(tree[path]) == signature:
                 yield path
+
+    def _iterate_signatures(self, paths: Collection[str]) -> Iterator[tuple[str, tuple[int, ...]]]:
+        for path in paths:
+            with contextlib.suppress(OSError):
+                status = (self.path / path).lstat()
+                if stat.S_ISREG(status.st_mode) and not self._is_below_link(path):
+                    yield path, get_signature(status)
 
     def _remove_temporary_files(self) -> None:
         root = self.path

@@ -38,6 +38,7 @@ class ModelState(NamedTuple):
             temporary_paths = (own.list_temporary_paths(), others.list_temporary_paths())
             paths |= _compare_trees((own.path, others.path), temporary_paths)
             paths -= others.copies.record.paths  # See `remove_outdated_files`.
+            paths -= own.list_edited_inputs() | others.list_edited_inputs()
         return paths
 
     def list_logs(

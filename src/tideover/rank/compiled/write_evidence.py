@@ -29,14 +29,14 @@ class EvidenceRecord(msgspec.Struct):
         rewritten_paths: One process has replaced its own content of these files.
         startup_paths: Every restart has written them by its first boundary. None before any.
         harmless_patterns: `create_name_pattern` of files that a step removed or a restart kept.
-        updated_patterns: Those of files in which a process has changed its own flushed content.
+        updated_paths: The files in which a process has changed its own flushed content.
         returned_paths: Removed by a restart's first boundary, written again, and not yet checked.
     """
 
     rewritten_paths: set[str] = set()
     startup_paths: set[str] | None = None
     harmless_patterns: set[str] = set()
-    updated_patterns: set[str] = set()
+    updated_paths: set[str] = set()
     returned_paths: set[str] = set()
 
 
@@ -110,7 +110,7 @@ class WriteSampler:
                 tail = tails.get(path)
                 is_updated = tail and not is_intact(self._root, tail)
                 if is_updated and is_flushed:
-                    self._record.updated_patterns.add(create_name_pattern(path))
+                    self._record.updated_paths.add(path)
                 if is_updated or (tail and size == tail.size):
                     self._record.rewritten_paths.add(path)
                 tails[path] = read_tail(self._root, path, size, "unknown")
