@@ -80,7 +80,7 @@ history, window, written_paths = [], collections.deque(maxlen=7), []
 mean, scratch, late_sum = np.zeros(20_000), np.empty(20_000), np.zeros(3)
 peak, loaded_period, forcing = -1.0, -1, None
 executed_steps, spinner, total_seconds = [], itertools.cycle("|/"), 0.0
-labels = (index**2 for index in itertools.count(0.0))
+labels = (index**2 for index in itertools.accumulate(itertools.count()))
 solver = scipy.integrate.RK23(lambda t, y: np.cos(t), 0, [0.0], 1e9, max_step=0.1)
 library_count, saved_count = decimal.Context(), ctypes.c_int()
 libc = ctypes.CDLL(None)
