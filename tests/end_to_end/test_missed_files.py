@@ -1,5 +1,8 @@
 """A search that misses another rank's output file stops the job, however many came before it."""
 
+import subprocess
+import sys
+
 import pytest
 
 from tests.sandbox.fault_runs import assert_survives_reclaim
@@ -242,3 +245,22 @@ def test_setup_may_print_or_filter_a_search_after_a_message(sandbox):
     )
     expected = sandbox.run_reference()
     sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+
+
+def test_access_of_a_child_program_does_not_wait_for_the_monitor():
+    """A shell's SIGCHLD could end that wait, and `test` takes `EINTR` for a missing file."""
+    source = (
+        "import os, threading\n"
+        "from tideover.rank.files.system_call_filter import *\n"
+        "def serve():\n"
+        "    is_installed.wait()\n"
+        "    while True:\n"
+        "        if request := receive_request(listener):\n"
+        "            answer_request(listener, request, is_allowed=request.action != 'stat')\n"
+        "is_installed = threading.Event()\n"
+        "threading.Thread(target=serve, daemon=True).start()\n"
+        "listener = install_filter(includes_reads=False, includes_access=True)\n"
+        "is_installed.set()\n"
+        "os._exit(bool(os.system('test -r /bin/sh')))"
+    )
+    assert subprocess.run([sys.executable, "-c", source], check=False).returncode == 0

@@ -164,7 +164,8 @@ def install_filter(
     """Filter this thread and its future threads and children. Return the listener's descriptor.
 
     `includes_queries` adds the actions "stat" and "list" of the programs that this process starts.
-    `includes_access` adds only access(2), but also of this process. A checkpoint does not call it.
+    `includes_access` adds access(2) of this process alone, which a checkpoint does not call. A
+    shell would take an interrupted wait for a missing file.
 
     Raises:
         OSError: The kernel cannot do it, or this process has a listener already (EBUSY).
@@ -300,7 +301,7 @@ def _compile_filter(
             continue
         branch = [notify if includes_reads or call.flags else allow]
         if includes_access and call in _ACCESS_CALLS.values():
-            branch = [notify]
+            branch = _compile_library_test(notify, allow) if _has_random_addresses() else [allow]
         elif call.action in ("stat", "list"):
             if not includes_queries:
                 continue
@@ -328,17 +329,22 @@ def _compile_query_branch(number: int) -> list[tuple[int, int, int, int]]:
         branch += [(_JUMP_IF_ANY_BIT, 0, 1, _AT_EMPTY_PATH)]
     if not _has_random_addresses():  # A child's C library would have the same address.
         return [*branch, allow, (_RETURN, 0, 0, _NOTIFY)]
+    return [*branch, allow, *_compile_library_test(allow, (_RETURN, 0, 0, _NOTIFY))]
+
+
+def _compile_library_test(
+    own_action: tuple[int, int, int, int], other_action: tuple[int, int, int, int]
+) -> list[tuple[int, int, int, int]]:
+    """Take `own_action` for a call from this process's C library."""
     high_word, low_word = divmod(ctypes.cast(_libc.access, ctypes.c_void_p).value or 0, 1 << 32)
     return [
-        *branch,
-        allow,
         (_LOAD, 0, 0, _ADDRESS_OFFSET + 4),
         (_JUMP_IF_EQUAL, 0, 4, high_word),
         (_LOAD, 0, 0, _ADDRESS_OFFSET),
         (_JUMP_IF_AT_LEAST, 0, 2, max(0, low_word - _QUERY_CODE_BYTES)),
         (_JUMP_IF_GREATER, 1, 0, min(0xFFFFFFFF, low_word + _QUERY_CODE_BYTES)),
-        allow,
-        (_RETURN, 0, 0, _NOTIFY),
+        own_action,
+        other_action,
     ]
 
 
