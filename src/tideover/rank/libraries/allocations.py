@@ -18,6 +18,8 @@ SHARD_BYTES = 128
 MUTEX_OFFSET = 32
 # An entry is an address, a size and a serial number. The last is odd for a library's own block.
 ENTRY_WORDS = 3
+# Is added to the serial number of a block that another thread allocates in set-up or step 0.
+WORKER_FLAG = 1 << 62
 # No block is placed below this address, where it could not be told from an integer.
 MIN_ADDRESS = 1 << 32
 # A library's logs get descriptors from here on, which another process has free.
@@ -49,6 +51,7 @@ class Allocations(Structure):
     shards: int
     is_zeroing: bool
     serial: int
+    main_thread: int
     free: Inline[Symbol]
     realloc: Inline[Symbol]
 
@@ -67,6 +70,8 @@ def fcntl(descriptor: int, command: int, argument: int) -> Int32: ...
 def close(descriptor: int) -> Int32: ...
 @external
 def dlsym(handle: int, name: int) -> int: ...
+@external
+def pthread_self() -> int: ...
 @external
 def pthread_mutex_lock(mutex: int) -> Int32: ...
 @external
@@ -130,15 +135,19 @@ def record_block(address: int, size: int, is_own: int) -> int:
     if 2 * shard.count >= shard.capacity:
         grow_shard(shard)
     # Only set-up and step 0 need one order, and threads would contend for its counter.
-    if allocations.is_zeroing:
+    is_ordered = allocations.is_zeroing and pthread_self() == allocations.main_thread
+    if is_ordered:
         allocations.serial += 2
     shard.serial = max(shard.serial + 2, allocations.serial)
+    serial = shard.serial
+    if allocations.is_zeroing:
+        serial = allocations.serial if is_ordered else serial + WORKER_FLAG
     start = find_entry(shard, address) * ENTRY_WORDS
     if not shard.entries[start]:
         shard.count += 1
     shard.entries[start] = address
     shard.entries[start + 1] = size
-    shard.entries[start + 2] = shard.serial + is_own
+    shard.entries[start + 2] = serial + is_own
     unlock_shard(shard)
     return address
 

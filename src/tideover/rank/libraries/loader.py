@@ -9,6 +9,7 @@ import mmap
 import os
 import re
 import sys
+import threading
 import traceback
 from collections.abc import Callable
 from typing import Any
@@ -91,7 +92,7 @@ class LibraryLoader:
         retain_object(self)
         LibraryLoader.current = self
         StaticMemory(locate_static_memory()).allocations = allocations
-        allocations.is_zeroing = True
+        allocations.is_zeroing, allocations.main_thread = True, threading.get_ident()
         for symbol, name, replacement in (
             (allocations.free, "free", hooks.replace_free),
             (allocations.realloc, "realloc", hooks.replace_foreign_realloc),

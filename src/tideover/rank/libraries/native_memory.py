@@ -22,6 +22,7 @@ from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries import regions
 from tideover.rank.libraries.allocations import create_block
+from tideover.rank.libraries.block_order import order_initial_blocks
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader, is_extension
 from tideover.rank.libraries.open_logs import STREAM_PREFIX, OpenLogs
@@ -89,12 +90,18 @@ class NativeMemory:
         self.references = roots.references
         packages, self._package_names = find_model_packages()
         self._wheel_names = [i.name for i in loader.installed if find_package(i.path) in packages]
-        self._blocks, heap = regions.group_blocks(loader.list_blocks(), "initial")
+        self._blocks, heap, is_unordered = order_initial_blocks(loader.list_blocks(), roots)
         self._targets = [*roots.images, *roots.objects, *heap]
         self._contents: dict[str, InitialContent] = {}
         self._foreign_values: dict[str, int] = {}
         self._foreign_keys: dict[int, str] = {}
         self._add_contents(self._scan_roots() if self._targets else [])
+        # The last item is that of `NO_TARGET`.
+        is_unordered = np.pad(is_unordered, (len(self._targets) - len(heap), 1))
+        for content in self._contents.values():
+            items = content.part.items
+            content.has_unordered_rows = items is not None and bool(is_unordered[items].any())
+            content.has_unordered_targets = bool(is_unordered[content.pointers.targets].any())
 
     def wait_for_threads(self) -> None:
         """Call before a capture or a restore, which no thread of a saved library may overlap."""
@@ -132,6 +139,8 @@ class NativeMemory:
                 state_keys.append(key)
             elif (
                 self._late_parts.get(key)
+                or content.has_unordered_rows
+                or content.has_unordered_targets
                 or content.has_lost_target(is_live)
                 or content.has_stream(logs)
                 or content.has_changed()

@@ -89,11 +89,15 @@ class Part:
 
 
 class InitialContent:
-    """What a scanned part holds after step 0. `copy` is its content, if that was kept."""
+    """What a scanned part holds after step 0. `copy` is its content, if that was kept.
+
+    A part with unordered rows or targets (see `block_order`) is in every piece.
+    """
 
     def __init__(self, part: Part) -> None:
         self.part, self.pointers, self.is_used = part, part.pointers, part.is_used
         self.copy: Bytes | None = None
+        self.has_unordered_rows = self.has_unordered_targets = False
         self._digest = xxhash.xxh3_128_intdigest(part.read().data)
 
     def has_changed(self) -> bool:
@@ -188,7 +192,7 @@ class PartEncoder:
         data, initial_content = part.read(), b""
         is_small = len(data) <= MAX_STRUCTURE_BYTES
         if is_small and len(data) and initial is not None and initial.copy is not None:
-            initial_content = initial.copy.tobytes()
+            initial_content = b"" if initial.has_unordered_rows else initial.copy.tobytes()
         table = self._encode_pointers(part, initial, is_small) if part.pointers[0].size else b""
         # The codec copies an array only once, but has a fixed cost for it.
         content = data.tobytes() if is_small else data
@@ -207,6 +211,8 @@ class PartEncoder:
         if initial is not None and len(initial.pointers.offsets):
             rows, had_pointer = initial.pointers.find_rows(offsets)
             is_unchanged = had_pointer & (initial.pointers.values[rows] == values)
+            if initial.has_unordered_rows or initial.has_unordered_targets:
+                is_unchanged &= targets == NO_TARGET
             targets = np.where(is_unchanged & (targets < self._initial_count), _UNCHANGED, targets)
             # Pointers to the program's arrays may have been swapped.
             for row in np.flatnonzero(had_pointer & (targets == NO_TARGET) & (not holds_objects)):
