@@ -11,3 +11,7 @@
   symbols. Bytes that change there cannot be told from caches and free lists.
 - **Cost.** Each checkpoint pickles such an object, several times if it has changed, and the rank keeps its pickle from step 0.
 - **Test.** `test_memory_of_wheel_survives_reclaim` and `test_object_of_wheel_that_cannot_be_restored_stops_job_with_its_name`.
+- **Second fix.** An independent tester (a language model) found two correct programs that this stopped. A `cvxopt.spmatrix` was scratch, so
+  an unrestorable object whose items steps assign, and that keeps its size, is left to the rehearsal. Test:
+  `test_object_of_wheel_that_steps_overwrite_does_not_stop_job`. Boost's buffer lacks the overflow bins, so its view with them is used.
+  That was checked on a cluster, and has no test, since the project does not depend on Boost.

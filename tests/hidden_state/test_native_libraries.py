@@ -4,7 +4,12 @@ import sysconfig
 
 import pytest
 
-from tests.sandbox.fault_runs import DELAY_SETUP, assert_survives_node_loss, assert_survives_reclaim
+from tests.sandbox.fault_runs import (
+    DELAY_SETUP,
+    assert_finishes_without_faults,
+    assert_survives_node_loss,
+    assert_survives_reclaim,
+)
 from tests.sandbox.jobs import require_success
 
 WRITE_RESULT = '(output_directory / f"result_{comm.rank}").write_text(str(%s))'
@@ -73,14 +78,20 @@ WHEEL_SOURCE = """
     static int get_buffer(PyObject *self, Py_buffer *view, int flags) {
         return PyBuffer_FillInfo(view, self, &COUNT, sizeof(long), 0, flags);
     }
+    static int set_item(PyObject *self, PyObject *, PyObject *value) {
+        return COUNT = PyLong_AsLong(value), 0;
+    }
     static PyMethodDef methods[] = {
         {"count_call", increment, METH_NOARGS},
-    #ifdef STATE
+    #ifdef SCRATCH
+        {"__getstate__", get_state, METH_NOARGS},
+    #elif STATE
         {"__getstate__", get_state, METH_NOARGS}, {"__setstate__", set_state, METH_O},
     #endif
         {}};
     static PyType_Slot slots[] = {
         {Py_tp_methods, methods}, {Py_tp_new, (void *)PyType_GenericNew},
+        {Py_mp_ass_subscript, (void *)set_item},
     #ifdef BUFFER
         {Py_bf_getbuffer, (void *)get_buffer},
     #endif
@@ -123,6 +134,33 @@ def test_library_with_threads_survives_reclaim(sandbox, name):
 
 
 @pytest.mark.parametrize(
+    "table", ["long *tiles[101]", "std::map<int, long *> tiles"], ids=["array", "tree"]
+)
+def test_blocks_that_threads_allocate_in_another_order_survive_reclaim(sandbox, table):
+    source = """
+        #include <thread>
+        #include <map>
+        #include <time.h>
+        static TABLE;
+        static int count;
+        extern "C" int add_value(int index, int value) {
+            timespec now;
+            clock_gettime(CLOCK_REALTIME, &now);
+            for (int next = now.tv_nsec % 101; count < 101; count++, next = (next + 1) % 101)
+                std::thread([=] { tiles[next] = new long[9](); }).join();
+            return *tiles[index] += value;
+        }
+        """
+    build_library(sandbox, source, "sums.so", f"-DTABLE={table}")
+    sandbox.write_program(
+        setup='import ctypes\nlibrary = ctypes.CDLL("./sums.so")',
+        step="library.add_value(step % 101, step)",
+        end=WRITE_RESULT % "[library.add_value(index, 0) for index in range(101)]",
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+@pytest.mark.parametrize(
     "variant",
     [
         "FUNCTIONS",
@@ -141,6 +179,18 @@ def test_memory_of_wheel_survives_reclaim(sandbox, variant):
         end=WRITE_RESULT % "counter.count_call()",
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_object_of_wheel_that_steps_overwrite_does_not_stop_job(sandbox):
+    (directory := sandbox.root / "site-packages").mkdir()
+    build_library(sandbox, WHEEL_SOURCE, directory / "physics.so", "-DSCRATCH")
+    sandbox.environment["PYTHONPATH"] = str(directory)
+    sandbox.write_program(
+        setup="import physics\ncounter = physics.Counter()",
+        step='counter[0] = step\nstate["u"] += counter.count_call()',
+        step_count=20,
+    )
+    assert_finishes_without_faults(sandbox)
 
 
 def test_object_of_wheel_that_cannot_be_restored_stops_job_with_its_name(sandbox):
@@ -176,6 +226,11 @@ def test_globals_that_numba_has_compiled_survive_fault(sandbox, assert_survives)
     "definition",
     [
         pytest.param("add_rate = numba.vectorize(lambda value: value + rate)", id="vectorize"),
+        pytest.param(
+            "apply, copy = numba.njit(lambda f, u: f(u) + rate), numba.njit(lambda u: u)\n"
+            "add_rate = lambda u: apply(copy, u)",
+            id="function_argument",
+        ),
         pytest.param(CALLER_DEFINITION % 'numba.njit(inline="always")', id="inlined"),
         pytest.param(
             CALLER_DEFINITION % "numba.extending.register_jitable",
@@ -190,3 +245,24 @@ def test_global_of_other_compiled_function_survives_reclaim(sandbox, definition)
         step='global rate\nrate = step\nif step in (30, 199): state["u"] = add_rate(state["u"])',
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+@pytest.mark.xfail(reason="HID-71: other threads' threadprivate data is not saved", strict=True)
+def test_threadprivate_sum_survives_reclaim(sandbox):
+    source = """
+        static thread_local long sum;
+        extern "C" int add_value(int value) {
+            long total = 0;
+            #pragma omp parallel num_threads(2) reduction(+: total)
+            total += sum += value;
+            return total;
+        }
+        """
+    build_library(sandbox, source, "sums.so", "-fopenmp")
+    sandbox.environment["OMP_WAIT_POLICY"] = "passive"
+    sandbox.write_program(
+        setup='import ctypes\nlibrary = ctypes.CDLL("./sums.so")',
+        step="library.add_value(step)",
+        end=WRITE_RESULT % "library.add_value(0)",
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")

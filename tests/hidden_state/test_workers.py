@@ -3,7 +3,7 @@
 import pytest
 
 from tests.hidden_state.test_unsaved_state import POLLING_THREAD_SETUP
-from tests.sandbox.fault_runs import assert_survives_reclaim
+from tests.sandbox.fault_runs import assert_finishes_without_faults, assert_survives_reclaim
 
 BARRIER_THREAD_SETUP = """
 import threading
@@ -59,6 +59,17 @@ def test_count_in_worker_process_stops_job_with_its_name(sandbox):
 def test_worker_process_with_printed_count_and_work_array_survives_reclaim(sandbox):
     sandbox.write_program(setup=PROCESS_SETUP % "work", step=PROCESS_STEP)
     assert_survives_reclaim(sandbox)
+
+
+def test_worker_process_that_updates_shared_memory_finishes(sandbox):
+    setup = (PROCESS_SETUP % "0").replace("work[:] = 0", "np.sin(field, out=work); shared[:] += 1")
+    sandbox.write_program(
+        setup='import multiprocessing\nshared = np.frombuffer(multiprocessing.RawArray("d", 4))'
+        + setup,
+        step=f'shared[:] = step\n{PROCESS_STEP}\nstate["u"] += shared',
+        step_count=20,
+    )
+    assert_finishes_without_faults(sandbox)
 
 
 @pytest.mark.xfail(reason="HID-10: what a callee keeps in a worker process is lost", strict=True)

@@ -4,6 +4,7 @@ Their memory is opaque, so only their own protocols show their content. A checkp
 object's buffer or the result of its `__getstate__`, if a trial on a copy shows that this suffices.
 """
 
+import ast
 import contextlib
 import gc
 import io
@@ -21,6 +22,7 @@ from tideover.rank.libraries.packages import GENERAL_PACKAGES
 from tideover.rank.outside.holders import WHOLE, Content
 from tideover.rank.outside.library_objects import is_python_class
 from tideover.rank.outside.search import Search, is_own_module
+from tideover.rank.outside.syntax import get_identifier, list_identifiers
 from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.variables import is_program_module
 
@@ -45,13 +47,30 @@ def create_extension_contents(search: Search) -> Iterator[Content]:
             elif (digest := _compute_digest(value)) and digest == _compute_digest(value):
                 label = name if value is root else f"the native object #{count} of {name}"
                 count += 1
-                yield _ExtensionContent(label, search.identifiers[name], value)
+                is_assigned = _is_assigned(search, identifier := search.identifiers[name])
+                yield _ExtensionContent(label, identifier, value, is_assigned=is_assigned)
+
+
+def _is_assigned(search: Search, identifier: str) -> bool:
+    """Return whether steps overwrite items or attributes of `identifier`."""
+    return any(
+        isinstance(target, ast.Attribute | ast.Subscript)
+        and get_identifier(target.value) == identifier
+        and identifier not in list_identifiers(node.value)
+        for node in search.code.step_nodes
+        if isinstance(node, ast.Assign)
+        for target in node.targets
+    )
 
 
 class _ExtensionContent(Content):
-    """The content is the object's digest, and the arguments of `_write_content`."""
+    """The content is the object's digest, and the arguments of `_write_content`.
 
-    def __init__(self, name: str, identifier: str, owner: Any) -> None:
+    An object that cannot be restored, `is_assigned` and keeps its size is left to the rehearsal.
+    """
+
+    def __init__(self, name: str, identifier: str, owner: Any, *, is_assigned: bool) -> None:
+        self._is_assigned = is_assigned
         self._pickle = _pickle_object(owner)  # It never leaves this process.
         super().__init__(name, identifier, owner, _read_content, None, lambda *_: False)
 
@@ -60,7 +79,10 @@ class _ExtensionContent(Content):
         return not self.list_changed_keys() or bool(self.read(WHOLE))
 
     def list_changed_keys(self) -> tuple[str, ...]:
-        return () if _compute_digest(self.owner) == self.get_initial(WHOLE)[0] else (WHOLE,)
+        if _compute_digest(self.owner) == self.get_initial(WHOLE)[0]:
+            return ()
+        may_be_scratch = self._is_assigned and len(_pickle_object(self.owner)) == len(self._pickle)
+        return () if may_be_scratch and not self.read(WHOLE) else (WHOLE,)
 
     def read(self, key: str) -> Any:
         """Return an empty tuple if no content would turn step 0's object into the present one."""
@@ -116,8 +138,14 @@ def _compute_digest(value: Any) -> bytes:
     return b"" if data is None else xxhash.xxh3_128_digest(data)
 
 
+def _view_buffer(value: Any) -> memoryview:
+    """The buffer of Boost's histogram lacks its overflow bins."""
+    is_histogram = type(value).__module__ == "boost_histogram._core.hist"
+    return memoryview(value.view(True) if is_histogram else value)
+
+
 def _read_buffer(value: Any) -> bytes | None:
-    with contextlib.suppress(Exception), memoryview(value) as view:
+    with contextlib.suppress(Exception), _view_buffer(value) as view:
         return None if view.readonly or view.format == "O" else view.tobytes()
     return None
 
@@ -132,7 +160,7 @@ def _read_content(value: Any) -> tuple[bytes, bytes | None, Any]:
 
 def _write_content(value: Any, buffer: bytes | None, state: Any) -> None:
     if buffer is not None:
-        target = np.asarray(memoryview(value))
+        target = np.asarray(_view_buffer(value))
         target[...] = np.frombuffer(buffer, target.dtype).reshape(target.shape)
     if state is not None:
         value.__setstate__(pickle.loads(pickle.dumps(state)))

@@ -6,6 +6,7 @@ compiles later than the original did, so it gets the original's values for that 
 
 import contextlib
 import functools
+import re
 import types
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -51,7 +52,9 @@ class _FrozenValues:
         )
         self._items = _locate_globals(function, {function})
         self._initial = {key: _freeze(item, copies) for key, item in self.read_variables().items()}
-        self._changes: dict[str, _Changes] = {str(item): {} for item in dispatcher.overloads}
+        self._changes: dict[str, _Changes] = {
+            _format_key(item): {} for item in dispatcher.overloads
+        }
         dispatcher.compile = self._compile_signature
         dispatcher.recompile = self._recompile_signatures
 
@@ -77,11 +80,11 @@ class _FrozenValues:
         if not hasattr(type(self._dispatcher), "recompile"):  # That of `vectorize`.
             self._changes = previous | self._changes
             return
-        keys = [key for key in map(str, overloads) if key in previous]
+        keys = [key for key in map(_format_key, overloads) if key in previous]
         if all(_are_equal(previous[key], self._changes.get(key, {})) for key in keys):
             self._changes = {key: previous[key] for key in keys} | self._changes
             return
-        for signature in [item for item in overloads if str(item) not in self._changes]:
+        for signature in [item for item in overloads if _format_key(item) not in self._changes]:
             del overloads[signature]
         type(self._dispatcher).recompile(self._dispatcher)
 
@@ -100,7 +103,7 @@ class _FrozenValues:
         with compiler_lock.global_compiler_lock, contextlib.ExitStack() as assignments:
             if arguments not in self._dispatcher.overloads:
                 current = self._list_changes()
-                changes = self._changes.setdefault(str(arguments), current)
+                changes = self._changes.setdefault(_format_key(arguments), current)
                 for name, value in self.read_variables().items():
                     frozen = changes.get(name, self._initial.get(name))
                     if frozen and (name in changes or name in current):
@@ -109,7 +112,7 @@ class _FrozenValues:
             try:
                 return type(self._dispatcher).compile(self._dispatcher, signature, **options)
             except Exception:
-                self._changes.pop(str(arguments), None)
+                self._changes.pop(_format_key(arguments), None)
                 raise
 
     def _assign_variable(self, name: str, value: Any) -> None:
@@ -118,6 +121,11 @@ class _FrozenValues:
         else:
             owner, key = self._items[name]
             owner[key] = value
+
+
+def _format_key(signature: Any) -> str:
+    """The type of a jitted function, or of a `jitclass`, has an address in its name."""
+    return re.sub(r"( at 0x|#)[0-9a-f]+", "", str(signature))
 
 
 def _is_jitted(value: Any) -> bool:

@@ -161,7 +161,8 @@ def _list_accumulators(
     for function in ast.walk(trees[code.co_filename]):
         if isinstance(function, ast.FunctionDef) and function.lineno == code.co_firstlineno:
             loops = (item for item in ast.walk(function) if isinstance(item, ast.For | ast.While))
-            names = set().union(*map(_find_accumulators, filter(_waits_for_input, loops)))
+            loop = next(filter(_waits_for_input, loops), None)  # The outermost one.
+            names = _find_accumulators(function, loop) if loop else set()
             usage = Usage([ast.Module([function], [])])
             yield from sorted(
                 name
@@ -170,31 +171,49 @@ def _list_accumulators(
             )
 
 
-def _find_accumulators(loop: ast.For | ast.While) -> set[str]:
-    """Return the identifiers that `loop` updates from their values in its previous iteration."""
-    carried, names = _find_carried_names(loop), set(_list_counters(loop))
+def _find_accumulators(function: ast.FunctionDef, loop: ast.For | ast.While) -> set[str]:
+    """Return the identifiers that `loop` updates from their previous values, and never resets.
+
+    An array may be shared memory unless `function` creates it, and a call may overwrite it.
+    """
+    carried, names, resets = _find_carried_names(loop), set(_list_counters(loop)), set[str]()
+    numbers, containers = _classify_initial_values(function)
     for node in ast.walk(loop):
         match node:
             case ast.AugAssign(target) | ast.Call(ast.Attribute(target, "append" | "extend")):
                 pass
-            case ast.Assign([target], value) | ast.NamedExpr(target, value) if get_identifier(
-                target
-            ) in list_identifiers(value):
-                pass
+            case ast.Assign([target], value) | ast.NamedExpr(target, value):
+                if get_identifier(target) not in list_identifiers(value):
+                    resets.update(list_identifiers(target))
+            case ast.Call(ast.Attribute(target, "clear" | "fill")) | ast.keyword("out", target):
+                resets.add(get_identifier(target))
             case _:
                 continue
-        root: ast.expr = target
-        while isinstance(root, ast.Attribute | ast.Subscript):
-            root = root.value
-        if get_identifier(root) in carried - {"np", "numpy"}:
-            names.add(get_identifier(target))
-    for statement in loop.body:  # Each iteration resets a work array.
-        match statement:
-            case ast.Expr(ast.Call(ast.Attribute(target, "clear" | "fill"))):
-                names.discard(get_identifier(target))
-            case ast.Assign([target], value):
-                names -= {get_identifier(target)}.difference(list_identifiers(value))
-    return names
+        name = get_identifier(target)
+        uses = (x for x in ast.walk(loop) if isinstance(x, ast.expr) and get_identifier(x) == name)
+        is_first_use = all(item.lineno >= target.lineno for item in uses)
+        is_private = name in numbers or (name in containers and is_first_use)
+        if is_private and not carried.isdisjoint(list_identifiers(target)):
+            names.add(name)
+    return names - resets
+
+
+def _classify_initial_values(function: ast.FunctionDef) -> tuple[set[str], set[str]]:
+    """Return the identifiers that get a constant, and those that get a new list or array."""
+    names = (item.arg for item in reversed(function.args.args))
+    pairs = list(zip(names, reversed(function.args.defaults), strict=False))
+    for node in ast.walk(function):
+        match node:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                pairs += zip(map(get_identifier, targets), values, strict=False)
+            case ast.Assign(targets, value):
+                pairs += ((get_identifier(target), value) for target in targets)
+    return {name for name, value in pairs if isinstance(value, ast.Constant)}, {
+        name
+        for name, value in pairs
+        if isinstance(value, ast.List)
+        or (isinstance(value, ast.Call) and get_identifier(value.func) in ("zeros", "zeros_like"))
+    }
 
 
 def _list_loops(
