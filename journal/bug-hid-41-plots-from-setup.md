@@ -18,3 +18,4 @@
 - **Test.** `tests/rank/test_figures.py` and `tests/rank/test_library_contents.py`.
 - **Regression.** An independent tester found that the native part of a `Triangulation` became a placeholder. It is now created again. Test:
   "triangles".
+  So did the whole coordinate map of astropy's axes, which `clf` reads. Only the unsavable part of a library's object is now replaced.

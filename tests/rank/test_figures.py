@@ -33,6 +33,10 @@ FRAMES = {
         "artist.set_mask([step % 2, 0]); axes.tricontourf(artist, [0, 1, 2, step]);"
         "state['u'] += artist.get_trifinder()(0.2, 0.2)",
     ),
+    "library's object with an unsavable part": (
+        "import jinja2; axes.loader = jinja2.DictLoader({'a': [], 'b': create_unsavable(0)})",
+        "(rows := axes.loader.mapping['a']).append(step); axes.set_xlim(0, len(rows))",
+    ),
     "twin axes": ("artist = axes.twinx()", "artist.plot([step, 2 * step], [0, 1])"),
     "generated norm class": (
         "figure.colorbar(artist := axes.imshow(field, norm='log'))",

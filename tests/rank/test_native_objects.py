@@ -66,6 +66,18 @@ SAVED = {
         """,
         "state['u'] += stack.getpixel((0, 0))\nstack.seek(stack.tell() + 1)",
     ),
+    "drawing on an image from a file": (
+        """
+        from PIL import Image, ImageDraw
+        Image.new("L", (9, 1)).save(output / "map.png")
+        chart = Image.open(output / "map.png")
+        """,
+        """
+        if step:
+            ImageDraw.Draw(chart).point((step, 0), step)
+            state["u"] += sum(chart.tobytes())
+        """,
+    ),
     "member of an archive": (
         """
         import tarfile

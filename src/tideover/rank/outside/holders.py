@@ -8,6 +8,7 @@ import gc
 import io
 import itertools
 import logging
+import mmap
 import operator
 import queue
 import random
@@ -32,9 +33,11 @@ from tideover.rank.outside.library_contents import (
     ContentAccess,
     find_content_access,
     get_handler_settings,
+    get_image_file,
     get_logging_setup,
     get_netcdf_settings,
     put_handler_settings,
+    put_image_file,
     put_logging_setup,
     put_netcdf_settings,
 )
@@ -414,10 +417,12 @@ def create_content(name: str, identifier: str, value: Any) -> Content | None:
     if issubclass(kind, tarfile.TarFile) and positions.is_reader(value):
         get, put = positions.get_archive_position, positions.put_archive_position
         return Content(*arguments, get, put, operator.eq)
+    if kind is mmap.mmap:
+        return Content(*arguments, positions.get_offset, positions.put_offset, operator.eq)
+    if positions.is_reader(value):
+        return Content(*arguments, get_image_file, put_image_file, operator.eq)
     if access := find_content_access(value):
         return Content(*arguments, *access)
-    if positions.is_reader(value):
-        return Content(*arguments, positions.get_offset, positions.put_offset, operator.eq)
     if kind is types.GeneratorType:
         access = ContentAccess(get_generator_position, put_generator_position, _are_identical_lists)
         return _GeneratorContent(*arguments, *access)

@@ -185,6 +185,22 @@ def _put_pixels(image: Any, content: tuple[Any, ...] | None) -> None:
             image.palette = shared_palette
 
 
+def get_image_file(image: Any) -> tuple[Any, ...]:
+    """Return the frame of a result of `Image.open`, and its pixels once they can be changed."""
+    return image.tell(), None if image.tile else _get_pixels(image)
+
+
+def put_image_file(image: Any, content: tuple[Any, ...]) -> None:
+    """Invert `get_image_file`."""
+    frame, pixels = content
+    if pixels != () and frame != image.tell():
+        image.seek(frame)
+    if get_image_file(image) != content:
+        if pixels and image.tile:
+            image.load()
+        _put_pixels(image, pixels)
+
+
 def get_netcdf_settings(owner: Any) -> dict[str, tuple[bool, ...]]:
     """Return how each variable of a netCDF4 dataset, group or variable converts its data."""
     return {

@@ -18,6 +18,7 @@ import xxhash
 from tideover.rank.outside import graph_parts
 from tideover.rank.outside.graph_origins import GraphOrigins
 from tideover.rank.outside.graph_parts import INSTANCE_TAG, REDUCED_TAG, Parts
+from tideover.rank.outside.library_objects import is_data_class
 from tideover.rank.outside.placeholders import LostValue, UnsavableError, create_lost_value
 from tideover.rank.outside.plots import (
     WeakPart,
@@ -112,7 +113,7 @@ class GraphEncoder:
             self._nodes.append(self._encode_node(index, self._values[index]))
 
     def _encode_node(self, index: int, value: Any) -> Any:
-        kind = type(value)
+        kind: Any = type(value)
         if kind in _INLINE_TYPES or (kind is int and value.bit_length() < 64):
             return value
         if kind is str and value.isascii() and self._encoder.encode(value) is value:
@@ -130,6 +131,8 @@ class GraphEncoder:
                 return ["external", self._add_external(value)]
         if kind in (set, frozenset) and (parts := graph_parts.split_object(value, ())):
             return self._encode_parts(index, value, parts)
+        if self._paths is None and is_data_class(kind) and kind.__hash__ in (None, object.__hash__):
+            return self._encode_parts(index, value, graph_parts.split_instance(value))
         if self._paths is not None and not hasattr(kind, "__next__"):
             self._origins.add_object(self._paths[index], value)
         self._external_ids.add(id(value))

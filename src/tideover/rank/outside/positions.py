@@ -116,7 +116,7 @@ class Counters:
 
 
 def get_offset(reader: Any) -> int | None:
-    """Return the position of a mapping or of an image with frames, or None if it is closed."""
+    """Return the position of a mapping, or None if it is closed."""
     return None if getattr(reader, "closed", False) else int(reader.tell())
 
 
