@@ -166,6 +166,8 @@ def test_ranks_may_select_their_own_files_from_a_search(sandbox):
         names = os.listdir(output_directory)
         state["u"] += sum(name.endswith(f"_{comm.rank}.npy") for name in names)
         print(len([name for name in names if "tile" in name]), count_names(names))
+        paths = [output_directory / name for name in names]
+        sys.stdout.write(f"{len(paths)} files")
         state["u"] += load_own(list_names(), f"_{comm.rank}.npy")
         """,
         end="len(list_names())",

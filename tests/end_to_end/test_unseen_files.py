@@ -115,6 +115,19 @@ def test_steps_may_test_for_files_of_the_job_and_wait_for_an_input(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
+def test_file_that_a_lost_step_wrote_has_not_appeared(sandbox):
+    sandbox.write_program(
+        setup=DELAY_SETUP,
+        step="""
+        if comm.rank == 1 and not os.path.exists("spin_up.npy") and step >= 79:
+            np.save("spin_up.npy", state["u"])
+        delay_rank_one(step)
+        comm.Barrier()
+        """,
+    )
+    assert_survives_node_loss(sandbox)
+
+
 def test_k9_edit_between_reads_of_two_ranks(sandbox):
     path = sandbox.current_directory / "rate.txt"
     path.write_text("1")

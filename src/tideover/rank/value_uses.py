@@ -4,7 +4,7 @@ import ast
 import linecache
 import sys
 
-from tideover.rank.outside.syntax import get_identifier
+from tideover.rank.outside.syntax import get_identifier, is_report
 
 Parents = dict[ast.AST, ast.AST]
 
@@ -48,5 +48,8 @@ def is_diagnostic(node: ast.AST, parents: Parents) -> bool:
         node = parents[node]
     if isinstance(node, ast.Assign) and isinstance(target := node.targets[0], ast.Name):
         return all(is_diagnostic(use, parents) for use in list_uses(target.id, node, parents))
-    calls = (get_identifier(item.func) for item in ast.walk(node) if isinstance(item, ast.Call))
-    return isinstance(node, ast.Assert) or not _DIAGNOSTIC_NAMES.isdisjoint(calls)
+    return isinstance(node, ast.Assert) or any(
+        get_identifier(item.func) in _DIAGNOSTIC_NAMES or is_report(item)
+        for item in ast.walk(node)
+        if isinstance(item, ast.Call)
+    )

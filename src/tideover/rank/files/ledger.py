@@ -352,7 +352,7 @@ class FileLedger:
         if original is not None:
             self._writes.restore(original.writes)
             self._directories.restore(original.directories)
-            self._tested_paths.record = original.presence
+            self._tested_paths.restore(original.presence, original.logs.saved_ns)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
         self.temporary_files.restore(original.temporary_files if original else [])

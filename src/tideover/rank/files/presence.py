@@ -2,13 +2,16 @@
 
 import os
 import re
+import time
 from collections.abc import Container
 
 import msgspec
 
 from tideover.rank.files.record import PresenceRecord, hash_path, hash_series
 from tideover.rank.files.scope import FileScope
+from tideover.system_calls import read_birth_time
 
+_MAX_INTERVAL_COUNT = 256
 # With such a file the user ends or pauses the run.
 _CONTROL_FILE = re.compile(rb"stop|halt|abort|quit|exit|kill|pause|(?<![bc])lock", re.IGNORECASE)
 
@@ -41,9 +44,21 @@ class TestedPaths:
             if real_path in written_paths or hash_series(real_path) in record.own_patterns:
                 record.results.pop(key, None)
                 continue
-            if record.results.get(key, exists) != exists:
+            if record.results.get(key, exists) != exists and not self._may_be_from_lost_step(path):
                 record.changes.setdefault(path, (step, exists))
             record.results[key] = exists
+
+    def restore(self, original: PresenceRecord, saved_ns: int) -> None:
+        """Continue from a piece that is no older than `saved_ns`."""
+        self.record = original
+        if original.results:
+            original.lost_intervals_ns.append((saved_ns, time.time_ns()))
+            del original.lost_intervals_ns[:-_MAX_INTERVAL_COUNT]
+
+    def _may_be_from_lost_step(self, path: bytes) -> bool:
+        """The repeated step finds such a file, so no rank records that it has written it."""
+        birth_ns = read_birth_time(path)
+        return any(start < birth_ns < end for start, end in self.record.lost_intervals_ns)
 
     def observe_change(self, real_path: bytes, *, is_new_directory: bool) -> None:
         """Observe that the rank creates, renames or removes a path without opening it."""

@@ -64,11 +64,13 @@ class PresenceRecord(msgspec.Struct):
         results: The last one for each `hash_path`, relative to the current directory.
         changes: For an absolute path, the first step with another result, and that result.
         own_patterns: `hash_series` of the paths that the rank has linked, renamed or removed.
+        lost_intervals_ns: For the newest restores, the times of the piece and of the restore.
     """
 
     results: dict[int, bool] = {}
     changes: dict[bytes, tuple[int, bool]] = {}
     own_patterns: set[int] = set()
+    lost_intervals_ns: list[tuple[int, int]] = []
 
 
 class FileRecord(msgspec.Struct):
