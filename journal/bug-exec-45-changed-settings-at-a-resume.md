@@ -7,6 +7,8 @@
 - **Fix:** Each launch compares the variables that the command's executables and scripts name, by the rules for a Python
   program's children. The job's description has a digest of the standard input. A restored step that equals
   `--final-step` is the last.
+- **Later fixes,** after a second tester: a standard input that was removed during the job refused each replacement. A
+  name at the end of another string, and an executable beside its wrapper script, were missed.
 - **Open:** A variable whose name is computed, or is only in a shared library (K10).
 - **Cost:** Each driver scans the executable once. A resume with images needs its `< FILE` again.
 - **Tests:** `tests/compiled/test_changed_resumes.py`

@@ -112,16 +112,20 @@ def test_trial_decides_about_a_file_that_returns_after_a_restart(sandbox, is_in_
         sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.parametrize("is_exact", [False, True], ids=["diagnostic", "exact"])
-def test_output_of_a_launch_at_the_last_step_is_checked(sandbox, is_exact):
+SUMMARY = r'if (!rank) fprintf(fopen("final.txt", "w"), "%.9f\ncpu %d\n", total, getpid());'
+
+
+@pytest.mark.parametrize("use", ["u += total;", SUMMARY, ""], ids=["diagnostic", "timer", "exact"])
+def test_output_of_a_launch_at_the_last_step_is_checked(sandbox, use):
     """Each step computes `total` again, so the restart files omit it."""
     gate_path = sandbox.root / "gate"
     setup = r'if (!rank) fputs("started\n", file = fopen("log", "a")), fclose(file);'
     end = f"""
     puts("waiting"), fflush(stdout);
     while (total && !access("{gate_path}", F_OK)) usleep(10000);
-    u += total * {int(not is_exact)};
+    {use}
     """
+    is_exact = not use
     build_client_model(sandbox, setup=setup, end=end)
     gate_path.touch()
     launcher = start_job(sandbox)

@@ -130,10 +130,11 @@ def test_client_model_rolls_back_if_its_child_handles_sigterm(sandbox):
 
 def test_client_model_rolls_back_if_it_has_just_reaped_a_child(sandbox):
     gate_path = sandbox.root / "gate"
-    command = f"echo waiting; while [ -e {gate_path} ]; do sleep 0.1; done; echo 1 > result"
+    child = "timeout 600 sh -c 'echo waiting; exec sleep 600'"
+    command = f"[ -e {gate_path} ] && exec {child}; echo 1 > result"
     step = f"""
     if (step == 10 && !rank) {{
-        system("exec timeout 600 sh -c '{command}'"), puts("reaped"), fflush(stdout);
+        system("{command}"), puts("reaped"), fflush(stdout);
         while (!access("{gate_path}", F_OK)) usleep(10000);
     }}
     """

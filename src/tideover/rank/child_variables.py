@@ -19,7 +19,8 @@ _COMPUTED_LOOKUP = re.compile(
     rb"""(environ(\.get)?|getenv)\s*[\[(]\s*(?!["']\w+["']\s*[]),])|environ\.(items|keys)"""
     rb"|\$\{!|\$ENV\{\$|\bprintenv\b"
 )
-_CONSTANT = re.compile(rb"(?<![ -~])[A-Z][A-Z0-9_]+(?![ -~])")
+# The linker merges a string with a longer one that ends in it.
+_CONSTANT = re.compile(rb"(?<![!-#%-~])[A-Z][A-Z0-9_]+(?![ -~])")
 _NATIVE_READERS = (b"getenv\0", b"get_environment_variable")
 _SCRIPT_SUFFIXES = (b".R", b".awk", b".bash", b".csh", b".jl", b".ncl", b".pl", b".py", b".sh")
 _PROGRAM_NAME = re.compile(rb"[A-Za-z_][\w.+-]*")

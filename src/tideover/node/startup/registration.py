@@ -51,10 +51,15 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         log_names=list_log_names(settings),
         cpu_features=settings.cpu_features,
         shared_directory=model.shared_directory if model else None,
-        stdin_digest=compute_file_digest(Path(model.stdin_path))
-        if model and model.stdin_path and os.path.isfile(model.stdin_path)
-        else "",
+        stdin_digest=_hash_stdin(model.stdin_path if model else None),
     )
+
+
+def _hash_stdin(path: str | None) -> str | None:
+    """Return None if the file has been removed since the launcher's start."""
+    if path and not os.path.exists(path):
+        return None
+    return compute_file_digest(Path(path)) if path and os.path.isfile(path) else ""
 
 
 @refuse_rejected_requests()
@@ -107,7 +112,7 @@ def register_job(
         )
     if IMAGE_KEY in identity and bool(job.shared_directory) != bool(proposed.shared_directory):
         differences.append(f"--shared-directory was {job.shared_directory or 'not set'}")
-    if job.stdin_digest not in (None, proposed.stdin_digest):
+    if len({job.stdin_digest, proposed.stdin_digest} - {None}) > 1:
         differences.append("the file of the model's standard input (< FILE) differs")
     if differences:
         advice = "A new --job can continue from its checkpoint with --restart-from."

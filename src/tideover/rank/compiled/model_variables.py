@@ -1,6 +1,10 @@
 """Compares the environment variables that a model names with those of its first launch."""
 
+import contextlib
+import os
+import re
 from collections.abc import Sequence
+from pathlib import Path
 
 from tideover.checks import Check
 from tideover.errors import ProgramError
@@ -16,6 +20,7 @@ class ModelVariables:
     """Create it before the file monitor starts, since it reads the files of `command`."""
 
     def __init__(self, specification: RankSpecification, command: Sequence[str]) -> None:
+        command = [*command, *_list_sibling_programs(Path(command[0]))]
         self._digests = EnvironmentReads(specification.seed).hash_command_variables(command)
         self._is_fatal = Check.ENVIRONMENT not in specification.ignored_checks
 
@@ -39,3 +44,11 @@ class ModelVariables:
                 f"{', '.join(names)}. Give every node the original value, or resume with "
                 f"{Check.ENVIRONMENT.option}"
             )
+
+
+def _list_sibling_programs(path: Path) -> list[str]:
+    """A script may start a program of its own directory, as in `"$(dirname "$0")/model"`."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        names = re.findall(rb"/([\w.+-]+)", file.read()) if file.read(2) == b"#!" else ()
+        return [str(path.parent / os.fsdecode(name)) for name in names]
+    return []

@@ -296,13 +296,13 @@ class RestartCheck:
                 return None
             # A file that differs between two restarts shows nothing, unless only its timers differ.
             varying_paths = paths & first.list_differences(second)
-            if start.is_restart and job.run_directory and first.run_directory:
+            if job.run_directory and first.run_directory:
+                roots = job.run_directory.path, first.run_directory.path
+                original, restarted = roots if start.is_restart else roots[::-1]
                 varying_paths -= {
                     path
                     for path in first.list_logs(second, varying_paths, launch_time, launch_time)
-                    if has_changed_result(
-                        job.run_directory.path / path, first.run_directory.path / path
-                    )
+                    if has_changed_result(original / path, restarted / path)
                 }
             if paths := paths - varying_paths:
                 raise _create_error(sorted(paths), start, end_step)
