@@ -399,3 +399,26 @@ def test_long_notice_to_all_nodes_before_the_first_flush_does_not_pause_the_job(
     run_until(world, lambda: world.now > 30)
     assert select_entries(world, history.NoticeReceived)
     assert not any(item.is_hold for item in select_entries(world, history.Captured))
+
+
+def test_hold_replaces_the_upload_of_a_grown_commit_if_only_one_fits(monkeypatch):
+    scenario = Scenario(
+        faults=(
+            Fault(1, "save_request"),
+            Fault(9, "capacity_outage", duration=60),
+            Fault(22, "reclaim", "all", 24),
+        ),
+        group_count=4,
+        spare_count=0,
+        step_count=200,
+        store_bundle_seconds=0.25,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 10)
+    monkeypatch.setattr("tests.simulation.ranks.GROUP_BYTES", 14 * GROUP_BYTES)
+    world.scenario = replace(scenario, store_bundle_seconds=14 * 0.25)
+    run_until(world, lambda: not world.get_live_hosts())
+    held_step = select_entries(world, history.Captured)[-1].step
+    assert world.store.records[-1].newest_store_commit.step == held_step

@@ -1,4 +1,4 @@
-"""`--restart-from` a job whose checkpoints are known to be incomplete (CORE-33)."""
+"""A resume or an import of checkpoints that are known to be incomplete (CORE-33)."""
 
 from tests.sandbox.jobs import UNBOUNDED_STEP_COUNT, run_until_stopped
 from tideover.protocol.records import JobFailure, Outcome
@@ -18,3 +18,13 @@ def test_source_with_a_permanent_failure_needs_ignore_divergence(sandbox):
     assert refused.wait_for_exit() == 1
     assert "'u' differs" in refused.stderr_path.read_text()
     assert sandbox.start_launcher(*options, "--ignore-divergence").wait_for_exit() == 0
+
+
+def test_difference_in_a_rehearsal_fails_every_resume(sandbox):
+    step = 'if step: state["u"] += ctypes.CDLL(None).getpid()'
+    sandbox.write_program("import ctypes", step, step_count=UNBOUNDED_STEP_COUNT)
+    launcher = sandbox.start_launcher("--spares=0")
+    assert launcher.wait_for_exit() == 1
+    assert "--ignore-divergence" in launcher.stderr_path.read_text()
+    failure = CommitLog(open_store(str(sandbox.store), "job")).read_tail().failure
+    assert failure is not None and failure.is_permanent

@@ -206,7 +206,7 @@ class Failure(Value, frozen=True):
 
     A "mismatch" is a set-up that differs from its log, and a "divergence" a shadow whose state
     differs from its primary's. A rank that a load has "interrupted" needs a new process. A
-    model's restart that proves "inexact" at its exit fails every resume too.
+    restore or a model's restart that proves "inexact" fails every resume too.
     """
 
     kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact"]

@@ -37,6 +37,10 @@ class StateMismatchError(DivergenceError):
     option = "--ignore-divergence"
 
 
+class InexactRestoreError(StateMismatchError):
+    """A restored checkpoint gave another result, so every resume must fail too."""
+
+
 class UnsavedVariableError(DivergenceError):
     """No checkpoint holds a value outside the state that the program needs."""
 

@@ -18,7 +18,7 @@ from tideover.rank.affinity.binding import MainThreadBinding
 from tideover.rank.affinity.reservation import may_bind
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import BootstrapLog
-from tideover.rank.failures import DivergenceError, describe_failure
+from tideover.rank.failures import DivergenceError, InexactRestoreError, describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.output_exchange import OutputExchange
@@ -111,7 +111,10 @@ class ProtectedJob(Job):
             )
         if isinstance(error, DivergenceError):
             advice = error.option and f". If the difference is harmless, resume with {error.option}"
-            self._link.send(messages.Failed("divergence", f"{error}{advice}"))
+            is_inexact = isinstance(error, InexactRestoreError)
+            self._link.send(
+                messages.Failed("inexact" if is_inexact else "divergence", f"{error}{advice}")
+            )
         elif isinstance(error, RelaunchRequiredError):
             self._link.send(
                 messages.Failed("mismatch", f"rank {self._specification.rank}: {error}")

@@ -154,7 +154,7 @@ class RestoreCheck:
                 self._record("mismatch", stored.mismatch[0], 0, stored.mismatch[1])
             if settings.is_divergence_fatal:
                 advice = "If the difference is harmless, resume with --ignore-divergence"
-                self._fail(Failure("divergence", f"{stored.mismatch[1]}. {advice}"))
+                self._fail(Failure("inexact", f"{stored.mismatch[1]}. {advice}"))
             return
         for message, has_original in zip(batch, has_originals, strict=True):
             digest = message.digest

@@ -86,7 +86,7 @@ class Evacuation:
         newest = log.tail.newest_commit
         if newest is None or newest.is_final or self._checkpoints.get_captured_hold():
             return False
-        order = self._create_order(newest.checkpoint_id, log.upload_seconds, seconds)
+        order = self._create_order(newest.checkpoint_id, self._estimate_next_upload(), seconds)
         if log.flush is not None or self._is_worth_finishing(order, seconds):
             return False
         cut_seconds = 2 * costs.step_seconds + costs.capture_seconds
@@ -111,8 +111,19 @@ class Evacuation:
 
     def _is_worth_finishing(self, order: EvacuationOrder, seconds: float) -> bool:
         """Return whether another upload fits after it, or the store is slower than measured."""
-        next_seconds = self._costs.latency_seconds + UPLOAD_MARGIN * self._log.upload_seconds
+        next_seconds = self._costs.latency_seconds + UPLOAD_MARGIN * self._estimate_next_upload()
         return min(seconds, next_seconds) < order.due_seconds < math.inf
+
+    def _estimate_next_upload(self) -> float:
+        """Return the seconds for a checkpoint of the newest commit's size."""
+        newest = self._log.tail.newest_commit
+        byte_count = sum(newest.group_bytes if newest else ())
+        return self._compute_growth_factor(byte_count) * self._log.upload_seconds
+
+    def _compute_growth_factor(self, byte_count: int) -> float:
+        """Return `byte_count` over the size of the measured upload, but at least 1."""
+        stored = self._log.tail.newest_store_commit
+        return max(1.0, byte_count / (sum(stored.group_bytes if stored else ()) or math.inf))
 
     def _are_copies_late(self, seconds: float) -> bool:
         return COPY_MARGIN * self._costs.copy_seconds > seconds
@@ -157,8 +168,6 @@ class Evacuation:
         for commit in filter(None, (*newest_commits, log.flush)):
             digests[commit.checkpoint_id] = commit.digests
             byte_counts[commit.checkpoint_id] = sum(commit.group_bytes)
-        stored = log.tail.newest_store_commit
-        measured_bytes = sum(stored.group_bytes if stored else ()) or math.inf
         shares = {}
         for checkpoint_id, items in digests.items():
             bundles = {(checkpoint_id, group): digest for group, digest in enumerate(items)}
@@ -167,6 +176,6 @@ class Evacuation:
                 inventory.is_available(key, digest) and not inventory.is_corrupt_in_store(key)
                 for key, digest in bundles.items()
             ):
-                growth_factor = max(1.0, byte_counts[checkpoint_id] / measured_bytes)
+                growth_factor = self._compute_growth_factor(byte_counts[checkpoint_id])
                 shares[checkpoint_id] = growth_factor * count / len(bundles)
         return shares

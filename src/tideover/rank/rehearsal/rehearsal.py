@@ -17,7 +17,7 @@ from typing import BinaryIO, NamedTuple
 from tideover.memory import read_memory
 from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink
-from tideover.rank.failures import StateMismatchError, UnsavedVariableError
+from tideover.rank.failures import InexactRestoreError, UnsavedVariableError
 from tideover.rank.mappings import allocate_huge_pages, map_file
 from tideover.rank.outside.holders import format_name, format_names
 from tideover.rank.outside.variables import (
@@ -328,7 +328,7 @@ class Rehearsal:
         else:
             message = self._describe_divergence(result)
         if self._stepper.specification.is_divergence_fatal:
-            raise StateMismatchError(message)
+            raise InexactRestoreError(message)
         return 0, message
 
     def _describe_divergence(self, result: _Result) -> str:
