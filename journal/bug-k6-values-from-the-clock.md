@@ -22,3 +22,7 @@
   directory may be on a lost disk, and most programs use it only for scratch.
   A tester also found that two loggers of one set-up counted as a second lookup. Calls now count once per function and side of `job.run`.
   Test: `test_stamp_in_names_of_two_loggers_survives_reclaim`.
+- **Regressions of those two.** An independent tester (a language model) found correct programs that failed after a reclaim. One inserted
+  date made all items of a command line restored values, so a container now counts only if all of its items are affected. A restored stamp
+  gave another path than set-up's variable had, so it stays each process's own if steps build that path again. Tests:
+  `tests/hidden_state/test_setup_stamps.py`.

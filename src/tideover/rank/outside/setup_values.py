@@ -30,8 +30,7 @@ _PROCESS_FUNCTIONS = frozenset(
 )
 _UUID_FUNCTIONS = frozenset(("uuid1", "uuid4"))
 _CREDENTIAL_NAME = re.compile("auth|credential|key|passw|secret|signature|token", re.IGNORECASE)
-_INSERTING_METHODS = frozenset(("add", "append", "appendleft", "extend", "insert", "setdefault"))
-_NO_CONTAINERS = frozenset(("np", "numpy", "operator", "sys.path"))
+_INSERTING_METHODS = frozenset(("add", "append", "appendleft", "extend"))
 _SEEDING_FUNCTIONS = frozenset(("Random", "RandomState", "SeedSequence", "default_rng", "seed"))
 
 # The function that has each local variable.
@@ -51,6 +50,8 @@ class SetupValues:
         self._timestamps: set[str] = set()
         self._start_times: set[str] = set()
         self._operands: set[str] = set()
+        self._outside_paths: set[str] = set()  # Those in affected variables.
+        self._step_texts = set(map(_get_text, step_nodes := list(step_nodes)))
         self._key_text = ""  # The keys of unrestored dicts.
         self._logger_text = "\0".join(logging.Logger.manager.loggerDict)
         for node, _, _ in nodes:
@@ -58,13 +59,12 @@ class SetupValues:
         for node, scope, function in nodes:
             self._note_flow(node, scope, function)
         assigned, assigned_texts = self._find_identifiers()
-        for node, scope, _ in nodes:
-            self._note_insertion(node, scope)
+        self._note_insertions(nodes)
         self._identifiers, local_texts = self._find_identifiers()
         # An inserted variable of the environment does not make a stamp each process's own.
         self._local_texts = assigned_texts | (local_texts - assigned)
         # A logger is looked up again by a step, or with the same identifier in a second section.
-        sections = (*_split_sections(nodes), step_nodes)
+        sections: list[Iterable[ast.AST]] = [*_split_sections(nodes), step_nodes]
         counts = Counter(x for section in sections for x in set(_list_logger_identifiers(section)))
         self._logger_identifiers = {name for name, count in counts.items() if count > 1}
         setup_paths.stop()
@@ -75,14 +75,27 @@ class SetupValues:
         texts = self._find_reached(_PROCESS_FUNCTIONS - _UUID_FUNCTIONS | {"getenv"})
         return identifiers, texts | self._find_reached(["environ"], suffix="")
 
-    def _note_insertion(self, node: ast.AST, scope: _Scope) -> None:
-        match node:
-            case ast.Call(ast.Attribute(owner, name), arguments, keywords):
-                is_insertion = (
-                    name in _INSERTING_METHODS and ast.unparse(owner) not in _NO_CONTAINERS
-                )
-                for argument in (*arguments, *keywords) if is_insertion else ():
-                    self._add_flow(argument, scope, _list_targets(owner, scope))
+    def _note_insertions(self, nodes: list[tuple[ast.AST, _Scope, ast.FunctionDef | None]]) -> None:
+        """A container is affected if it starts empty, and gets only affected items."""
+        items: defaultdict[_Name, set[str]] = defaultdict(set)
+        empty_names: set[_Name] = set()
+        for index, (node, scope, _) in enumerate(nodes):
+            match node:
+                case ast.Call(ast.Attribute(owner, method), [item]) if method in _INSERTING_METHODS:
+                    self._add_flow(item, scope, [] if method == "extend" else [(str(index), None)])
+                    for name in _list_targets(owner, scope):
+                        items[name].add(str(index))
+                case ast.Assign([target], value):
+                    pairs = zip(
+                        *(getattr(x, "elts", 0) or [x] for x in (target, value)), strict=False
+                    )
+                    for left, right in pairs:
+                        if _is_empty_container(right):
+                            empty_names.update(_list_targets(left, scope))
+        affected = self._find_identifiers()[0] if items else set()
+        for name in empty_names:
+            for key in items[name] if items[name] <= affected else ():
+                self._targets[key, None].add(name)
 
     def _find_reached(self, sources: Iterable[str], suffix: str = "()") -> set[str]:
         return self._follow_flow([(name + suffix, None) for name in sources])
@@ -93,6 +106,12 @@ class SetupValues:
             return False
         reached = self._follow_flow([name for name in self._targets if name[0] == identifier])
         return not self._logger_identifiers.isdisjoint({identifier, *reached})
+
+    def _is_in_rebuilt_path(self, text: str) -> bool:
+        """Return whether steps build from `text` a path that an unrestored variable has too."""
+        heads = (path.partition(text)[0] for path in self._outside_paths if text in path)
+        prefixes = tuple(head[head.rfind("/", 0, -1) + 1 :] for head in heads if head)
+        return any(item.endswith(prefixes) for item in self._step_texts)
 
     def _follow_flow(self, pending: list[_Name]) -> set[str]:
         reached = set(pending)
@@ -111,6 +130,14 @@ class SetupValues:
         )
         keys = (key for owner in owners for key in dict.keys(owner))
         self._key_text = "\0".join(key for key in keys if type(key) is str)
+        self._outside_paths = {
+            str(value)
+            for holder in holders
+            if isinstance(holder, Namespace)
+            for key, value in holder.list_items()
+            if key in self._identifiers and issubclass(type(value), str | Path)
+            if setup_paths.is_named_by(str(value))
+        }
         for holder in holders:
             if holder.package or (isinstance(holder, Content) and not holder.is_writable):
                 continue
@@ -153,6 +180,8 @@ class SetupValues:
             is_local = identifier in self._local_texts or _CREDENTIAL_NAME.search(identifier)
             has_digits = any(map(str.isdigit, text := str(value)))
             if text in self._key_text or self._is_logger_key(identifier, text):
+                return False
+            if self._is_in_rebuilt_path(text):
                 return False
             return has_digits and not (is_local or "://" in text or setup_paths.is_named_by(text))
         if type(value) is int and value == os.getpid():
@@ -260,6 +289,13 @@ def keep_current_text(variable: Variable, value: Any) -> Any:
     current = variable.split_items(variable.read()).items()
     texts = {key: item for key, item in current if isinstance(item, str | Path)}
     return variable.join_items(variable.split_items(value) | texts)
+
+
+def _is_empty_container(node: ast.AST) -> bool:
+    match node:
+        case ast.List([]) | ast.Call(ast.Name("deque" | "list" | "set"), []):
+            return True
+    return False
 
 
 def _split_sections(
