@@ -87,6 +87,16 @@ SAVED = {
         """,
         "state['u'] += int(archive.next().name)",
     ),
+    "rollback before an exit": (
+        "import sqlite3\n(records := sqlite3.connect(':memory:')).execute('create table t(x)')",
+        """
+        try:
+            state["u"] += records.execute("insert into t values (0)").lastrowid
+        except sqlite3.Error:
+            records.rollback()
+            __import__("sys").exit(1)
+        """,
+    ),
     "SimpleQueue": (
         "import queue\nitems = queue.SimpleQueue()",
         "items.put(step)\nitems.put(step)\nstate['u'] += items.get()",

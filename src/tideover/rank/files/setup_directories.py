@@ -49,7 +49,7 @@ def _is_guarded(path: str, line_number: int) -> bool:
     blocks = (
         node.body
         for node in ast.walk(tree)
-        if (isinstance(node, ast.Try) and not all(map(_is_fatal, node.handlers)))
+        if (isinstance(node, ast.Try) and not all(map(is_fatal_handler, node.handlers)))
         or (isinstance(node, ast.With) and "suppress" in "".join(map(ast.unparse, node.items)))
     )
     return not tree.body or any(
@@ -57,7 +57,8 @@ def _is_guarded(path: str, line_number: int) -> bool:
     )
 
 
-def _is_fatal(handler: ast.ExceptHandler) -> bool:
+def is_fatal_handler(handler: ast.ExceptHandler) -> bool:
+    """Return whether `handler` always raises or exits."""
     match handler.body:
         case [*_, ast.Expr(ast.Call(ast.Attribute(_, "Abort" | "exit"))) | ast.Raise()]:
             return not any(isinstance(node, ast.If) for node in handler.body)

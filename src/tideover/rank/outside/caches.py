@@ -10,6 +10,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
+from tideover.rank.files.setup_directories import is_fatal_handler
 from tideover.rank.outside.effects import (
     changes_saved_value,
     has_effect_besides_result,
@@ -286,9 +287,9 @@ class StepCode:
         return identifier in fetched | self.advanced and all(x.attr != "execute" for x in methods)
 
     def rolls_back(self, identifier: str) -> bool:
-        """Return whether steps call `identifier.rollback`, other than to pass an exception on."""
+        """Return whether steps call `identifier.rollback`, other than before they fail."""
         handlers = (node for node in self.step_nodes if isinstance(node, ast.ExceptHandler))
-        fatal = (x for item in handlers if type(item.body[-1]) is ast.Raise for x in ast.walk(item))
+        fatal = (x for item in handlers if is_fatal_handler(item) for x in ast.walk(item))
         return any(
             isinstance(node, ast.Attribute)
             and (get_identifier(node.value), node.attr) == (identifier, "rollback")
