@@ -132,3 +132,9 @@ coordinator now probes the hosts that are a heartbeat late. Between machines suc
 | `faults --seed 3` timed out on shared cores. | The job had committed 600 of its 16,660 steps when the faults ended, and the rest must run within 200 s. In a repetition it advanced steadily, and had reached step 16,452 at the timeout, and in another step 10,742. | None. The soak needs an idle machine. |
 | The `veros` and `stencil` soaks could print extra lines. | The programs ended at the first step that saw the gate, so a rollback behind it made them end before steps that they had printed. | The gate names the last step. The assertions are unchanged. |
 | Simulator seed 20049746 exceeded its time limit. | A rank hung at the end of a store outage of 120 s. The job had to repeat 600 steps, and the limit allowed for the scenario's one step. | None. With that time added to the limit, the seed finishes and keeps all invariants. |
+
+## A notice that came after the last step
+
+On an overloaded machine `test_thread_that_sleeps_in_a_loop_before_it_writes_is_awaited` failed its precondition. The notice for step 70 came
+8 s late, since the harness started a `tideover status` process for each poll. `run_with_reclaim` now asks the coordinator directly. The
+steps, workloads and assertions are unchanged.

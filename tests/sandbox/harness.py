@@ -16,7 +16,12 @@ from contextlib import suppress
 from pathlib import Path
 from textwrap import dedent, indent
 
+import msgspec
 import psutil
+
+from tideover.errors import TideoverError
+from tideover.node.admin.client import query_status
+from tideover.store.location import open_store
 
 TIDEOVER, PYTHON, MPIEXEC = (
     Path(sys.executable).with_name(name) for name in ("tideover", "python", "mpiexec")
@@ -179,18 +184,28 @@ class Sandbox:
         command = self.run_tideover("status", "--json")
         return {"nodes": []} if command.returncode else json.loads(command.stdout_path.read_text())
 
-    def wait_for_status(self, predicate, timeout_seconds=TIMEOUT_SECONDS):
+    def query_coordinator(self):
+        """Like `get_status`, whose new process can take as long as the job on a busy machine."""
+        status = None
+        with suppress(TideoverError):  # The launcher has yet to create the job.
+            store = open_store(str(self.store), "job")
+            status = query_status(store, self.environment["TIDEOVER_TOKEN"])
+        return json.loads(msgspec.json.encode(status)) if status else {"nodes": []}
+
+    def wait_for_status(self, predicate, timeout_seconds=TIMEOUT_SECONDS, get_status=None):
         """Return the first status that satisfies `predicate`, or None on a timeout or job exit."""
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline and not all(map(Command.has_exited, self.job_commands)):
-            if predicate(status := self.get_status()):
+            if predicate(status := (get_status or self.get_status)()):
                 return status
             time.sleep(0.1)
         return None
 
-    def wait_for_step(self, step, field="step"):
+    def wait_for_step(self, step, field="step", get_status=None):
         """Return a status whose `field` is at least `step`, or None if the job exits before."""
-        status = self.wait_for_status(lambda item: item["nodes"] and (item[field] or 0) >= step)
+        status = self.wait_for_status(
+            lambda item: item["nodes"] and (item[field] or 0) >= step, get_status=get_status
+        )
         command = self.job_commands[0]
         assert status or command.has_exited(), f"{field} < {step}; {command.describe_result()}"
         return status
@@ -215,7 +230,7 @@ class Sandbox:
     def run_with_reclaim(self, *options, step=40, rank=0, before_notice=None):
         """Run the job to its exit, with a notice for the node of `rank` once `step` is reached."""
         launcher = self.start_launcher(*options)
-        if status := self.wait_for_step(step):
+        if status := self.wait_for_step(step, get_status=self.query_coordinator):
             if before_notice:
                 before_notice()
             self.reclaim_node(status, rank)
