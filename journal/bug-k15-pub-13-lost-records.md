@@ -21,6 +21,8 @@
   seen. To repeat a run of days, since that repetition has no protection.
 - **Cost:** A correct long run needs a resume with `--ignore-file` if no process has written such a file twice. A short
   one runs twice. The samples take up to 1% of a client job's time, and two listings per checkpoint.
+- **Regression,** found by a second tester: an earlier release's job has no samples and no run time, and failed at its
+  end. Like the rest of the restart check, this now omits such a job.
 - **Open:** A start-up that removes some files of a name pattern, if steps remove others of it or an earlier start-up
   has kept one. An overwrite in a shared directory before a launch's first boundary.
 - **Tests:** `test_k15_overwritten_history_file_with_one_record_is_reported`, `tests/compiled/test_ambiguous_files.py`

@@ -11,9 +11,11 @@ from tests.compiled import builds
 from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
 from tests.compiled.slow_models import build_gated_model
 from tests.compiled.test_image_faults import FORCING, IGNORED_TRACES
+from tests.compiled.test_inexact_restarts import MARKER_OPTIONS, build_marker_model
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files, wait_until
 from tests.end_to_end.test_library_files import write_veros_program
+from tests.sandbox import compiled_models
 from tests.sandbox.compiled_models import run_job
 from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.releases import RELEASES, install_release
@@ -152,3 +154,23 @@ def test_resumed_image_has_the_fixes_of_the_client_library(sandbox):
     )
     (sandbox.root / "gate").unlink()
     sandbox.assert_output(run_job(sandbox), expected)
+
+
+def test_marker_job_of_a_release_is_not_repeated_for_a_replaced_file(sandbox):
+    step = f"""
+    if (!rank && step % 180 == 10) fprintf(file = fopen("latest", "w"), "%a", u), fclose(file);
+    if (step > 40 && !access("{sandbox.root}/gate", F_OK)) puts("gate"), usleep(300000);
+    """
+    build_marker_model(sandbox, step=step, step_seconds=0)
+    expected = compiled_models.run_reference(sandbox)
+    (sandbox.root / "gate").touch()
+    run_and_stop_release(
+        sandbox,
+        "6543837",
+        sandbox.store,
+        (*MARKER_OPTIONS, "--exec", sandbox.root / "model"),
+        lambda: "gate" in sandbox.commands[1].stdout_path.read_text(),
+    )
+    (sandbox.root / "gate").unlink()
+    sandbox.assert_output(launcher := run_job(sandbox, *MARKER_OPTIONS), expected)
+    assert "repeating the run" not in launcher.stderr_path.read_text()

@@ -37,10 +37,15 @@ class HistoryMonitor:
         self.tails = {tail.path: tail for tail in tails}
         self.transient_paths: set[str] = set()  # A step has removed them, so a removal is no loss.
         self.evidence = EvidenceRecord()
-        self._is_shared, self._is_fatal, self._has_trials = is_shared, is_fatal, has_trials
+        self._is_shared, self._is_fatal, self._may_use_trials = is_shared, is_fatal, has_trials
         self._signatures: dict[str, tuple[int, int]] = {}
         self._unchanged_paths: set[str] = set()
         self._deleted_paths: list[str] = []
+
+    @property
+    def has_trials(self) -> bool:
+        """Whether ambiguous files are checked."""
+        return self._may_use_trials and self.evidence.is_complete
 
     def record_tails(
         self, root: Path, open_paths: Collection[Path], ignored_paths: Collection[str]
@@ -115,7 +120,7 @@ class HistoryMonitor:
 
     def _record_removals(self, root: Path) -> None:
         """The model may also have renamed or compressed a history file."""
-        patterns = ("appended", "unknown", "open") if self._has_trials else ("appended",)
+        patterns = ("appended", "unknown", "open") if self.has_trials else ("appended",)
         for path, tail in self.tails.items():
             is_missing = tail.write_pattern in patterns and not (root / path).exists()
             is_transient = path in self.transient_paths
@@ -135,7 +140,7 @@ class HistoryMonitor:
 
     def _classify(self, root: Path, previous: FileTail, size: int) -> WritePattern:
         path, pattern = previous.path, previous.write_pattern
-        if pattern == "removed" and self._has_trials:
+        if pattern == "removed" and self.has_trials:
             self.evidence.returned_paths.add(path)
             self._unchanged_paths.discard(path)
             return "unknown"

@@ -65,6 +65,11 @@ class ModelFiles:
         """Those of the `EvidenceRecord`."""
         return self._history.evidence.returned_paths
 
+    @property
+    def has_trials(self) -> bool:
+        """That of the `HistoryMonitor`."""
+        return self._history.has_trials
+
     def create_sampler(self, root: Path) -> WriteSampler:
         """Call before a process starts in `root`."""
         return WriteSampler(root, self._history.evidence, self._history.transient_paths)
@@ -195,6 +200,7 @@ class ModelFiles:
         self.variables = None if is_import else index.variables
         self._history.evidence = evidence = index.evidence
         if is_import:  # The extended run may replace what the source wrote at its last step.
+            evidence.is_complete = True
             evidence.rewritten_paths.update(self._history.tails)
             evidence.harmless_patterns.update(map(create_name_pattern, self._history.tails))
         return index

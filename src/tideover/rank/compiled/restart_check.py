@@ -106,6 +106,8 @@ class RestartCheck:
         """Call after the model's exit. That shows results over the whole run, such as a mean."""
         # After a takeover at the last step, only the survivors have counted earlier fences.
         self._fence_name, self._fence_count = "exit-check", 0
+        if not self._runner.boundary_count:
+            self._launch_seconds = time.monotonic() - self._runner.launch_time
         if self._last_start and self._runner.boundary_count:
             is_old = time.monotonic() - self._last_time > MAX_LAST_INTERVAL_SECONDS
             if self._pass_fence({"old": ""} if is_old else {}):
@@ -201,6 +203,7 @@ class RestartCheck:
         if (
             Check.LOST_OUTPUT in specification.ignored_checks
             or not specification.is_divergence_fatal
+            or not self._runner.files.has_trials
         ):
             return set()
         return {path for path in paths if not self._is_exempt_name(path)}

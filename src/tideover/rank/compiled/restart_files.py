@@ -67,7 +67,9 @@ class RestartIndex(msgspec.Struct, frozen=True):
     restart_check: PendingCheck = "none"
     copies: CopyRecord = msgspec.field(default_factory=CopyRecord)
     transient_paths: tuple[str, ...] = ()
-    evidence: EvidenceRecord = msgspec.field(default_factory=EvidenceRecord)
+    evidence: EvidenceRecord = msgspec.field(
+        default_factory=lambda: EvidenceRecord(is_complete=False)
+    )
     run_seconds: float = 0.0
     variables: dict[str, str | None] | None = None  # A `VariableRecord`.
     edited_inputs: tuple[str, ...] = ()  # See `RunDirectory`.

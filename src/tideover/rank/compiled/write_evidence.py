@@ -26,6 +26,7 @@ class EvidenceRecord(msgspec.Struct):
     """It is saved in the piece.
 
     Attributes:
+        is_complete: False in a job that an earlier release began, which has no ambiguous files.
         rewritten_paths: One process has replaced its own content of these files.
         startup_paths: Every restart has written them by its first boundary. None before any.
         harmless_patterns: `create_name_pattern` of files that a step removed or a restart kept.
@@ -33,6 +34,7 @@ class EvidenceRecord(msgspec.Struct):
         returned_paths: Removed by a restart's first boundary, written again, and not yet checked.
     """
 
+    is_complete: bool = True
     rewritten_paths: set[str] = set()
     startup_paths: set[str] | None = None
     harmless_patterns: set[str] = set()
