@@ -6,6 +6,7 @@
 - **Cause:** In two runs the notice started the commit's upload, and the hold cancelled it 0.2 s later. A cancellation stops no
   request that has been sent, and small pieces are sent at once.
 - **Fix:** If the hold is going to replace the commit, no upload starts until its capture, for at most 10% of the notice.
-- **Still open:** In the third run a flush had been cancelled just before the notice (K21).
+- **Still open:** In the third run a flush had been cancelled just before the notice (K21). A second tester showed that the bug remains if a
+  step takes over 5% of the notice. No fix for that was tried, for lack of time; the test's last case is expected to fail.
 - **Cost:** If the hold is not captured in that time, the commit's upload starts that much later.
 - **Test:** `test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces`

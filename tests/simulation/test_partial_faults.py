@@ -344,12 +344,20 @@ def test_notice_to_all_nodes_repeats_no_step_if_the_pieces_grow(growth_factor):
     assert world.store.records[-1].newest_store_commit.step == held_step
 
 
-@pytest.mark.parametrize("spread_seconds", [0, 0.05])
-def test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces(spread_seconds):
+@pytest.mark.parametrize(
+    ("spread_seconds", "step_seconds"),
+    [
+        (0, 0.4),
+        (0.05, 0.4),
+        pytest.param(0, 0.8, marks=pytest.mark.xfail(reason="CORE-29: a long step", strict=True)),
+    ],
+)
+def test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces(spread_seconds, step_seconds):
     """The requests of a cancelled upload would still take the store's bandwidth."""
     notices = (Fault(12 + i * spread_seconds, "reclaim", f"node-{i}", 10) for i in range(3))
     scenario = Scenario(
         faults=(Fault(9, "capacity_outage", duration=30), *notices),
+        step_seconds=step_seconds,
         group_count=3,
         spare_count=0,
         step_count=200,
