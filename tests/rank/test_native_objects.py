@@ -78,6 +78,19 @@ SAVED = {
             state["u"] += sum(chart.tobytes())
         """,
     ),
+    "closed image": (
+        "from PIL import Image\n(mask := Image.new('L', (1, 1))).close()",
+        "state['u'] += mask.width",
+    ),
+    "loaded frame of a GIF file": (
+        """
+        from PIL import Image
+        first, *others = (Image.new("RGB", (1, 1), (9 * index, 1, 2)) for index in range(9))
+        first.save(output / "movie.gif", save_all=True, append_images=others)
+        movie = Image.open(io.BytesIO((output / "movie.gif").read_bytes()))
+        """,
+        "movie.seek(step)\nstate['u'] += movie.convert('L').getpixel((0, 0))",
+    ),
     "member of an archive": (
         """
         import tarfile

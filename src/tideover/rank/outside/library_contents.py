@@ -155,9 +155,9 @@ def _have_same_digest(first: Any, second: Any) -> bool:
 
 def _get_pixels(image: Any) -> tuple[Any, ...] | None:
     """Return None if `image` is a view of other memory, and () if it is closed."""
-    if image.readonly:
-        return None
     try:
+        if image.readonly:
+            return None
         data = image.tobytes()
     except ValueError:
         return ()
@@ -177,7 +177,7 @@ def _put_pixels(image: Any, content: tuple[Any, ...] | None) -> None:
         blank = sys.modules["PIL.Image"].new(mode, size)
         vars(image).update(vars(blank), info=image.info)
     image.frombytes(data)
-    if palette:
+    if palette and mode in ("P", "PA"):
         shared_palette = image.palette
         image.putpalette(palette[1], palette[0])
         if shared_palette:
@@ -195,9 +195,9 @@ def put_image_file(image: Any, content: tuple[Any, ...]) -> None:
     frame, pixels = content
     if pixels != () and frame != image.tell():
         image.seek(frame)
-    if get_image_file(image) != content:
-        if pixels and image.tile:
-            image.load()
+    if pixels and image.tile:
+        image.load()
+    if pixels is not None and get_image_file(image) != content:
         _put_pixels(image, pixels)
 
 
