@@ -122,3 +122,19 @@ def test_thread_that_polls_a_flag_is_awaited_if_it_can_write_output(tmp_path, ta
     finally:
         flags["is_running"] = False
         thread.join()
+
+
+def test_watchdog_that_reads_no_variable_of_the_steps_is_not_awaited(tmp_path):
+    def watch_load():
+        while not (tmp_path / "end").exists():
+            if os.getloadavg()[0] < 0:
+                (tmp_path / "warning").touch()
+            time.sleep(0.1)
+
+    (thread := threading.Thread(target=watch_load, daemon=True)).start()
+    try:
+        assert wait_until(lambda: get_activity(thread) is Activity.SLEEPING)
+        assert not polls_for_requests(thread, tmp_path)
+    finally:
+        (tmp_path / "end").touch()
+        thread.join()

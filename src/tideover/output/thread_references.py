@@ -2,33 +2,43 @@
 
 import _csv
 import ast
+import collections
 import contextlib
 import ctypes
 import functools
 import inspect
 import io
+import linecache
 import os
+import re
+import sys
 import textwrap
+import threading
 import types
 from collections.abc import Iterable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any
 
+import numpy as np
+
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _OPAQUE_WRITER_TYPES = (ctypes.CDLL, vars(ctypes)["_CFuncPtr"], type(_csv.writer(io.StringIO())))
+_CONTAINER_TYPES = (collections.deque, dict, list, set, threading.Event, types.SimpleNamespace)
 _MAX_VALUE_COUNT = 10_000
 
 
 def writes_on_request(frames: Iterable[types.FrameType], directory: Path) -> bool:
     """Return whether the code of `frames` has a condition, and can write below `directory`.
 
-    Without a condition it writes in every iteration, like a heartbeat.
+    Without a condition it writes in every iteration, like a heartbeat. Without a variable that a
+    step can set it is a watchdog.
     """
     values = list(_iterate_values([frame for frame in frames if is_own_code(frame.f_code)]))
     has_condition = any(type(item) is types.CodeType and _has_condition(item) for item in values)
-    return has_condition and any(_is_output(item, directory) for item in values)
+    has_output = has_condition and any(_is_output(item, directory) for item in values)
+    return has_output and any(map(_may_hold_request, values))
 
 
 def is_own_code(code: types.CodeType) -> bool:
@@ -83,6 +93,25 @@ def _has_condition(code: types.CodeType) -> bool:
         return False
     has_inner_loop = sum(isinstance(node, ast.While) for node in nodes) > 1
     return has_inner_loop or any(isinstance(node, (ast.For, ast.If, ast.Match)) for node in nodes)
+
+
+def _may_hold_request(value: Any) -> bool:
+    kind = type(value)
+    if kind is types.CodeType:
+        shared_names = _list_shared_names(value.co_filename)
+        return not shared_names.isdisjoint((*value.co_names, *value.co_freevars))
+    module_path = getattr(sys.modules.get(kind.__module__), "__file__", None)
+    is_standard = kind.__module__.partition(".")[0] in (*sys.stdlib_module_names, "tideover")
+    if is_standard or not module_path:
+        return issubclass(kind, _CONTAINER_TYPES)
+    return kind is np.ndarray or INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(module_path).parts)
+
+
+@functools.cache
+def _list_shared_names(path: str) -> frozenset[str]:
+    """Return the names that the module `path` declares `global` or `nonlocal`."""
+    declarations = re.findall(r"\b(?:global|nonlocal) ([\w, ]+)", "".join(linecache.getlines(path)))
+    return frozenset(re.findall(r"\w+", " ".join(declarations)))
 
 
 def _is_output(value: Any, directory: Path) -> bool:

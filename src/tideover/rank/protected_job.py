@@ -34,9 +34,6 @@ from tideover.rank.stepper import Stepper
 from tideover.transport.messages import SETUP_STEP
 from tideover.transport.shared_memory import fence_memory
 
-# A file that appears at most this many steps before `until` is true has ended the run.
-_STOP_FILE_STEP_COUNT = 2
-
 
 @contextlib.contextmanager
 def _suspend_garbage_collection() -> Iterator[None]:
@@ -205,10 +202,9 @@ class ProtectedJob(Job):
     def _compare_inputs(self, versions: dict[int, object], *, is_ended_by_until: bool) -> None:
         try:
             endpoint, files = self._link.endpoint, self._stepper.files
-            end_step = self._stepper.step - _STOP_FILE_STEP_COUNT * is_ended_by_until
-            is_checked = self._specification.is_divergence_fatal
+            # A stop file may precede the end of the run by any number of steps.
+            is_checked = self._specification.is_divergence_fatal and not is_ended_by_until
             changes = files.list_presence_changes() if is_checked else []
-            changes = [item for item in changes if item.step < end_step]
             own = versions, {key for item in changes for key in item.hashes}
             versions, hashes = reduce_over_job(
                 endpoint,

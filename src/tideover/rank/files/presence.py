@@ -17,9 +17,8 @@ _CONTROL_FILE = re.compile(rb"stop|halt|abort|quit|exit|kill|pause|(?<![bc])lock
 
 
 class PresenceChange(msgspec.Struct, array_like=True):
-    """A test in `step` had a new result. It is the job's change if a rank has one of `hashes`."""
+    """A test had a new result. It is the job's change if a rank has one of `hashes`."""
 
-    step: int
     hashes: set[int]
     message: str
 
@@ -85,7 +84,7 @@ class TestedPaths:
                     for match in re.finditer(b"/", item)
                 )
                 hashes = {*map(hash_path, paths), *map(hash_series, (*paths, *prefixes))}
-                changes.append(PresenceChange(step, hashes, message))
+                changes.append(PresenceChange(hashes, message))
         return changes
 
 
