@@ -7,3 +7,4 @@
 - **Cost:** Such a notice repeats the steps since the last commit. A SIGTERM that the program sends to itself reaches its handler 0.5 s later.
 - **Second fix:** A handler of native code or of `asyncio` still got the node's signal. After set-up and after each step, a native handler is now put behind the same filter, at one system call per step, and the event loop's dispatch is filtered too. Still open: a native handler in the step that installs it.
 - **Test:** `tests/end_to_end/test_node_signals.py`
+- **Regression:** A tester found that a forked child then survived `terminate()` under `faulthandler.register(SIGTERM, chain=True)`, so the step hung. A child gets the default action again. Test: `test_child_of_rank_with_native_handler_can_be_terminated`.

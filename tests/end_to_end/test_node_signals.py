@@ -75,6 +75,21 @@ def test_handler_of_event_loop_does_not_get_the_signal_of_the_node(sandbox):
     assert_survives_node_signal(sandbox)
 
 
+def test_child_of_rank_with_native_handler_can_be_terminated(sandbox):
+    sandbox.write_program(
+        setup="import faulthandler, multiprocessing\nfaulthandler.register(15, chain=True)",
+        end="""
+        (child := multiprocessing.get_context("fork").Process(target=time.sleep, args=[30])).start()
+        child.terminate()
+        child.join()
+        assert child.exitcode == -15
+        """,
+        step_count=4,
+    )
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+
+
 def test_native_handler_gets_the_signal_of_the_program(sandbox):
     sandbox.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)\nlibc.signal(15, libc.srand)",

@@ -16,6 +16,7 @@ import threading
 import time
 from typing import Any
 
+from tideover.rank.native_handlers import reset_child_handler
 from tideover.rank.recent_children import recent_children
 from tideover.rank.stop_signals import ignore_stop_signals, is_signal_pending
 
@@ -111,6 +112,7 @@ def _restore_mask() -> None:
 
 
 def _reset_handlers() -> None:
+    reset_child_handler()
     for signal_number, handler in _DEFAULT_HANDLERS.items():
         if signal.getsignal(signal_number) is _discard_signal:
             signal.signal(signal_number, handler)
