@@ -17,4 +17,5 @@
   once it has read input after step 0. Still open: a thread that polls a plain variable, which cannot be told from a timer, and what a worker
   process keeps in a callee or by plain assignment, which cannot be told from a cache. Test: `tests/hidden_state/test_workers.py`.
   A tester found that this stopped a worker that updates shared memory or a work array. Only a number, list or array that the worker
-  itself initialises and never resets now counts. Test: `test_worker_process_that_updates_shared_memory_finishes`.
+  itself initialises and does not reset with each update now counts. A first version, for which any reset sufficed, missed a monthly
+  mean (`test_periodic_sum_in_worker_process_stops_job_with_its_name`). Test: `test_worker_process_that_updates_shared_memory_finishes`.

@@ -56,6 +56,15 @@ def test_count_in_worker_process_stops_job_with_its_name(sandbox):
     assert "count in the worker process" in launcher.stderr_path.read_text()
 
 
+def test_periodic_sum_in_worker_process_stops_job_with_its_name(sandbox):
+    reset = "if field[0] % 50 == 0: print(work); work[:] = 0"
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset).replace("zeros(4)", "ones(4)")
+    sandbox.write_program(setup=setup, step=PROCESS_STEP)
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "work in the worker process" in launcher.stderr_path.read_text()
+
+
 def test_worker_process_with_printed_count_and_work_array_survives_reclaim(sandbox):
     sandbox.write_program(setup=PROCESS_SETUP % "work", step=PROCESS_STEP)
     assert_survives_reclaim(sandbox)

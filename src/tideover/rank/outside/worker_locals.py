@@ -34,6 +34,9 @@ from tideover.rank.outside.usage import Usage
 from tideover.rank.rehearsal.threads import list_queue_workers
 
 _COUNTING_FUNCTIONS = ("count", "enumerate", "range")
+_CREATING_FUNCTIONS = frozenset(
+    "Counter array copy defaultdict deque dict empty float full int list ones zeros".split()  # noqa: SIM905
+)
 _POLL_SECONDS = 0.002
 
 # In the order of their starts.
@@ -172,34 +175,46 @@ def _list_accumulators(
 
 
 def _find_accumulators(function: ast.FunctionDef, loop: ast.For | ast.While) -> set[str]:
-    """Return the identifiers that `loop` updates from their previous values, and never resets.
-
-    An array may be shared memory unless `function` creates it, and a call may overwrite it.
-    """
-    carried, names, resets = _find_carried_names(loop), set(_list_counters(loop)), set[str]()
-    numbers, containers = _classify_initial_values(function)
-    for node in ast.walk(loop):
-        match node:
-            case ast.AugAssign(target) | ast.Call(ast.Attribute(target, "append" | "extend")):
-                pass
-            case ast.Assign([target], value) | ast.NamedExpr(target, value):
-                if get_identifier(target) not in list_identifiers(value):
-                    resets.update(list_identifiers(target))
-            case ast.Call(ast.Attribute(target, "clear" | "fill")) | ast.keyword("out", target):
-                resets.add(get_identifier(target))
-            case _:
-                continue
-        name = get_identifier(target)
-        uses = (x for x in ast.walk(loop) if isinstance(x, ast.expr) and get_identifier(x) == name)
-        is_first_use = all(item.lineno >= target.lineno for item in uses)
-        is_private = name in numbers or (name in containers and is_first_use)
-        if is_private and not carried.isdisjoint(list_identifiers(target)):
-            names.add(name)
-    return names - resets
+    """Return the identifiers that `loop` updates from their values in an earlier iteration."""
+    carried, private = _find_carried_names(loop), _list_private_identifiers(function)
+    return set(_list_counters(loop)) | {
+        get_identifier(target)
+        for target in _list_updates(loop, set())
+        if get_identifier(target) in private and not carried.isdisjoint(list_identifiers(target))
+    }
 
 
-def _classify_initial_values(function: ast.FunctionDef) -> tuple[set[str], set[str]]:
-    """Return the identifiers that get a constant, and those that get a new list or array."""
+def _list_updates(node: ast.AST, resets: set[str]) -> Iterator[ast.expr]:
+    """Yield each updated target that neither `resets` nor a block around the update overwrites."""
+    match node:
+        case ast.AugAssign(target) | ast.Call(ast.Attribute(target, "append" | "extend")):
+            yield from [target] * (get_identifier(target) not in resets)
+        case ast.Assign([target], value) | ast.NamedExpr(target, value):
+            yield from [target] * (get_identifier(target) in set(list_identifiers(value)) - resets)
+    for _, field in ast.iter_fields(node):
+        block = [x for x in (field if type(field) is list else [field]) if isinstance(x, ast.AST)]
+        block_resets = resets.union(*map(_list_overwritten, block))
+        for child in block:
+            yield from _list_updates(child, block_resets)
+            match child:  # A call before the update may fill its arguments.
+                case ast.Expr(ast.Call(callee, arguments, keywords)):
+                    if get_identifier(callee) not in ("print", "put", "send"):
+                        values = (*arguments, *(item.value for item in keywords))
+                        block_resets = block_resets.union(map(get_identifier, values))
+
+
+def _list_overwritten(statement: ast.AST) -> set[str]:
+    match statement:
+        case ast.Assign([target], value):
+            targets = target.elts if isinstance(target, ast.Tuple) else [target]
+            return set(map(get_identifier, targets)).difference(list_identifiers(value))
+        case ast.Expr(ast.Call(ast.Attribute(target, "clear" | "fill"))):
+            return {get_identifier(target)}
+    return set()
+
+
+def _list_private_identifiers(function: ast.FunctionDef) -> set[str]:
+    """Return those to which `function` gives a new value. Any other may be shared memory."""
     names = (item.arg for item in reversed(function.args.args))
     pairs = list(zip(names, reversed(function.args.defaults), strict=False))
     for node in ast.walk(function):
@@ -208,11 +223,14 @@ def _classify_initial_values(function: ast.FunctionDef) -> tuple[set[str], set[s
                 pairs += zip(map(get_identifier, targets), values, strict=False)
             case ast.Assign(targets, value):
                 pairs += ((get_identifier(target), value) for target in targets)
-    return {name for name, value in pairs if isinstance(value, ast.Constant)}, {
+    return {
         name
         for name, value in pairs
-        if isinstance(value, ast.List)
-        or (isinstance(value, ast.Call) and get_identifier(value.func) in ("zeros", "zeros_like"))
+        if (
+            get_identifier(value.func).removesuffix("_like") in _CREATING_FUNCTIONS
+            if isinstance(value, ast.Call)
+            else not isinstance(value, ast.Attribute | ast.Name | ast.Subscript)
+        )
     }
 
 
