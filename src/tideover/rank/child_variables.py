@@ -88,7 +88,8 @@ def _search_path(name: bytes, search_path: bytes) -> bytes | None:
     """Return None for a compiled tool of another installation, which has a directory `share`."""
     # The tests of `shutil.which` would count as the program's own.
     paths = (os.path.join(directory, name) for directory in search_path.split(b":"))
-    if (path := next((item for item in paths if os.access(item, os.X_OK)), None)) is None:
+    path = next((item for item in paths if os.access(item, os.X_OK)), None)
+    if path is None or not _is_own_program(path):
         return None
     with contextlib.suppress(OSError), open(path, "rb") as file:
         root = os.path.dirname(os.path.dirname(os.path.realpath(path)))
