@@ -64,6 +64,8 @@ def test_recreated_file_of_unknown_use_is_refused_when_it_grows(tmp_path):
     [
         (["1", "1 2", "1 2 3", "1 2 3 4"], True, "appended"),
         (["9", "10", "11", "112"], True, "rewritten"),
+        (["1", "104", "105", "106"], False, "rewritten"),
+        (["step 9", "step 10", "step 104"], False, "recreated"),
         (["9", "10", "210"], False, "rewritten"),
         (["started at 0", "started at 20", "started at 20"], False, "recreated"),
     ],

@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 
 TAIL_BYTES = 256
+_MAX_ADDED_DIGIT_COUNT = 18
 # HDF5 updates metadata anywhere in a file when it appends, so only the size can be compared.
 _HDF5_MAGIC = b"\x89HDF"
 
@@ -35,6 +36,14 @@ def read_tail(root: Path, path: str, size: int, write_pattern: WritePattern) -> 
         byte_count = 0 if is_hdf5 else min(size, TAIL_BYTES)
         data = os.pread(file.fileno(), byte_count, size - byte_count)
     return FileTail(path, size, xxhash.xxh3_64_intdigest(data), write_pattern)
+
+
+def has_only_more_digits(root: Path, tail: FileTail, size: int) -> bool:
+    """Return whether only the file's last number has grown, as a counter from "1" to "104"."""
+    if not (tail.size and 0 < size - tail.size <= _MAX_ADDED_DIGIT_COUNT):
+        return False
+    with (root / tail.path).open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), size - tail.size + 1, tail.size - 1).isdigit()
 
 
 def is_intact(root: Path, tail: FileTail) -> bool:

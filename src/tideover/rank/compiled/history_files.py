@@ -15,7 +15,13 @@ import msgspec
 from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.output.scanner import list_tree
-from tideover.rank.compiled.file_tails import FileTail, WritePattern, is_intact, read_tail
+from tideover.rank.compiled.file_tails import (
+    FileTail,
+    WritePattern,
+    has_only_more_digits,
+    is_intact,
+    read_tail,
+)
 from tideover.rank.compiled.write_evidence import EvidenceRecord, create_name_pattern
 
 
@@ -152,6 +158,8 @@ class HistoryMonitor:
             return "unknown"
         has_records = is_intact(root, previous)
         if pattern == "rewritten" or (has_records and size == previous.size):
+            return pattern
+        if has_records and has_only_more_digits(root, previous, size):
             return pattern
         is_first_change = path in self._unchanged_paths
         self._unchanged_paths.discard(path)
