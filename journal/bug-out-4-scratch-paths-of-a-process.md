@@ -8,9 +8,10 @@ Found by an independent tester (a language model).
 - **Regression.** At first any lost file that a library had open stopped the job after its last step, scratch too. For h5py only a use does now. NetCDF's objects are native, so their use cannot be observed.
 - **Regression,** found by another tester: a listing or a rotation in a directory for logs stopped the job. Outside the temporary directory only reads count now, and so they do in steps for another process's file. For a lost file that gave a step the placeholder's size, and was undone. An empty placeholder was skipped after `getsize`, so it has a size.
 - **Times and other ranks' UUIDs.** Numbers of six or more hexadecimal digits in the program's variables after step 0 are paired by the variable's name, and replaced in the files' names unless the restore has changed the variable. That replaces a wrapper of `uuid4`. Replacing any constant part of a series of names was rejected, since it would also move the files of a batch that a step has named.
+- **Regression,** found by an independent tester: a step's own time shared a prefix with set-up's timer, so its file was renamed and merged twice. Floats and `datetime` no longer count, only a UUID may be shortened, and all names of a series must have the value.
 - **The current directory.** Its listings were ignored, since imports make them too. The rank now reports the program's own searches.
 - **Later fixes.** A prefix of `tempfile` whose length differs between processes matched no root, and then another root of that length (found by an independent tester). Such roots are now paired in order.
-- **Still open.** A name with a shorter number, or one that only a library's object holds.
+- **Still open.** A name with a shorter number, or one that only a float, a `datetime` or a library's object holds. A renamed file keeps its earlier name too, for paths in the state, so a pattern without the value finds it twice.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit. A process walks its variables up to twice more at its start.
 - **Test.** `tests/rank/test_temporary_files.py`.

@@ -402,3 +402,15 @@ def test_file_names_may_have_a_short_number_of_the_process():
     replacement.restore(piece)
     replacement.return_and_run(MERGE.replace("/*", "_*"))
     assert replacement.evaluate("result") == b"data"
+
+
+@pytest.mark.parametrize("first_time", [1_700_000_000, 1_700_000_001])
+def test_time_of_a_step_in_a_file_name_is_not_taken_for_that_of_setup(first_time):
+    setup = "start = {}; directory = tempfile.gettempdir() + '/frame'"
+    original = RankProcess(setup.format(1_700_000_000))
+    original.run_steps(*(f"write(directory + '_{first_time + index}')" for index in range(2)))
+    piece = original.save()
+    replacement = create_replacement(setup.format(1_700_000_500), original)
+    replacement.restore(piece)
+    replacement.return_and_run(MERGE.replace("/*", "_*"))
+    assert replacement.evaluate("result") == b"data" * 2

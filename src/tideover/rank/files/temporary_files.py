@@ -305,7 +305,7 @@ class TemporaryFiles:
     def save(self) -> None:
         """Update `record`. Call when the process's buffers are flushed."""
         self._drop_removed_roots()
-        identifiers = select_identifiers(self.identifiers, b"\0".join(self._roots))
+        identifiers = select_identifiers(self.identifiers, self._roots)
         open_paths, files = set(self.list_descriptors().values()), []
         for path, root in self._roots.items():
             current = dict(_iterate_files(root))
@@ -326,7 +326,7 @@ class TemporaryFiles:
             root.saved.files = changes | dict.fromkeys(root.lost_names, _SavedFile(0, -1, 0))
             root.saved.foreign_path = root.missing_path or self._find_foreign_path(path, root)
             root.saved.pid = 0 if self._pid == self._rank else self._pid
-            root.saved.path_identifiers = select_identifiers(identifiers, path)
+            root.saved.path_identifiers = identifiers[path]
         _read_contents(files)
         for path, file in files:
             if file.content is None and path in open_paths:
