@@ -219,6 +219,21 @@ def test_change_is_refused(start_process, name):  # noqa: F811
         process.save()
 
 
+@pytest.mark.xfail(reason="HID-62: only known objects' addresses are recognised", strict=True)
+def test_address_of_object_from_later_step_is_restored(start_process):  # noqa: F811
+    step = """
+        if step:
+            fields.append(np.ones(4))
+            counts[id(fields[0])] += 1
+            state["u"] += counts[id(fields[0])]
+        """
+    source = build_source("fields, counts = [], collections.Counter()", step)
+    (original := start_process(source)).run_until(3)
+    checkpoint = original.save()
+    (replacement := start_process(source)).restore(checkpoint)
+    assert replacement.run_until(4) == original.run_until(4)
+
+
 def test_readers_survive_reclaim(sandbox):
     (sandbox.current_directory / "rows.csv").write_text("".join(f"{i}\n" for i in range(20)))
     sandbox.write_program(
