@@ -19,3 +19,6 @@
   A tester found that this stopped a worker that updates shared memory or a work array. Only a number, list or array that the worker
   itself initialises and does not reset with each update now counts. A first version, for which any reset sufficed, missed a monthly
   mean (`test_periodic_sum_in_worker_process_stops_job_with_its_name`). Test: `test_worker_process_that_updates_shared_memory_finishes`.
+  A further tester showed that a reset in a `try`, a `for` or both branches must count, and that a boundary value must not
+  (`test_work_array_that_nested_block_overwrites_is_accepted`, `test_sum_with_boundary_value_stops_job_with_its_name`). Still open: a batch
+  that a later request of the same step empties stops the job, since the source does not show that it is empty between steps.

@@ -81,6 +81,22 @@ def test_worker_process_that_updates_shared_memory_finishes(sandbox):
     assert_finishes_without_faults(sandbox)
 
 
+def test_work_array_that_nested_block_overwrites_is_accepted(sandbox):
+    setup = (PROCESS_SETUP % "work").replace(
+        "work[:] = 0", "for index in range(4): work[index] = 0"
+    )
+    sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
+    assert_finishes_without_faults(sandbox)
+
+
+def test_sum_with_boundary_value_stops_job_with_its_name(sandbox):
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "work[0] = 0")
+    sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "work in the worker process" in launcher.stderr_path.read_text()
+
+
 @pytest.mark.xfail(reason="HID-10: what a callee keeps in a worker process is lost", strict=True)
 def test_iterator_in_worker_process_is_exact_or_stops_job(sandbox):
     sandbox.write_program(
@@ -92,3 +108,11 @@ def test_iterator_in_worker_process_is_exact_or_stops_job(sandbox):
         """,
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
+
+
+@pytest.mark.xfail(reason="HID-10: the source does not show that each step resets it", strict=True)
+def test_sum_that_first_request_of_each_step_resets_is_accepted(sandbox):
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "if np.isscalar(field): work[:] = 0")
+    step = f"connection.send(0)\nconnection.recv()\n{PROCESS_STEP}"
+    sandbox.write_program(setup=setup, step=step, step_count=20)
+    assert_finishes_without_faults(sandbox)

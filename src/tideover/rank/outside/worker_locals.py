@@ -188,7 +188,7 @@ def _list_updates(node: ast.AST, resets: set[str]) -> Iterator[ast.expr]:
     """Yield each updated target that neither `resets` nor a block around the update overwrites."""
     match node:
         case ast.AugAssign(target) | ast.Call(ast.Attribute(target, "append" | "extend")):
-            yield from [target] * (get_identifier(target) not in resets)
+            yield from [target] * resets.isdisjoint((get_identifier(target), ast.unparse(target)))
         case ast.Assign([target], value) | ast.NamedExpr(target, value):
             yield from [target] * (get_identifier(target) in set(list_identifiers(value)) - resets)
     for _, field in ast.iter_fields(node):
@@ -207,10 +207,27 @@ def _list_overwritten(statement: ast.AST) -> set[str]:
     match statement:
         case ast.Assign([target], value):
             targets = target.elts if isinstance(target, ast.Tuple) else [target]
-            return set(map(get_identifier, targets)).difference(list_identifiers(value))
+            names = {get_identifier(item) for item in targets if not _has_constant_index(item)}
+            names.update(
+                ast.unparse(x) for x in targets if ast.unparse(x) not in ast.unparse(value)
+            )
+            return names.difference(list_identifiers(value))
+        case ast.For(body=body) | ast.Try(body=body) | ast.With(body=body) | ast.Module(body):
+            return set().union(*map(_list_overwritten, body))
+        case ast.If(_, body, other):
+            first, second = (_list_overwritten(ast.Module(item, [])) for item in (body, other))
+            return first & second
         case ast.Expr(ast.Call(ast.Attribute(target, "clear" | "fill"))):
             return {get_identifier(target)}
     return set()
+
+
+def _has_constant_index(target: ast.expr) -> bool:
+    """Return whether `target` is a boundary such as `field[0]` or `field[:, -1]`."""
+    if not isinstance(target, ast.Subscript):
+        return False
+    indices = target.slice.elts if isinstance(target.slice, ast.Tuple) else [target.slice]
+    return any(ast.unparse(index).lstrip("-").isdigit() for index in indices)
 
 
 def _list_private_identifiers(function: ast.FunctionDef) -> set[str]:
