@@ -1,5 +1,6 @@
 """Daemon threads that a step starts."""
 
+import argparse
 import logging
 import os
 import queue
@@ -8,6 +9,7 @@ import time
 
 import pytest
 
+from tests.sandbox import harness
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.harness import wait_until
 from tideover.output.worker_activity import (
@@ -135,6 +137,23 @@ def test_watchdog_that_reads_no_variable_of_the_steps_is_not_awaited(tmp_path):
     try:
         assert wait_until(lambda: get_activity(thread) is Activity.SLEEPING)
         assert not polls_for_requests(thread, tmp_path)
+    finally:
+        (tmp_path / "end").touch()
+        thread.join()
+
+
+@pytest.mark.parametrize("shared", [argparse.Namespace(), type("Shared", (), {}), harness])
+def test_thread_that_polls_an_attribute_is_awaited(tmp_path, shared):
+    def poll():
+        while not (tmp_path / "end").exists():
+            if getattr(shared, "request", None):
+                (tmp_path / "result").touch()
+            time.sleep(0.1)
+
+    (thread := threading.Thread(target=poll, daemon=True)).start()
+    try:
+        assert wait_until(lambda: get_activity(thread) is Activity.SLEEPING)
+        assert wait_until(lambda: polls_for_requests(thread, tmp_path), timeout_seconds=5)
     finally:
         (tmp_path / "end").touch()
         thread.join()

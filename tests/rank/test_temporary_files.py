@@ -56,6 +56,11 @@ PROGRAMS = {
         "Path(directory + '_{0}').write_text('{0}')",
         MERGE.replace("/*", "_*"),
     ),
+    "start of a digest in the file names": (
+        "import secrets; token = secrets.token_hex(20)",
+        "Path(f'{{tempfile.gettempdir()}}/{{token[:8]}}_{0}').write_text('{0}')",
+        "directory = f'{tempfile.gettempdir()}/{token[:8]}'; " + MERGE.replace("/*", "_*"),
+    ),
     "spooled file": (
         "file = tempfile.SpooledTemporaryFile(1000)",
         "file.write(b'{0}')",

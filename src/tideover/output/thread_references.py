@@ -1,6 +1,7 @@
 """Tells from the values that a thread's code names whether it writes output on request."""
 
 import _csv
+import argparse
 import ast
 import collections
 import contextlib
@@ -25,7 +26,15 @@ from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _OPAQUE_WRITER_TYPES = (ctypes.CDLL, vars(ctypes)["_CFuncPtr"], type(_csv.writer(io.StringIO())))
-_CONTAINER_TYPES = (collections.deque, dict, list, set, threading.Event, types.SimpleNamespace)
+_CONTAINER_TYPES = (
+    argparse.Namespace,
+    collections.deque,
+    dict,
+    list,
+    set,
+    threading.Event,
+    types.SimpleNamespace,
+)
 _MAX_VALUE_COUNT = 10_000
 
 
@@ -100,10 +109,14 @@ def _may_hold_request(value: Any) -> bool:
     if kind is types.CodeType:
         shared_names = _list_shared_names(value.co_filename)
         return not shared_names.isdisjoint((*value.co_names, *value.co_freevars))
-    module_path = getattr(sys.modules.get(kind.__module__), "__file__", None)
-    is_standard = kind.__module__.partition(".")[0] in (*sys.stdlib_module_names, "tideover")
+    if kind is types.ModuleType:
+        module_name = value.__name__
+    else:
+        module_name = str(getattr(value if issubclass(kind, type) else kind, "__module__", ""))
+    module_path = getattr(sys.modules.get(module_name), "__file__", None)
+    is_standard = module_name.partition(".")[0] in (*sys.stdlib_module_names, "tideover")
     if is_standard or not module_path:
-        return issubclass(kind, _CONTAINER_TYPES)
+        return issubclass(kind, _CONTAINER_TYPES) or "ctypes" in module_name
     return kind is np.ndarray or INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(module_path).parts)
 
 

@@ -26,7 +26,9 @@ def find_identifiers(advance: object) -> Identifiers:
         if 0 < len(text := _format_value(value)) <= _MAX_TEXT_LENGTH:
             for index, part in enumerate(text.split("/")):
                 if ends := [match.end() for match in _IDENTIFIER.finditer(part)]:
-                    key = ascii((name, _IDENTIFIER.sub("", text), index)).encode()
+                    key = ascii(
+                        (name, re.sub("[0-9]", "", _IDENTIFIER.sub("", text)), index)
+                    ).encode()
                     identifier = part[: ends[-1]].encode(errors="replace")
                     identifiers[xxhash.xxh3_64_intdigest(key)] = identifier
     return identifiers
@@ -67,7 +69,7 @@ def replace_identifiers(path: bytes, earlier: Identifiers, own: Identifiers) -> 
 @functools.cache
 def _get_min_length(identifier: bytes) -> int:
     """A name may have only the start of a UUID."""
-    is_uuid = re.fullmatch(rb"[0-9a-f-]{32,36}", identifier)
+    is_uuid = re.fullmatch(rb"[0-9a-f-]{32,}", identifier)
     return MIN_IDENTIFIER_LENGTH if is_uuid else len(identifier)
 
 
