@@ -9,7 +9,7 @@
 - **Failed attempts:** Further checkpoints during the notice, which measured the upload again. One that took a third of the notice
   left too little time for the hold's. An estimate from the output directories was not built: one step can write any amount.
   At first the time for a following upload was not scaled, so a grown commit delayed the hold, or was started, cancelled and
-  revoked (found by a second tester).
+  revoked (found by a second tester). With long steps that remained, so a grown commit's started upload is now always finished.
 - **Cost:** Such a notice pauses the job for all of its length, or until replacements join.
 - **Tests:** `test_notice_to_all_nodes_repeats_no_step_if_the_pieces_grow`,
   `test_hold_that_has_outgrown_the_notice_does_not_replace_the_commit`,

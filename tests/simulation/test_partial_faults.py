@@ -430,3 +430,27 @@ def test_hold_replaces_the_upload_of_a_grown_commit_if_only_one_fits(monkeypatch
     run_until(world, lambda: not world.get_live_hosts())
     held_step = select_entries(world, history.Captured)[-1].step
     assert world.store.records[-1].newest_store_commit.step == held_step
+
+
+def test_started_upload_of_a_grown_commit_is_not_cancelled(monkeypatch):
+    scenario = Scenario(
+        faults=(
+            Fault(1, "save_request"),
+            Fault(9, "capacity_outage", duration=60),
+            Fault(22, "reclaim", "all", 24),
+        ),
+        group_count=4,
+        spare_count=0,
+        step_count=200,
+        step_seconds=1.5,
+        store_bundle_seconds=0.25,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 10)
+    monkeypatch.setattr("tests.simulation.ranks.GROUP_BYTES", 14 * GROUP_BYTES)
+    world.scenario = replace(scenario, store_bundle_seconds=14 * 0.25)
+    run_until(world, lambda: not world.get_live_hosts())
+    uploads = [item for item in select_entries(world, history.UploadStarted) if item.time > 22]
+    assert all((uploads[0].checkpoint_id, group) in world.store.bundles for group in range(4))

@@ -57,7 +57,7 @@ class Evacuation:
         self.must_finish = (
             previous is not None
             and previous.checkpoint_id in shares
-            and self._is_worth_finishing(previous, seconds)
+            and (self._is_worth_finishing(previous, seconds) or self._is_grown_commit(previous))
         )
         self.defers_uploads = bool(shares) and previous is None and self._may_await_hold(seconds)
         if not shares or self.defers_uploads:
@@ -113,6 +113,13 @@ class Evacuation:
         """Return whether another upload fits after it, or the store is slower than measured."""
         next_seconds = self._costs.latency_seconds + UPLOAD_MARGIN * self._estimate_next_upload()
         return min(seconds, next_seconds) < order.due_seconds < math.inf
+
+    def _is_grown_commit(self, order: EvacuationOrder) -> bool:
+        """Return whether `order` saves the newest commit, whose size no upload has measured."""
+        newest = self._log.tail.newest_commit
+        if newest is None or newest.checkpoint_id != order.checkpoint_id:
+            return False
+        return self._compute_growth_factor(sum(newest.group_bytes)) > UPLOAD_MARGIN
 
     def _estimate_next_upload(self) -> float:
         """Return the seconds for a checkpoint of the newest commit's size."""
