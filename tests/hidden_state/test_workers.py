@@ -116,3 +116,11 @@ def test_sum_that_first_request_of_each_step_resets_is_accepted(sandbox):
     step = f"connection.send(0)\nconnection.recv()\n{PROCESS_STEP}"
     sandbox.write_program(setup=setup, step=step, step_count=20)
     assert_finishes_without_faults(sandbox)
+
+
+@pytest.mark.xfail(reason="HID-10: constant indices look like boundary values", strict=True)
+def test_work_array_that_is_filled_by_constant_indices_is_accepted(sandbox):
+    reset = "; ".join(f"work[{index}] = 0" for index in range(4))
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset)
+    sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
+    assert_finishes_without_faults(sandbox)
