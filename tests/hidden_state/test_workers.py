@@ -124,3 +124,10 @@ def test_work_array_that_is_filled_by_constant_indices_is_accepted(sandbox):
     setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset)
     sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
     assert_finishes_without_faults(sandbox)
+
+
+@pytest.mark.xfail(reason="HID-10: a masked assignment counts as a reset", strict=True)
+def test_sum_with_masked_assignment_stops_job(sandbox):
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "work[work < 0] = 0")
+    sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
+    assert sandbox.start_launcher("--spares", 0).wait_for_exit() == 1
