@@ -8,6 +8,9 @@
   child does not ignore it, so the job rolls back. SIGINT is treated alike.
 - **Later fixes:** With images, the client also filters `sigset`, `sigpending` and the `sigwait` calls. With restart
   files, a model that blocks the signal or has just reaped a child rolls back too.
+- **Children first:** Once children no longer ignored the signal (EXEC-23), another tester lost a file by signalling them before the
+  driver. The driver now waits 1 s for its own signal after a background process has ended by one, and after the exit of a model that
+  has just reaped a child. With images, a command after the last step can still be lost this way; no fix was tried.
 - **Cost:** With restart files, such a model loses the work since the last commit.
 - **Tests:** `test_own_handler_of_sigterm_does_not_end_the_run`, `test_reaped_child_from_vfork_is_started_again`,
   `test_model_that_polls_for_sigterm_does_not_end_the_run`, `test_client_model_rolls_back_if_it_has_just_reaped_a_child`

@@ -7,5 +7,9 @@
   `--restart-from` omits it.
 - **Failed attempts:** To supply the original at each launch undid an edit that the wrapper makes only once, as a second
   tester showed.
+- **Later fixes:** A third tester showed two wrong results. The restart check again compares an input that both launches have
+  edited, so an edit that accumulates stops the job. `--restart-from` stops if the wrapper does not edit the new copy.
+- **Open:** An input that the wrapper removes only once returns at a restart. No fix was tried: a wrapper that reads and removes it at
+  each launch needs it again.
 - **Cost:** One more fence at each launch in a shared directory.
 - **Test:** `test_input_that_a_wrapper_script_edits_is_no_output`

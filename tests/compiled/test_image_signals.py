@@ -182,3 +182,33 @@ def test_model_that_polls_for_sigterm_does_not_end_the_run(sandbox, uses_client,
     send_signal(processes, signal.SIGTERM)
     (sandbox.root / "gate").unlink()
     sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.parametrize(
+    ("section", "uses_client"),
+    [
+        ("step", True),
+        ("end", True),
+        pytest.param(
+            "end",
+            False,
+            marks=pytest.mark.xfail(reason="EXEC-32: the model exits first", strict=False),
+        ),
+    ],
+)
+def test_model_rolls_back_if_its_child_gets_the_signal_first(sandbox, section, uses_client):
+    gate_path = sandbox.root / "gate"
+    command = f"[ -e {gate_path} ] && echo waiting && exec sleep 600; echo 1 > result"
+    step = f'if (step == 100 && !rank) system("({command}) &");' * (section == "step")
+    end = f'if (!rank) system("{command}");' * (section == "end")
+    flags = ("-w", *(*get_client_flags(), "-include", "tideover.h") * uses_client)
+    setup, step = CLIENT_SETUP * uses_client, step + CLIENT_STEP * uses_client
+    build_model(sandbox, "c", 100, setup=setup, step=step, end=end, flags=flags)
+    launcher, expected, _ = start_waiting_job(sandbox)
+    processes = find_node_processes(sandbox)
+    child = next(item for item in processes if item.name() == "sleep")
+    gate_path.unlink()
+    child.terminate()
+    assert wait_until(lambda: not child.is_running())
+    send_signal(processes, signal.SIGTERM)
+    sandbox.assert_output(launcher, expected)

@@ -456,3 +456,36 @@ def test_scratch_directory_that_a_lost_node_has_left_can_be_used_again(sandbox):
     expected = run_reference(sandbox)
     sandbox.environment["TMPDIR"] = str(sandbox.root)
     sandbox.assert_output(run_with_resume(sandbox, before_resume=directory.mkdir), expected)
+
+
+def build_wrapped_model(sandbox, command):
+    """The last step reads the optional `data.in`."""
+    (sandbox.current_directory / "data.in").write_text("a")
+    step = 'if (step == 100 && (file = fopen("data.in", "r"))) u += fgetc(file), fclose(file);'
+    build_gated_model(sandbox, uses_client=True, step=step)
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    model_path.write_text(f"#!/bin/sh\n{command}; exec {program_path}\n")
+    model_path.chmod(0o755)
+
+
+def test_edit_that_a_wrapper_script_applies_twice_stops_the_job(sandbox):
+    build_wrapped_model(sandbox, "sed -i y/abcd/bcde/ data.in")
+    assert_error(run_with_resume(sandbox, "--input", "data.in"), "'data.in'")
+
+
+def test_extension_without_the_edit_of_a_wrapper_script_is_refused(sandbox):
+    build_wrapped_model(sandbox, "[ -e done ] || { sed -i s/a/b/ data.in; touch done; }")
+    assert run_job(sandbox, "--input", "data.in").returncode == 0
+    options = ("--input", "data.in", "--job", "second", "--restart-from", "job")
+    assert_error(run_job(sandbox, *options), "edited 'data.in'")
+    # The model then starts, and has no step left.
+    assert_error(run_job(sandbox, *options, "--ignore-file", "data.in"), "must follow step 100")
+
+
+@pytest.mark.xfail(reason="EXEC-44: each launch gets a removed input again", strict=True)
+def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
+    build_wrapped_model(sandbox, "[ -e done ] || { rm -f data.in; touch done; }")
+    expected = run_reference(sandbox)
+    launcher = run_with_resume(sandbox, "--input", "data.in")
+    sandbox.assert_output_or_error(launcher, expected, "data.in")

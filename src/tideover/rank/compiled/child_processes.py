@@ -13,6 +13,7 @@ from tideover.output.background_writers import (
     wait_for_writers,
 )
 from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS
+from tideover.rank.stop_signals import STOP_SIGNALS
 from tideover.system_calls import adopt_orphans, list_child_pids
 
 _CHILD_FAULTS_INDEX = 8  # Of cminflt in /proc/PID/stat, after the command.
@@ -46,8 +47,12 @@ class ChildProcesses:
                 count += int(fields[_CHILD_FAULTS_INDEX])
         return count
 
-    def wait_for_writes(self, launched_pid: int, directory: Path) -> None:
-        """Wait for later processes that were left in the background, or that use `directory`."""
+    def wait_for_writes(self, launched_pid: int, directory: Path) -> bool:
+        """Wait for later processes that were left in the background, or that use `directory`.
+
+        Return whether one of the `STOP_SIGNALS` has ended a process in the background.
+        """
+        exit_codes: set[int | None] = set()
 
         def describe_writer() -> str | None:
             for pid, parent_pid in self._iterate_descendants(self._driver.pid):
@@ -57,7 +62,7 @@ class ChildProcesses:
                     process, is_orphan = psutil.Process(pid), parent_pid == self._driver.pid
                     if process.status() == psutil.STATUS_ZOMBIE:
                         if is_orphan:
-                            process.wait()
+                            exit_codes.add(process.wait())
                     elif (
                         is_orphan or may_write_to(process, directory) or self._names_output(process)
                     ):
@@ -65,6 +70,7 @@ class ChildProcesses:
             return None
 
         wait_for_writers(describe_writer)
+        return any(exit_codes & {-number, 128 + number} for number in STOP_SIGNALS)
 
     def kill_all(self) -> None:
         """Call after the launched process is reaped. Each round adopts the last one's children."""

@@ -192,7 +192,7 @@ class ModelFiles:
         if is_import:
             restart_paths = self.run_directory.list_restart_paths(piece.header.step)
             for path in set(index.edited_inputs) - restart_paths:
-                (self.run_directory.path / path).unlink()
+                self.run_directory.discard_edited_input(path)
         self.run_directory.record_edited_inputs(index.edited_inputs)
         self.run_directory.copies.record = index.copies
         self.restart_check = "early" if is_import else index.restart_check

@@ -71,6 +71,7 @@ class ModelProcess(abc.ABC):
         self._link = link
         self._is_trial = launch.is_trial
         self._handled_signal: signal.Signals | None = None
+        self._is_awaiting_signal = False
         self._children = ChildProcesses()
         # The last two results of `count_reaped_faults`, and the time of the second.
         self._fault_counts, self._count_time = (0, 0), 0.0
@@ -139,6 +140,9 @@ class ModelProcess(abc.ABC):
 
         A child that has just ended may have had a handler.
         """
+        if self._is_awaiting_signal:
+            self._handled_signal = signal.Signals(signal_number)
+            return
         pids = () if self.has_ended else self._children.list_pids()
         has_reaped = bool(pids) and self._children.count_reaped_faults() != self._fault_counts[0]
         if has_reaped or any(is_signal_delivered(pid, signal_number) for pid in pids):
@@ -183,7 +187,10 @@ class ModelProcess(abc.ABC):
 
     def wait_for_child_writes(self) -> None:
         """Return when no process that the model has started is at work on its files."""
-        self._children.wait_for_writes(self._process.pid, self.directory)
+        if self._children.wait_for_writes(self._process.pid, self.directory):
+            self._wait_for_stop_signal()
+            if self._handled_signal:
+                raise ModelFailure(self.describe_end())
 
     def kill(self) -> None:
         """End the process, and free its resources."""
@@ -226,10 +233,20 @@ class ModelProcess(abc.ABC):
         def handle_exit() -> None:
             # The descriptor stays readable, and would starve the link's other events.
             registration.close()
-            self._process.wait()
+            has_reaped = self._children.count_reaped_faults() != self._fault_counts[0]
+            self._is_awaiting_signal = has_reaped and not self._is_trial
+            if self._process.wait() == 0 and self._is_awaiting_signal:
+                self._wait_for_stop_signal()
+            self._is_awaiting_signal = False
 
         selector.register(process_descriptor, selectors.EVENT_READ, handle_exit)
         registration.callback(selector.unregister, process_descriptor)
+
+    def _wait_for_stop_signal(self) -> None:
+        """A signal to the whole node may have ended a child, and not yet reached the driver."""
+        self._is_awaiting_signal = True
+        time.sleep(_SIGNAL_SPREAD_SECONDS)
+        self._is_awaiting_signal = False
 
     def _adopt_mpi_process(self, pid: int) -> None:
         if self.mpi_pid is not None:

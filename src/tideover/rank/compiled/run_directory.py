@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 import stat
 import subprocess
 from collections.abc import Collection, Iterator
@@ -24,6 +25,7 @@ from tideover.rank.compiled.patterns import fill_placeholders, match_paths
 from tideover.rank.compiled.restart_copies import RestartCopies
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.files.scope import FileScope
 from tideover.rank.messages import RankSpecification
 from tideover.rank.stop_signals import ignore_stop_signals
 
@@ -56,6 +58,8 @@ class RunDirectory:
         self._link, self._path = link, path
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
         self._edited_signatures: dict[str, tuple[int, ...]] = {}
+        self._discarded_edits: set[str] = set()
+        self._is_exempt = FileScope([], []).exclude([], [], specification.ignored_files).is_exempt
         self._linked_inputs: set[Path] = set()
         self._supply = InputSupply(settings.input_files, specification)
         parent = get_trial_directory(specification)
@@ -101,8 +105,21 @@ class RunDirectory:
                 if item != self._temporary_signatures[path]
             }
             self.record_edited_inputs(edited_paths | self._edited_signatures.keys())
+            if paths := self._discarded_edits & self._temporary_signatures.keys() - edited_paths:
+                raise ProgramError(
+                    f"the wrapper script edited {min(paths)!r} in the job of --restart-from, and "
+                    "has not edited this job's new copy. If the input is right as it is, pass "
+                    f"--ignore-file {shlex.quote(min(paths))}"
+                )
+            self._discarded_edits.clear()
         self._record_present_inputs()
         self.copies.put_back_files(self.path)
+
+    def discard_edited_input(self, path: str) -> None:
+        """Have the next launch get a new copy, which the wrapper script must edit again."""
+        (self.path / path).unlink()
+        if not self._is_exempt(os.fsencode(os.path.abspath(path))):
+            self._discarded_edits.add(path)
 
     def record_edited_inputs(self, paths: Collection[str]) -> None:
         """Treat the regular files among `paths` as edited, until they change again."""

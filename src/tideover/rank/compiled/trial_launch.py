@@ -38,7 +38,7 @@ class ModelState(NamedTuple):
             temporary_paths = (own.list_temporary_paths(), others.list_temporary_paths())
             paths |= _compare_trees((own.path, others.path), temporary_paths)
             paths -= others.copies.record.paths  # See `remove_outdated_files`.
-            paths -= own.list_edited_inputs() | others.list_edited_inputs()
+            paths -= own.list_edited_inputs() ^ others.list_edited_inputs()
         return paths
 
     def list_logs(
@@ -82,6 +82,7 @@ class SavedBoundary:
         self._trial_count = 0
         directory = runner.files.run_directory
         self._input_states: dict[str, InputState] = {}
+        self._edited_inputs = set() if is_beginning else directory.list_edited_inputs()
         if is_beginning:
             (self._local_root / "client").mkdir(parents=True)
             if self._has_run_directory:
@@ -120,6 +121,7 @@ class SavedBoundary:
             _copy_tree(self._run_root / "run", path)
             directory = RunDirectory(self._specification, self._settings, link, path)
             directory.input_states = dict(self._input_states) if self.is_restart else None
+            directory.record_edited_inputs(self._edited_inputs)
             directory.prepare_launch(self.step if self.is_restart else None, runner.environment)
             sampler = runner.files.create_sampler(path) if self.is_restart else None
             state = state._replace(run_directory=directory)
