@@ -11,6 +11,7 @@ Found by an independent tester (a language model).
 - **Regression,** found by an independent tester: a step's own time shared a prefix with set-up's timer, so its file was renamed and merged twice. Floats and `datetime` no longer count, only a UUID may be shortened, and all names of a series must have the value.
 - **The current directory.** Its listings were ignored, since imports make them too. The rank now reports the program's own searches.
 - **Later fixes.** A prefix of `tempfile` whose length differs between processes matched no root, and then another root of that length (found by an independent tester). Such roots are now paired in order.
+- **A process id before the time** was replaced first, and the time then matched nothing (found by an independent tester). Both are now replaced together; see `test_merge_has_each_scratch_file_once`.
 - **Still open.** A name with a shorter number, or one that only a float, a `datetime` or a library's object holds. A renamed file keeps its earlier name too, for paths in the state, so a pattern without the value finds it twice.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit. A process walks its variables up to twice more at its start.

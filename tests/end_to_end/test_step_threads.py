@@ -157,3 +157,21 @@ def test_thread_that_polls_an_attribute_is_awaited(tmp_path, shared):
     finally:
         (tmp_path / "end").touch()
         thread.join()
+
+
+@pytest.mark.xfail(reason="K11: a stop event looks like a request", strict=True)
+def test_watchdog_with_a_stop_event_is_not_awaited(tmp_path):
+    finished = threading.Event()
+
+    def watch_load():
+        while not finished.is_set():
+            if os.getloadavg()[0] < 0:
+                (tmp_path / "warning").touch()
+            time.sleep(0.1)
+
+    (thread := threading.Thread(target=watch_load, daemon=True)).start()
+    try:
+        assert not wait_until(lambda: polls_for_requests(thread, tmp_path), 10)
+    finally:
+        finished.set()
+        thread.join()

@@ -281,6 +281,10 @@ class TemporaryFiles:
         own_paths = _replace_pids(pending_roots, self._pid)
         for saved in pending_roots:
             path = own_paths.get(saved.path, saved.path)
+            if not all(
+                item in path for item in saved.path_identifiers.values() if item in saved.path
+            ):
+                path = saved.path  # An identifier includes the process id.
             path = replace_identifiers(path, saved.path_identifiers, self.identifiers)
             root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared

@@ -1,0 +1,35 @@
+"""Scratch files whose names have a time from set-up, which a replacement computes again."""
+
+import pytest
+
+from tests.sandbox.fault_runs import assert_survives_reclaim
+
+
+@pytest.mark.parametrize(
+    ("prefix", "pattern"),
+    [
+        ("{os.getpid()}_{time.strftime('%Y%m%d_%H%M%S')}", "{prefix}_*"),
+        pytest.param(
+            "{int(time.time())}",
+            "*",
+            marks=pytest.mark.xfail(reason="OUT-4: the earlier names match too", strict=False),
+        ),
+    ],
+    ids=["pid_before_time", "pattern_without_time"],
+)
+def test_merge_has_each_scratch_file_once(sandbox, prefix, pattern):
+    sandbox.write_program(
+        setup=f"""
+        import glob, tempfile
+        directory, prefix = tempfile.gettempdir(), f"frame_{prefix}"
+        """,
+        step="""
+        if step % 5 == 1:
+            np.save(f"{directory}/rank{comm.rank}_{prefix}_{step:04d}.npy", step)
+        """,
+        end=f"""
+        paths = sorted(glob.glob(f"{{directory}}/rank{{comm.rank}}_{pattern}.npy"))
+        np.save(output_directory / f"merged_{{comm.rank}}.npy", list(map(np.load, paths)))
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--spares", 0)
