@@ -91,7 +91,11 @@ def launch_with_large_input(directory, restart_patterns=()):
     link = SimpleNamespace(output=OutputDirectory(directory / "run"))
     run_directory = RunDirectory(
         SimpleNamespace(
-            rank=3, input_names=(), unchecked_input_names=(), output_directory=directory / "run"
+            rank=3,
+            input_names=(),
+            unchecked_input_names=(),
+            ignored_files=(),
+            output_directory=directory / "run",
         ),
         settings,
         link,
@@ -157,7 +161,13 @@ def test_new_input_is_not_linked_to_a_saved_file(tmp_path):
     os.link(tmp_path / "current", tmp_path / "initial")
     root = tmp_path / "run"
     run_directory = RunDirectory(
-        SimpleNamespace(rank=0, input_names=(), unchecked_input_names=(), output_directory=root),
+        SimpleNamespace(
+            rank=0,
+            input_names=(),
+            unchecked_input_names=(),
+            ignored_files=(),
+            output_directory=root,
+        ),
         ModelSettings(input_files=(f"{tmp_path}/current", f"{tmp_path}/initial")),
         SimpleNamespace(output=OutputDirectory(root)),
     )
