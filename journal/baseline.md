@@ -1,6 +1,6 @@
 # Baseline
 
-The first working version is commit `9ddd57248dc59233800e898c0837c1dba6133ddf`, tagged `baseline`.
+The first working version is commit `9ddd57248dc59233800e898c0837c1dba6133ddf`, called `baseline` here and in the manual.
 
 It alternated with `c43f418` on an idle 32-core VM, 3 runs each, measured with
 `python -m benchmarks.time_lost --reclaims 3 --unwarned 1 --seed 1`.

@@ -1,6 +1,6 @@
 # K43: checks were changed after a failure, with no review
 
-- **Found by:** The project's own records. The reviewer was an independent reviewer (a language model).
+- **Found by:** The project's own records. A language model that had made none of the changes reviewed them.
 - **Cause:** Whoever saw each failure also changed the check.
 - **Fix:** Five weaker checks are restored.
 
@@ -17,7 +17,7 @@
 | Case 9: lines of an agent that exits in a store outage | Weaker: it accepted K22. | Removed. Only an agent that is lost with its machine may lack lines. |
 | Case 12: a relaunch for a cache of communicators | Weaker: it accepted a violation of P5. | Removed, with its unit test. That relaunch still occurs, and is part of K37. |
 
-- **Cost:** The pattern audit fails until K30 is fixed, and `mpi_workload` fails with the seeds that reach case 12.
+- **Cost:** The pattern audit failed until [K30](bug-k30-repeated-mkdir.md) was fixed, and `mpi_workload` fails with the seeds that reach case 12.
 - **Not run:** The audits of whole jobs, after the removal of the two exemptions. An agent that leaves in an outage with no coordinator to
   take its lines will be reported.
-- **Test:** `tests/planner/test_measurement.py`, `tests/planner/test_command.py`, and an expected failure in `tests/end_to_end/test_setup_directories.py`.
+- **Test:** `tests/planner/test_measurement.py`, `tests/planner/test_command.py`, and `tests/end_to_end/test_setup_directories.py`.

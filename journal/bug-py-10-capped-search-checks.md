@@ -1,4 +1,4 @@
-# The check for missed files stopped at fixed counts
+# PY-10 and K7: the check for missed files stopped at fixed counts
 
 Found by an independent tester (a language model). Native appends are K7, from the project's own records.
 

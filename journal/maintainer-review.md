@@ -1,4 +1,4 @@
-# Maintainer's review
+# Review of the source for maintainability
 
 A model that wrote none of the source read it, with a duplicate detector and `vulture`.
 

@@ -143,7 +143,7 @@ def assert_notice_ends_no_other_agent(agents, status, expected_message):
 
 @pytest.mark.parametrize("cache_memory", ["65MB", "200MB"], ids=["fault", "control"])
 def test_notice_without_spare_fits_in_documented_cache(sandbox, cache_memory):
-    """With a cache of 65 MB, a node has room for 7.5 times its state. README.md requires 7."""
+    """With a cache of 65 MB, a node has room for 7.5 times its state. README.md requires 7.4."""
     agents = start_agents_without_disk(sandbox, 4, cache_memory, "--notice", "8s")
     status = require_precondition(sandbox.wait_for_step(200, "committed_step"), "the job commits")
     assert_notice_ends_no_other_agent(agents, status, "outlived its notice")

@@ -76,7 +76,7 @@ def export_job(
 ) -> None:
     """Write the arrays of a store checkpoint as one NetCDF-4 file per rank.
 
-    For a job that ran with --exec, write its restart files to one directory per rank.
+    For --exec with the client or markers, write the restart files to one directory per rank.
     """
     from tideover.job_token import load_token
     from tideover.stored.export import FileWriter, export_checkpoint, export_restart_files

@@ -373,7 +373,7 @@ class JobOptions:
         typer.Option(
             metavar="PATH",
             help="With --exec: a node-local directory for the client's restart files.",
-            show_default=DEFAULT_RESTART_DIRECTORY,
+            show_default=f"a private tmpfs, else {DEFAULT_RESTART_DIRECTORY}",
         ),
     ] = None
     shared_directory: Annotated[
