@@ -9,11 +9,7 @@ from tests.sandbox.fault_runs import assert_survives_reclaim
     ("prefix", "pattern"),
     [
         ("{os.getpid()}_{time.strftime('%Y%m%d_%H%M%S')}", "{prefix}_*"),
-        pytest.param(
-            "{int(time.time())}",
-            "*",
-            marks=pytest.mark.xfail(reason="OUT-4: the earlier names match too", strict=False),
-        ),
+        ("{int(time.time())}", "*"),
     ],
     ids=["pid_before_time", "pattern_without_time"],
 )
@@ -30,6 +26,25 @@ def test_merge_has_each_scratch_file_once(sandbox, prefix, pattern):
         end=f"""
         paths = sorted(glob.glob(f"{{directory}}/rank{{comm.rank}}_{pattern}.npy"))
         np.save(output_directory / f"merged_{{comm.rank}}.npy", list(map(np.load, paths)))
+        list(map(os.remove, paths))
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--spares", 0)
+
+
+def test_merge_on_another_rank_has_each_scratch_file_once(sandbox):
+    sandbox.write_program(
+        setup="import pathlib, tempfile\ndirectory = pathlib.Path(tempfile.gettempdir())",
+        step="""
+        if step % 5 == 0:
+            np.save(directory / f"part_{comm.rank}_{os.getpid()}_{step:04d}.npy", step)
+        """,
+        end="""
+        comm.Barrier()
+        if comm.rank == 1:
+            paths = sorted(directory.glob("part_*"))
+            np.save(output_directory / "merged.npy", list(map(np.load, paths)))
+            list(map(os.remove, paths))
         """,
     )
     assert_survives_reclaim(sandbox, "--spares", 0)

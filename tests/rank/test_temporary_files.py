@@ -419,3 +419,61 @@ def test_time_of_a_step_in_a_file_name_is_not_taken_for_that_of_setup(first_time
     replacement.restore(piece)
     replacement.return_and_run(MERGE.replace("/*", "_*"))
     assert replacement.evaluate("result") == b"data" * 2
+
+
+STAMP_SETUP = """
+import uuid
+os.makedirs(directory := tempfile.gettempdir() + '/frames', exist_ok=True)
+prefix = f'{directory}/frame_{uuid.uuid4().hex}'
+"""
+FLAT_STAMP_SETUP = STAMP_SETUP.replace(" + '/frames'", "")
+
+
+def run_stamped_steps(setup, *, has_same_disk):
+    """Return the third process after steps 1 to 5, and the first one's path for step 1."""
+    steps = [f"Path(prefix + '_{step}').write_text('{step}')" for step in range(6)]
+    process = RankProcess(setup)
+    first_path = process.evaluate("prefix") + "_1"
+    for start in (1, 3):
+        process.run_steps(*steps[start : start + 2])
+        piece = process.save()
+        process.run_steps(steps[start + 2])
+        process = (
+            RankProcess(setup, original=process)
+            if has_same_disk
+            else create_replacement(setup, process)
+        )
+        process.restore(piece)
+    process.run_steps(steps[5])
+    return process, first_path
+
+
+@pytest.mark.parametrize("setup", [FLAT_STAMP_SETUP, STAMP_SETUP], ids=["flat", "subdirectory"])
+@pytest.mark.parametrize("has_same_disk", [False, True])
+def test_glob_without_the_identifier_finds_each_file_once(has_same_disk, setup):
+    process, first_path = run_stamped_steps(setup, has_same_disk=has_same_disk)
+    process.return_and_run(f"{MERGE}; result += read({first_path!r})")
+    assert process.evaluate("result") == b"123451"
+    if setup == STAMP_SETUP:
+        process.evaluate("list(map(os.remove, glob.glob(directory + '/*'))), os.rmdir(directory)")
+
+
+@pytest.mark.parametrize("has_same_disk", [False, True])
+@pytest.mark.parametrize(
+    "merge", ["list(map(read, Path(directory).iterdir()))", "shell(f'cat {directory}/*')"]
+)
+def test_merge_of_a_listing_with_both_paths_of_a_file_is_an_error(has_same_disk, merge):
+    process, _ = run_stamped_steps(FLAT_STAMP_SETUP, has_same_disk=has_same_disk)
+    with pytest.raises(ProgramError, match="one temporary file's paths|a fault has lost"):
+        process.return_and_run(merge)
+
+
+def test_glob_that_misses_files_by_the_time_of_setup_is_an_error():
+    setup = "import datetime; start = datetime.datetime.now() - datetime.timedelta(hours={})"
+    prefix = "f'{tempfile.gettempdir()}/frame_{start:%H-%M}'"
+    original = RankProcess(setup.format(3))
+    original.run_steps(f"write({prefix} + '_1')")
+    piece, replacement = original.save(), create_replacement(setup.format(0), original)
+    replacement.restore(piece)
+    with pytest.raises(ProgramError, match="has the time of a repeated set-up"):
+        replacement.return_and_run(f"glob.glob({prefix} + '_*')")

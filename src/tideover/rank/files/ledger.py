@@ -22,6 +22,7 @@ from tideover.rank.files.outside_logs import LogRecord, OutsideLogs
 from tideover.rank.files.outside_writes import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 from tideover.rank.files.presence import PresenceChange, TestedPaths
 from tideover.rank.files.record import FileRecord, hash_name_pattern, hash_path, hash_series
+from tideover.rank.files.renamed_files import remove_earlier_paths
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.step_directories import StepDirectories
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, FileRequest
@@ -104,7 +105,7 @@ class FileLedger:
     @property
     def checks_listings(self) -> bool:
         """Whether `observe` needs the opens of directories. Any thread may ask."""
-        return self.temporary_files.may_be_incomplete or self._directories.has_missing_files
+        return self.temporary_files.checks_listings or self._directories.has_missing_files
 
     @property
     def has_logs(self) -> bool:
@@ -179,6 +180,8 @@ class FileLedger:
                 self._check_move(path, real_path, paths[0])
             elif self.temporary_files.diagnose_read(real_path) and not os.path.lexists(path):
                 self._diagnoses.pop(path, None)  # The earlier read has failed.
+            if request.action == "remove" and self._scope.is_temporary(real_path):
+                remove_earlier_paths(real_path)
             self.temporary_files.observe_write(real_path, step, is_replaced=True)
             self.journal.replace(real_path)
             self.logs.end_log(real_path)
@@ -287,15 +290,23 @@ class FileLedger:
         for pattern in patterns if self._is_strict else ():
             self._directories.observe_search(pattern, has_returned=self._has_returned)
 
+    def check_temporary_searches(self, patterns: list[bytes], step: int) -> None:
+        """Observe the searches of a `GlobFilter`."""
+        self._enter_step(step)
+        for pattern in patterns if self._is_strict else ():
+            self.temporary_files.check_search(pattern)
+
     def exempt_sources(self, paths: list[bytes]) -> None:
         """Note the files that set-up has copied to the output. A restore brings back the copies."""
         counts = collections.Counter(paths)
         self._inputs.exempt_paths(path for path in paths if counts[path] == self._read_counts[path])
 
-    def finish_setup(self) -> None:
-        """Note the end of step 0."""
+    def finish_setup(self, original: FileRecord | None) -> None:
+        """Note the end of step 0. `original` is the record of the set-up that it replays."""
         self._inputs.finish_setup(self._writes.record.setup_paths)
-        self.temporary_files.finish_setup()
+        self.temporary_files.finish_setup(self._writes.record.setup_paths)
+        if original:
+            self.temporary_files.pair_setup_files(original.writes.setup_paths)
 
     def start_steps(self) -> None:
         """Note that all ranks have finished step 0."""
@@ -350,6 +361,7 @@ class FileLedger:
         self.journal.discard_changes()
         self._step = -1  # The next call begins a step, even if that is the interrupted one.
         if original is not None:
+            self.temporary_files.pair_setup_files(original.writes.setup_paths)
             self._writes.restore(original.writes)
             self._directories.restore(original.directories)
             self._tested_paths.restore(original.presence, original.logs.saved_ns)
@@ -364,6 +376,7 @@ class FileLedger:
             self._writes.begin_step(step)
             self._new_inputs.clear()
             self._directories.begin_step()
+            self.temporary_files.merges.begin_step()
 
     def _observe_creation(self, mode: int, real_path: bytes) -> None:
         """Only a directory has a `mode`."""
@@ -535,7 +548,8 @@ class FileLedger:
     def _observe_read(
         self, request: FileRequest, path: bytes, real_path: bytes, proceed: Proceed
     ) -> None:
-        if diagnosis := self.temporary_files.diagnose_read(real_path):
+        files = self.temporary_files
+        if diagnosis := files.diagnose_read(real_path) or files.merges.diagnose_read(path):
             self._diagnoses[path] = diagnosis
         if self._step < 0:
             self._read_counts[path] += 1

@@ -56,7 +56,8 @@ class Command(msgspec.Struct, frozen=True):
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
     "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
     them by `patterns`. "finish_steps" gets the ledger's `new_versions` as the `record`,
-    and "list_written_hashes" and "list_presence_changes" their results.
+    and "list_written_hashes" and "list_presence_changes" their results. "start_steps" gets the real
+    path of the temporary directory.
     """
 
     name: Literal[
@@ -77,6 +78,7 @@ class Command(msgspec.Struct, frozen=True):
         "allow_growth",
         "refuse_growth",
         "check_searches",
+        "check_temporary_searches",
         "add_test_results",
         "list_presence_changes",
         "select_local_files",

@@ -294,6 +294,8 @@ class _Session:
             self._send(messages.Reply(record=data))
         elif command.name == "finish_steps":
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._ledger.new_versions)))
+        elif command.name == "start_steps":
+            self._send(messages.Reply(record=self._ledger.temporary_files.directory))
         elif command.name == "list_open_logs":
             self._send(self._open_logs)
         elif command.name == "get_scratch_paths" and self._outside_writes:
@@ -327,8 +329,8 @@ class _Session:
             "exempt_sources",
         ):
             getattr(self._ledger, command.name)(command.patterns)
-        elif command.name == "check_searches":
-            self._ledger.check_searches(command.patterns, self._words[messages.STEP])
+        elif command.name in ("check_searches", "check_temporary_searches"):
+            getattr(self._ledger, command.name)(command.patterns, self._words[messages.STEP])
         elif command.name == "add_identifiers":
             identifiers = msgspec.msgpack.decode(command.record, type=dict[int, bytes])
             self._ledger.temporary_files.identifiers = identifiers
@@ -345,6 +347,8 @@ class _Session:
                 temporary_descriptors=list(self._ledger.temporary_files.list_descriptors()),
                 lost_open_paths=self._ledger.temporary_files.list_lost_open_paths(),
             )
+        elif command.name == "finish_setup":
+            self._ledger.finish_setup(self._original)
         elif command.name == "finish_steps":
             self._ledger.finish_steps(self._words[messages.STEP])
         elif command.name == "check_versions":

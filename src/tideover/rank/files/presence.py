@@ -8,6 +8,7 @@ from collections.abc import Container
 import msgspec
 
 from tideover.rank.files.record import PresenceRecord, hash_path, hash_series
+from tideover.rank.files.renamed_files import resolve_parent
 from tideover.rank.files.scope import FileScope
 from tideover.system_calls import read_birth_time
 
@@ -39,7 +40,7 @@ class TestedPaths:
             if not scope.includes(path) or scope.is_optional(path):
                 continue
             key = hash_path(path.removeprefix(scope.working_prefix))
-            real_path = _resolve_parent(path)
+            real_path = resolve_parent(path)
             if real_path in written_paths or hash_series(real_path) in record.own_patterns:
                 record.results.pop(key, None)
                 continue
@@ -77,7 +78,7 @@ class TestedPaths:
                     f"step {step} on depend on the time of that change. Discard the job with "
                     "--fresh" + scope.describe_exemption(path)
                 )
-                paths = _resolve_parent(path), os.path.realpath(path)
+                paths = resolve_parent(path), os.path.realpath(path)
                 prefixes = (
                     item[: match.end()]
                     for item in (path, *paths)
@@ -86,7 +87,3 @@ class TestedPaths:
                 hashes = {*map(hash_path, paths), *map(hash_series, (*paths, *prefixes))}
                 changes.append(PresenceChange(hashes, message))
         return changes
-
-
-def _resolve_parent(path: bytes) -> bytes:
-    return os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))

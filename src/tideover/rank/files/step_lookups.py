@@ -15,7 +15,11 @@ from tideover.rank.output_lookups import wrap_lookups
 from tideover.rank.outside.search import is_own_module
 
 _TRANSPARENT_PACKAGES = sys.stdlib_module_names - {"importlib"} | {"numpy", "pandas"}
-_WRAPPER_MODULES = ("tideover.rank.output_lookups", "tideover.rank.files.lookups")
+_WRAPPER_MODULES = (
+    "tideover.rank.output_lookups",
+    "tideover.rank.files.lookups",
+    "tideover.rank.files.renamed_files",
+)
 
 
 class StepLookups:

@@ -13,19 +13,21 @@ import os
 import re
 import stat
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
 
 from tideover.errors import ProgramError
 from tideover.rank.files.offsets.native_streams import has_random_access_format
+from tideover.rank.files.renamed_files import mark_earlier_path, read_current_path
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.setup_identifiers import (
     Identifiers,
     replace_identifiers,
     select_identifiers,
 )
+from tideover.rank.files.temporary_merges import TemporaryMerges
 from tideover.system_calls import list_descriptor_paths, read_descriptor_flags
 
 # Per rank. Larger files are usually scratch, and the use of one that a fault has lost is an error.
@@ -100,7 +102,12 @@ class TemporaryFiles:
         self.record: list[SavedRoot] = []
         self.identifiers: Identifiers = {}
         self._scope, self._rank, self._pid = scope, rank, pid
+        self.directory = os.path.realpath(tempfile.gettempdirb())
+        self.merges = TemporaryMerges(scope)
         self._roots: dict[bytes, _Root] = {}
+        self._earlier_identifiers: dict[int, Identifiers] = {}  # Those replaced, by process id.
+        self._setup_paths: set[bytes] = set()
+        self._own_setup_paths: dict[bytes, bytes] = {}  # By the path of an earlier set-up.
         self._pending_roots: list[SavedRoot] = []
         self._lost_target = b""  # Of the rename that is being observed.
         self._unnamed_file_directories: set[bytes] = set()
@@ -112,9 +119,10 @@ class TemporaryFiles:
         return not self._roots
 
     @property
-    def may_be_incomplete(self) -> bool:
+    def checks_listings(self) -> bool:
         """Whether `check_listing` is needed. Any thread may ask."""
-        return self._is_restored and bool(self._roots)
+        may_merge = self._has_returned and not self._scope.is_compiled
+        return may_merge or (self._is_restored and bool(self._roots))
 
     def includes(self, path: bytes) -> bool:
         """Return whether `path` is below a root."""
@@ -135,7 +143,7 @@ class TemporaryFiles:
         """Observe the creation of `path`. Without `is_shared`, `tempfile` has named it."""
         saves_contents = not is_shared or self._scope.is_temporary(path)
         is_root = saves_contents or _NUMBER.search(os.path.basename(path))
-        bases = (self._scope.working_prefix, os.path.realpath(tempfile.gettempdirb()) + b"/")
+        bases = (self._scope.working_prefix, self.directory + b"/")
         is_base = any(base.startswith(path + b"/") for base in bases)
         is_known = self.is_private(path) or path in self._roots
         if is_root and not (self._scope.is_compiled or is_base or is_known):
@@ -149,7 +157,7 @@ class TemporaryFiles:
 
     def observe_write(self, path: bytes, step: int, *, is_replaced: bool) -> None:
         """Observe a change. With `is_replaced`, the earlier contents no longer matter."""
-        if root := self._find_root(path):
+        if (root := self._find_root(path)) and not (step > 0 and self._needs_own_root(root, path)):
             _link_aliases(root)
             root.names.add(name := path.removeprefix(root.saved.path))
             root.lost_names -= {name} if is_replaced else set()
@@ -164,7 +172,35 @@ class TemporaryFiles:
             else:
                 root.lost_names.add(name)
         elif step > 0 and self._scope.is_temporary(path) and not self._scope.is_compiled:
-            self._roots[path] = _Root(SavedRoot(path, is_shared=True))
+            saved = SavedRoot(path, is_shared=True, earlier_paths=self._list_lost_copies(path))
+            self._roots[path] = _Root(saved)
+            for earlier_path in saved.earlier_paths:
+                self.merges.add_earlier_path(earlier_path, path, is_marked=True)
+
+    def _needs_own_root(self, root: _Root, path: bytes) -> bool:
+        """Only a root is renamed. A directory without a number keeps its path."""
+        name, identifiers = path.removeprefix(root.saved.path), self._list_identifiers()
+        is_fixed = root.saved.is_shared and not _NUMBER.search(
+            root.saved.path.removeprefix(self.directory)
+        )
+        is_new = name not in root.names and self._scope.is_temporary(path)
+        return is_fixed and is_new and any(item in name for item in identifiers)
+
+    def _list_identifiers(self) -> list[bytes]:
+        return [b"%d" % self._pid, *self.identifiers.values()]
+
+    def _list_lost_copies(self, path: bytes) -> list[bytes]:
+        """Return the paths at which a lost step of an earlier process has left this new file."""
+        paths = set()
+        for pid, identifiers in self._earlier_identifiers.items():
+            earlier_path = replace_identifiers(path, self.identifiers, identifiers)
+            own_pid = rb"(?<![0-9])%d(?![0-9])" % self._pid
+            paths.add(re.sub(own_pid, b"%d" % pid, earlier_path) if pid else earlier_path)
+        return [
+            item
+            for item in sorted(paths - {path})
+            if os.path.isfile(item) and not (item in self._roots or self._find_earlier_root(item))
+        ]
 
     def observe_rename(self, source: bytes, target: bytes) -> None:
         """Follow a lost file within its root, and the files below the directory `source`."""
@@ -198,6 +234,9 @@ class TemporaryFiles:
 
     def check_listing(self, directory: bytes) -> None:
         """A listing may serve a clean-up, so most losses are reported only at a read."""
+        self.merges.observe_listing(directory)
+        if not self._is_restored:
+            return
         root = self._find_root(directory)
         # Until the lost steps are repeated, an earlier directory has their files too.
         if (
@@ -212,6 +251,13 @@ class TemporaryFiles:
                 _create_placeholders(item)
         if root:
             root.listing_error = self._describe_missing_file(directory, root)
+
+    def check_search(self, pattern: bytes) -> None:
+        """Observe a glob of the temporary directory."""
+        self.merges.observe_search(pattern)
+        if self._is_restored and self._has_returned:
+            paths = (path + name for path, root in self._roots.items() for name in root.names)
+            self.merges.check_final_search(pattern, paths)
 
     def check_directory(self, directory: bytes) -> None:
         """Raise `ProgramError` if a fault has lost a file below `directory`."""
@@ -244,8 +290,10 @@ class TemporaryFiles:
                 paths[descriptor] = path
         return paths
 
-    def finish_setup(self) -> None:
+    def finish_setup(self, written_paths: Iterable[bytes]) -> None:
         """Note the roots and files that every process has after step 0."""
+        self.merges.finish_setup()
+        self._setup_paths = set(filter(self._scope.is_temporary, written_paths))
         for descriptor, target in sorted(list_descriptor_paths(self._pid).items()):
             is_known = any(root.descriptor_target == target for root in self._roots.values())
             name = target.removesuffix(_DELETED_SUFFIX)
@@ -274,9 +322,27 @@ class TemporaryFiles:
             ]
         )
 
+    def pair_setup_files(self, original_paths: Iterable[bytes]) -> None:
+        """Mark set-up's files as copies of the `original_paths` that differ only in numbers."""
+        paths = set(original_paths)
+        original_series = _group_series(paths - self._setup_paths)
+        own_series = {} if self._has_started_steps else _group_series(self._setup_paths - paths)
+        for key, own_paths in own_series.items():
+            if len(own_paths) != len(original_series[key]):
+                continue
+            for original, path in zip(original_series[key], own_paths, strict=True):
+                if os.path.isfile(original) and os.path.isfile(path) and not self.includes(path):
+                    self._own_setup_paths[original] = path
+                    mark_earlier_path(path, read_current_path(original) or original)
+
     def start_steps(self) -> None:
         """Note that no other process runs this rank's steps any more."""
         self._has_started_steps = True
+        while self._own_setup_paths:
+            original, path = self._own_setup_paths.popitem()
+            # Otherwise later files keep their names too, and the order of the series must hold.
+            if any(item in path and item not in original for item in self._list_identifiers()):
+                self.merges.add_earlier_path(original, path, is_marked=True)
         pending_roots, self._pending_roots = self._pending_roots, []
         own_paths = _replace_pids(pending_roots, self._pid)
         for saved in pending_roots:
@@ -289,7 +355,18 @@ class TemporaryFiles:
             root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared
             _restore_root(root, saved)
-            _link_earlier_paths(root.saved)
+            self._link_earlier_paths(root.saved)
+            if path != saved.path:
+                pid = saved.pid if b"%d" % saved.pid in saved.path else 0
+                self._earlier_identifiers.setdefault(pid, {}).update(saved.path_identifiers)
+
+    def _link_earlier_paths(self, saved: SavedRoot) -> None:
+        """The program's variables may hold a path of an earlier process, which had another disk."""
+        for path in saved.earlier_paths:
+            if os.path.lexists(saved.path) and not path.startswith(b"/proc/"):
+                self.merges.add_earlier_path(path, saved.path, is_marked=not saved.key)
+                with contextlib.suppress(FileExistsError, FileNotFoundError, PermissionError):
+                    os.symlink(saved.path, path)
 
     def list_lost_open_paths(self) -> set[bytes]:
         """Return the files that a library has open, and that a fault has lost."""
@@ -351,7 +428,7 @@ class TemporaryFiles:
             ):
                 _restore_root(root, saved)
                 if root.saves_contents:
-                    _link_earlier_paths(root.saved)
+                    self._link_earlier_paths(root.saved)
             elif self._scope.is_temporary(saved.path) if saved.is_shared else not saved.key:
                 self._pending_roots.append(saved)
         if self._has_started_steps:
@@ -404,7 +481,8 @@ class TemporaryFiles:
             ]
             for name in (prefix + name for name in file_names):
                 is_present = root_path != own_path and os.path.lexists(own_path + name)
-                if not (name in root.names or is_present):
+                is_own = name in root.names or own_path + name in self._roots
+                if not (is_own or is_present or read_current_path(root_path + name)):
                     return root_path + name
         return b""
 
@@ -571,12 +649,11 @@ def _is_database(path: bytes) -> bool:
         return stream.read(6) == b"SQLite"
 
 
-def _link_earlier_paths(saved: SavedRoot) -> None:
-    """The program's variables may hold a path of an earlier process, which had another disk."""
-    for path in saved.earlier_paths:
-        if os.path.lexists(saved.path) and not path.startswith(b"/proc/"):
-            with contextlib.suppress(FileExistsError, FileNotFoundError, PermissionError):
-                os.symlink(saved.path, path)
+def _group_series(paths: set[bytes]) -> dict[bytes, list[bytes]]:
+    series = collections.defaultdict(list)
+    for path in sorted(paths):
+        series[_NUMBER.sub(b"0", path)].append(path)
+    return series
 
 
 def _has_library_format(path: bytes) -> bool:

@@ -28,6 +28,7 @@ from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
 from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
 from tideover.rank.files.presence import PresenceChange
+from tideover.rank.files.renamed_files import GlobFilter
 from tideover.rank.files.setup_directories import accept_existing_directories
 from tideover.rank.files.setup_identifiers import Identifiers, find_identifiers
 from tideover.rank.files.signal_restarts import restart_filtered_calls
@@ -69,7 +70,9 @@ class FileWatch:
         self._lock = threading.RLock()
         self.lookups = LookupRecorder(specification.output_directory)
         self._step_lookups = StepLookups(specification.output_directory, self._check_search)
-        self.is_filtered = self._is_calling = False
+        self._glob_filter = GlobFilter(specification.output_directory, self._check_temporary_search)
+        self._temporary_directory = b""
+        self.is_filtered = self._is_calling = self._is_python = False
         self._record = b""
         self._keeper = FileKeeper(specification.output_directory, specification.rank)
         self._has_local_files = False
@@ -98,7 +101,7 @@ class FileWatch:
             tracked_directories: Those of the `AccessTracker`, if `take_accesses` is used.
             refuses_outside_writes: See `Register`.
         """
-        specification = self._specification
+        specification, self._is_python = self._specification, not run_directories
         self._channel, monitor_end = create_socket_pair()
         descriptor = create_memory_file("tideover-files")
         os.ftruncate(descriptor, messages.SHARED_BYTES)
@@ -219,7 +222,9 @@ class FileWatch:
             items = find_identifiers(advance).items()
             own = dict(item for item in self._identifiers.items() if item in items)
             self._call(Command("add_identifiers", record=msgspec.msgpack.encode(own)))
-        self._call_with_logs(Command("start_steps"))
+        self._temporary_directory = self._call_with_logs(Command("start_steps"))
+        if self._specification.is_setup_repeated and self._words[messages.HAS_LOGS]:
+            self._filter_globs()
 
     def begin_launch(self) -> None:
         """Call before a compiled model's process starts."""
@@ -270,6 +275,7 @@ class FileWatch:
     def finish_steps(self) -> dict[int, Any]:
         """Call before `job.run` returns. Return the ledger's `new_versions`."""
         self._step_lookups.stop()
+        self._filter_globs()
         record = self._call_with_logs(Command("finish_steps"))
         return msgspec.msgpack.decode(record, type=dict[int, Any])
 
@@ -292,6 +298,14 @@ class FileWatch:
     def _check_search(self, pattern: bytes) -> None:
         if self._has_local_files and os.getpid() == self._pid:
             self._call(Command("check_searches", patterns=[pattern]))
+
+    def _filter_globs(self) -> None:
+        if self._temporary_directory and self._is_python:
+            self._glob_filter.start(self._temporary_directory)
+
+    def _check_temporary_search(self, pattern: bytes) -> None:
+        if os.getpid() == self._pid and not self._is_calling:
+            self._call(Command("check_temporary_searches", patterns=[pattern]))
 
     def _hold_listener(self, listener: int) -> None:
         """Without a listener, calls fail with ENOSYS between the monitor's death and this rank's.
