@@ -113,7 +113,20 @@ def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
     assert_survives_node_signal(sandbox)
 
 
-@pytest.mark.xfail(reason="OPS-24: a handler is filtered from the next step on", strict=False)
+def test_forked_child_keeps_the_native_handler(sandbox):
+    sandbox.write_program(
+        setup="import ctypes\nlibc = ctypes.CDLL(None)\nlibc.signal(15, libc._exit)",
+        end="""
+        if not (pid := os.fork()):
+            libc["raise"](15)
+        assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 15
+        """,
+        step_count=4,
+    )
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+
+
 def test_native_handler_of_the_running_step_does_not_get_the_signal_of_the_node(sandbox):
     sandbox.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)",

@@ -36,3 +36,27 @@ def test_resume_finds_scratch_files_with_a_broadcast_uuid(sandbox):
     )
     expected = sandbox.run_reference()
     sandbox.assert_output(stop_and_resume_job(sandbox, step=12), expected)
+
+
+def test_relaunch_before_the_first_commit_accepts_its_directory(sandbox):
+    sandbox.write_program(
+        setup="""
+        os.makedirs(f"results/rank_{comm.rank}")
+        comm.Barrier()
+        if float(sys.argv[1]) > 0.003 and comm.rank and not os.access("killed", os.F_OK):
+            open("killed", "w").close()
+            os.kill(os.getpid(), 9)
+        """,
+        step_count=5,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+    assert (sandbox.current_directory / "killed").exists()
+
+
+def test_first_launch_refuses_the_directory_of_an_earlier_job(sandbox):
+    sandbox.write_program(setup='os.makedirs(f"results/rank_{comm.rank}")', step_count=2)
+    assert sandbox.start_launcher("--spares", 0).wait_for_exit() == 0
+    launcher = sandbox.start_launcher("--spares", 0, "--fresh")
+    assert launcher.wait_for_exit() == 1
+    assert "FileExistsError" in launcher.stderr_path.read_text()

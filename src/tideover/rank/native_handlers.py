@@ -4,10 +4,17 @@ The rank's filter then keeps the node's signal from it, as from any handler of `
 """
 
 import ctypes
+import faulthandler
+import os
 import signal
 import threading
+import time
+
+from tideover.rank.stop_signals import is_signal_pending
 
 _ACTION_BYTES = 256  # More than a `struct sigaction` has.
+# The longest time between the signals to two processes of a node.
+DELIVERY_SECONDS = 0.5
 
 _libc = ctypes.CDLL(None)
 _get_handler_address = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int)(
@@ -26,9 +33,26 @@ class NativeHandlers:
         }
         self._action = ctypes.create_string_buffer(_ACTION_BYTES)
         self._initial_handler = self._previous_handler = signal.getsignal(signal.SIGTERM)
+        self._is_node_signalled = is_signal_pending(os.getppid(), signal.SIGTERM)
+        self._check_deadline = 0.0
 
     def wrap_handler(self) -> None:
-        """Call after set-up and after each step."""
+        """Call after set-up and after each step.
+
+        A handler that the step has installed may have got the node's signal. The rank then ends,
+        and rolls back.
+        """
+        now = time.monotonic()
+        if _get_handler_address(signal.SIGTERM) not in self._known_addresses:
+            self._replace_handler()
+            self._check_deadline = now + DELIVERY_SECONDS
+        if self._check_deadline and not self._is_node_signalled:
+            if is_signal_pending(os.getppid(), signal.SIGTERM):
+                terminate_process(signal.SIGTERM, None)
+            if now > self._check_deadline:
+                self._check_deadline = 0.0
+
+    def _replace_handler(self) -> None:
         if _get_handler_address(signal.SIGTERM) in self._known_addresses:
             return
         if threading.current_thread() is threading.main_thread():
@@ -42,15 +66,25 @@ class NativeHandlers:
         signal.signal(number, _ignore_signal)  # The native handler may call its predecessor.
         _libc.sigaction(number, self._action, None)
         signal.raise_signal(number)
-        self.wrap_handler()
+        self._replace_handler()
 
     def _reinstall_handler(self) -> None:
-        """A child must end by SIGTERM, so it gets no handler that may chain to the runtime's."""
-        if self._previous_handler == self._initial_handler:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        else:
-            signal.signal(signal.SIGTERM, self._previous_handler)
-            _libc.sigaction(signal.SIGTERM, self._action, None)
+        """In a child, a handler that chains to the runtime's must get the default action."""
+        handler = self._previous_handler
+        if handler == self._initial_handler:
+            # A Python handler could not end a child that stays in native code.
+            if faulthandler.unregister(signal.SIGTERM):  # type: ignore[func-returns-value]
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+                return
+            handler = terminate_process
+        signal.signal(signal.SIGTERM, handler)
+        _libc.sigaction(signal.SIGTERM, self._action, None)
+
+
+def terminate_process(number: int, _frame: object) -> None:
+    """Take the default action of the signal `number`."""
+    signal.signal(number, signal.SIG_DFL)
+    signal.raise_signal(number)
 
 
 def _ignore_signal(_number: int, _frame: object) -> None:

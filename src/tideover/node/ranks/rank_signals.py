@@ -16,7 +16,7 @@ import threading
 import time
 from typing import Any
 
-from tideover.rank.native_handlers import reset_child_handler
+from tideover.rank.native_handlers import DELIVERY_SECONDS, reset_child_handler, terminate_process
 from tideover.rank.recent_children import recent_children
 from tideover.rank.stop_signals import ignore_stop_signals, is_signal_pending
 
@@ -25,8 +25,6 @@ _DEFAULT_HANDLERS: dict[int, Any] = {
     signal.SIGINT: signal.default_int_handler,
 }
 
-# The longest time between the signals to two processes of a node.
-_DELIVERY_SECONDS = 0.5
 _POLL_SECONDS = 0.01
 
 _forking_thread = threading.local()
@@ -72,7 +70,7 @@ def filter_own_handler() -> None:
 
 
 def _wait_for_node_signal() -> bool:
-    for _ in range(round(_DELIVERY_SECONDS / _POLL_SECONDS)):
+    for _ in range(round(DELIVERY_SECONDS / _POLL_SECONDS)):
         if is_signal_pending(os.getppid(), signal.SIGTERM):
             return True
         time.sleep(_POLL_SECONDS)
@@ -98,8 +96,7 @@ def _discard_signal(signal_number: int, _frame: object) -> None:
         and recent_children.has_children()
         and _wait_for_node_signal()
     ):
-        signal.signal(signal_number, signal.SIG_DFL)
-        signal.raise_signal(signal_number)
+        terminate_process(signal_number, None)
 
 
 def _block_signals() -> None:

@@ -32,6 +32,11 @@ def _has_effect(node: ast.AST, parents: Parents) -> bool:
     match node:
         case ast.If() | ast.While():
             return any(_has_effect(item, parents) for item in (*node.body, *node.orelse))
+        case ast.Break():
+            while not isinstance(node, ast.AsyncFor | ast.For | ast.While):
+                node = parents[node]
+            calls = (item for item in ast.walk(node) if isinstance(item, ast.Call))
+            return all(get_identifier(call.func) != "sleep" for call in calls)
         case ast.With():
             return any(_has_effect(item, parents) for item in node.body)
         case ast.Expr(ast.Call(function) as call):
@@ -39,7 +44,7 @@ def _has_effect(node: ast.AST, parents: Parents) -> bool:
             return not (is_wait or is_report(call) or is_diagnostic(call, parents))
         case ast.Assign([ast.Name(name)]) if not _is_shared(name, find_scope(node, parents)):
             return any(_has_effect(use, parents) for use in list_uses(name, node, parents))
-    return not isinstance(node, (ast.Assert, ast.Break, ast.Pass, ast.Raise))
+    return not isinstance(node, (ast.Assert, ast.Pass, ast.Raise))
 
 
 def _is_shared(name: str, scope: ast.AST) -> bool:

@@ -1,6 +1,7 @@
 """Lets a repeated set-up create a directory that the rank's first set-up has left."""
 
 import ast
+import contextlib
 import functools
 import linecache
 import os
@@ -9,21 +10,40 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
+from tideover.rank.messages import RankSpecification
 from tideover.rank.output_lookups import wrap_lookups
 
+_CREATOR_ATTRIBUTE = "user.tideover.creator"
 # These pass a `FileExistsError` on, or treat it like a success.
 _TRANSPARENT_PACKAGES = ("importlib", "os", "pathlib", "runpy", "shutil", "tideover")
 
 
-def accept_existing_directories(is_in_setup: Callable[[], bool]) -> None:
-    """The first set-up has ended normally, so a `mkdir` whose error no code handles succeeded."""
+def accept_existing_directories(
+    specification: RankSpecification, is_in_setup: Callable[[], bool]
+) -> None:
+    """If the first set-up has ended normally, a `mkdir` whose error no code handles succeeded.
+
+    Before the first commit, only an extended attribute shows that the rank created the directory.
+    """
+    owner = f"{specification.job_id}/{specification.rank}/".encode()
+    value = owner + specification.launch_id.encode() + b"/%d" % os.getpid()
+
+    def is_from_lost_process(path: Any) -> bool:
+        with contextlib.suppress(OSError):
+            actual = os.getxattr(path, _CREATOR_ATTRIBUTE)
+            return actual.startswith(owner) and actual != value
+        return False
 
     def create_directory(path: Any, call: Callable[[], Any]) -> None:
         try:
             call()
         except FileExistsError:
-            if not (is_in_setup() and os.path.isdir(path)) or _may_be_handled():
+            is_own = specification.is_setup_repeated or is_from_lost_process(path)
+            if not (is_in_setup() and is_own and os.path.isdir(path)) or _may_be_handled():
                 raise
+        if is_in_setup() and not specification.is_setup_repeated:
+            with contextlib.suppress(OSError):  # The file system may have no such attributes.
+                os.setxattr(path, _CREATOR_ATTRIBUTE, value)
 
     wrap_lookups(["mkdir"], create_directory)
 

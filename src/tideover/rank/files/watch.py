@@ -132,8 +132,8 @@ class FileWatch:
         os.close(descriptor)
         restart_filtered_calls()
         self._spooled_files.start()
-        if specification.is_setup_repeated and not run_directories:
-            accept_existing_directories(lambda: self._words[STEP] <= 0)
+        if self._is_python:
+            accept_existing_directories(specification, lambda: self._words[STEP] <= 0)
         suppress_repeated_rotations(self._reopen_logs)
         if may_filter and obstacle is None:
             try:
