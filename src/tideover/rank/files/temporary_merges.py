@@ -64,7 +64,8 @@ class TemporaryMerges:
         if not os.path.isfile(path):
             return None
         other_path = self._read_paths.setdefault(self._find_current_path(path), path)
-        if other_path == path or not os.path.commonprefix([path, other_path]).startswith(prefixes):
+        parent = os.path.commonpath([path, other_path]) + b"/"
+        if other_path == path or not parent.startswith(prefixes):
             return None
         return (
             f"the program lists and reads {self._scope.describe(other_path)} and "
