@@ -464,7 +464,7 @@ def test_glob_without_the_identifier_finds_each_file_once(has_same_disk, setup):
 )
 def test_merge_of_a_listing_with_both_paths_of_a_file_is_an_error(has_same_disk, merge):
     process, _ = run_stamped_steps(FLAT_STAMP_SETUP, has_same_disk=has_same_disk)
-    with pytest.raises(ProgramError, match="one temporary file's paths|a fault has lost"):
+    with pytest.raises(ProgramError, match=r"one temporary file's paths|a fault has lost"):
         process.return_and_run(merge)
 
 
