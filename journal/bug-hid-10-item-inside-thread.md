@@ -22,3 +22,12 @@
   A further tester showed that a reset in a `try`, a `for` or both branches must count, and that a boundary value must not
   (`test_work_array_that_nested_block_overwrites_is_accepted`, `test_sum_with_boundary_value_stops_job_with_its_name`). Still open: a batch
   that a later request of the same step empties stops the job, since the source does not show that it is empty between steps.
+- **Fifth fix.** That analysis of resets stopped correct programs, and is deleted, with its tests of stops. A thread in each process that
+  `multiprocessing` starts for the program's own function now saves what has changed since step 0: the carried locals, the globals that
+  the worker's code names, and what these reach. A work array is saved like a sum, so nothing has to tell them apart. An operand that the
+  waiting statement has already loaded, as in `total += pipe.recv()`, is on the frame's stack, and stops the job, in a thread too.
+  Tests: `test_variable_of_worker_process_survives_reclaim`, `test_value_on_stack_of_worker_stops_job_with_its_name`.
+- **Cost.** A thread and a socket for each worker, and its work arrays in each piece. A rank waits up to 30 s for its workers after step 0.
+- **Still open.** Nothing of a worker is saved if one changed value is unsavable or decides on a library's call, since a cache's key would
+  be restored without its value, or if workers share a queue, since their values after step 0 depend on the timing. The job says so, and
+  stops if a counter or a list has grown. Stopping for a changed array too is the regression above.

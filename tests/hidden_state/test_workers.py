@@ -1,9 +1,14 @@
-"""The local variables of a worker thread are saved. Those of a worker process stop the job."""
+"""The local variables of a worker thread or process are saved."""
 
 import pytest
 
 from tests.hidden_state.test_unsaved_state import POLLING_THREAD_SETUP
-from tests.sandbox.fault_runs import assert_finishes_without_faults, assert_survives_reclaim
+from tests.sandbox.fault_runs import (
+    DELAY_SETUP,
+    assert_finishes_without_faults,
+    assert_survives_node_loss,
+    assert_survives_reclaim,
+)
 
 BARRIER_THREAD_SETUP = """
 import threading
@@ -33,6 +38,35 @@ def serve_requests():
 multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True).start()
 """
 PROCESS_STEP = 'connection.send(state["u"])\nconnection.recv()'
+FEEDBACK_STEP = 'connection.send(state["u"])\nstate["u"] += np.sin(connection.recv())'
+WRITER_SETUP = """
+import multiprocessing
+tasks = multiprocessing.Queue()
+
+class Writer(multiprocessing.get_context("fork").Process):
+    def run(self):
+        samples, self.index = [], 0
+        for sample in iter(tasks.get, None):
+            samples.append(sample)
+            if len(samples) == 33:
+                np.save(output_directory / f"mean_{comm.rank}_{self.index}", np.mean(samples))
+                samples.clear()
+                self.index += 1
+
+(writer := Writer()).start()
+"""
+QUEUE_SETUP = """
+import multiprocessing
+tasks, results = multiprocessing.Queue(), multiprocessing.Queue()
+
+def serve_requests(key=None):
+    for item in iter(tasks.get, None):
+        %s
+        results.put(value)
+
+for _ in range(2):
+    multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True).start()
+"""
 
 
 @pytest.mark.parametrize(
@@ -49,20 +83,59 @@ def test_sum_in_thread_survives_reclaim(sandbox, setup, step):
     assert_survives_reclaim(sandbox, "--takeover", "copy")
 
 
-def test_count_in_worker_process_stops_job_with_its_name(sandbox):
-    sandbox.write_program(setup=PROCESS_SETUP % "count", step=PROCESS_STEP)
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert "count in the worker process" in launcher.stderr_path.read_text()
+@pytest.mark.parametrize(
+    ("reset", "result"),
+    [
+        ("work[:] = 0", "count"),
+        ("work[:] = 0", "next(numbers)"),
+        ("if count % 70 == 0: work[:] = 0", "work"),
+        ("work[0] = work[work < 0] = 0", "work"),
+    ],
+    ids=["count", "global_iterator", "periodic_sum", "partly_overwritten_sum"],
+)
+def test_variable_of_worker_process_survives_reclaim(sandbox, reset, result):
+    setup = "numbers = iter(range(999))" + (PROCESS_SETUP % result).replace("work[:] = 0", reset)
+    sandbox.write_program(setup=setup, step=FEEDBACK_STEP)
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
 
 
-def test_periodic_sum_in_worker_process_stops_job_with_its_name(sandbox):
-    reset = "if field[0] % 50 == 0: print(work); work[:] = 0"
-    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset).replace("zeros(4)", "ones(4)")
-    sandbox.write_program(setup=setup, step=PROCESS_STEP)
+def test_process_subclass_that_writes_means_survives_node_loss(sandbox):
+    end = "tasks.put(None)\nwriter.join()"
+    sandbox.write_program(
+        setup=DELAY_SETUP + WRITER_SETUP, step="delay_rank_one(step)\ntasks.put(step)", end=end
+    )
+    assert_survives_node_loss(sandbox)
+
+
+def test_workers_with_caches_and_one_queue_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup=QUEUE_SETUP % "if item != key: key, value = item, np.cos(item)",
+        step='tasks.put(step % 3)\nstate["u"] += results.get()',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+@pytest.mark.parametrize(
+    ("loop", "start", "text"),
+    [
+        ("while True: count += receive()", "Process", "the operand count"),
+        ("while True: count += receive()", "Thread", "the operand count"),
+        ("for count in range(999): receive()", "Process", "serve.<locals>.count"),
+    ],
+)
+def test_value_on_stack_of_worker_stops_job_with_its_name(sandbox, loop, start, text):
+    setup = f"""
+        from multiprocessing import Pipe, Process
+        from threading import Thread
+        connection, worker_connection = Pipe()
+        def serve(count=0):
+            {loop.replace("receive", "worker_connection.recv")}; worker_connection.send(count)
+        {start}(target=serve, daemon=True).start()
+        """
+    sandbox.write_program(setup=setup, step="connection.send(1)\nconnection.recv()")
     launcher = sandbox.start_launcher("--spares", 0)
     assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert "work in the worker process" in launcher.stderr_path.read_text()
+    assert text in launcher.stderr_path.read_text()
 
 
 def test_worker_process_with_printed_count_and_work_array_survives_reclaim(sandbox):
@@ -89,28 +162,6 @@ def test_work_array_that_nested_block_overwrites_is_accepted(sandbox):
     assert_finishes_without_faults(sandbox)
 
 
-def test_sum_with_boundary_value_stops_job_with_its_name(sandbox):
-    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "work[0] = 0")
-    sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert "work in the worker process" in launcher.stderr_path.read_text()
-
-
-@pytest.mark.xfail(reason="HID-10: what a callee keeps in a worker process is lost", strict=True)
-def test_iterator_in_worker_process_is_exact_or_stops_job(sandbox):
-    sandbox.write_program(
-        setup="numbers = iter(range(999))" + PROCESS_SETUP % "next(numbers)",
-        step=PROCESS_STEP,
-        end="""
-        connection.send(0)
-        (output_directory / str(comm.rank)).write_text(str(connection.recv()))
-        """,
-    )
-    assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
-
-
-@pytest.mark.xfail(reason="HID-10: the source does not show that each step resets it", strict=True)
 def test_sum_that_first_request_of_each_step_resets_is_accepted(sandbox):
     setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "if np.isscalar(field): work[:] = 0")
     step = f"connection.send(0)\nconnection.recv()\n{PROCESS_STEP}"
@@ -118,7 +169,6 @@ def test_sum_that_first_request_of_each_step_resets_is_accepted(sandbox):
     assert_finishes_without_faults(sandbox)
 
 
-@pytest.mark.xfail(reason="HID-10: constant indices look like boundary values", strict=True)
 def test_work_array_that_is_filled_by_constant_indices_is_accepted(sandbox):
     reset = "; ".join(f"work[{index}] = 0" for index in range(4))
     setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset)
@@ -126,8 +176,15 @@ def test_work_array_that_is_filled_by_constant_indices_is_accepted(sandbox):
     assert_finishes_without_faults(sandbox)
 
 
-@pytest.mark.xfail(reason="HID-10: a masked assignment counts as a reset", strict=True)
-def test_sum_with_masked_assignment_stops_job(sandbox):
-    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "work[work < 0] = 0")
-    sandbox.write_program(setup=setup, step=PROCESS_STEP, step_count=20)
-    assert sandbox.start_launcher("--spares", 0).wait_for_exit() == 1
+@pytest.mark.xfail(reason="HID-10: one unsavable value omits all variables", strict=True)
+def test_array_beside_unsavable_value_in_worker_process_is_exact_or_stops_job(sandbox):
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "next(numbers)")
+    sandbox.write_program(
+        setup="numbers = iter(set(range(999)))" + setup,
+        step=PROCESS_STEP,
+        end="""
+        connection.send(0)
+        (output_directory / str(comm.rank)).write_text(str(connection.recv()))
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")

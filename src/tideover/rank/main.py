@@ -28,7 +28,7 @@ from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.messages import RankSpecification
 from tideover.rank.numba_cache import isolate_numba_cache
 from tideover.rank.outside.setup_paths import setup_paths
-from tideover.rank.outside.worker_locals import record_process_targets
+from tideover.rank.outside.worker_processes import connect_worker_processes
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import EXIT_BALANCE, HAS_EXIT_BALANCE, PROCESS_ID, SharedWords
 from tideover.rank.stack_dumps import install_stack_dumps
@@ -75,7 +75,7 @@ def run_rank(
         if not is_module or is_program_module(target):  # Not the driver of a compiled model.
             LibraryLoader(add_library_generators)
             setup_paths.start(str(output.path))
-            record_process_targets()
+            connect_worker_processes()
             _check_immediate_exit(job, link)
         isolate_numba_cache(output.path.parent / ".numba")
         stepper.environment.start()

@@ -137,7 +137,7 @@ def _is_jitted(value: Any) -> bool:
 
 def _locate_globals(function: Any, visited: set[Any]) -> dict[str, tuple[dict[str, Any], str]]:
     """Return the namespace and the key of each name that `function` or an inlined callee has."""
-    names = sorted(_list_names(function.__code__))
+    names = sorted(list_code_names(function.__code__))
     items = {name: (function.__globals__, name) for name in names}
     for name in names:
         module = function.__globals__.get(name)
@@ -152,9 +152,9 @@ def _locate_globals(function: Any, visited: set[Any]) -> dict[str, tuple[dict[st
     return items
 
 
-def _list_names(code: types.CodeType) -> set[str]:
+def list_code_names(code: types.CodeType) -> set[str]:
     children = (item for item in code.co_consts if type(item) is types.CodeType)
-    return set(code.co_names).union(*map(_list_names, children))
+    return set(code.co_names).union(*map(list_code_names, children))
 
 
 def _freeze(value: Any, copies: dict[int, Any]) -> tuple[Any, ...]:

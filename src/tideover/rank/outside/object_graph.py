@@ -69,6 +69,10 @@ class GraphEncoder:
         index = self._indexes.get(id(value), len(self._nodes))
         return index < len(self._nodes) and id(value) not in self._external_ids
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._values
+
     def add_value(self, value: Any) -> int:
         """Return the index of `value`. Only `finish` reads its parts."""
         index = self._indexes.setdefault(id(value), len(self._values))

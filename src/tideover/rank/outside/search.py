@@ -2,6 +2,7 @@
 
 import argparse
 import ast
+import contextlib
 import contextvars
 import copy
 import csv
@@ -17,6 +18,7 @@ import sys
 import tempfile
 import threading
 import types
+import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator, Set
 from pathlib import Path
@@ -40,9 +42,11 @@ from tideover.rank.outside.holders import (
     Content,
     Holder,
     Namespace,
+    WeakValue,
     create_content,
 )
 from tideover.rank.outside.library_contents import (
+    find_content_access,
     list_loaded_variables,
     list_loggers,
     list_xarray_data,
@@ -66,6 +70,10 @@ from tideover.rank.variables import is_installed, is_program_module
 
 LOGGING_NAME = "the handlers of logging"
 SCALAR_TYPES = frozenset((type(None), bool, int, float, complex, str, bytes))
+# A call on an object of these packages produces output, and fills no cache.
+OUTPUT_PACKAGES = frozenset(
+    "PIL h5py loguru matplotlib netCDF4 rich sqlite3 tqdm xarray".split()  # noqa: SIM905
+)
 _STATELESS_PACKAGES = (
     "_csv",
     "_io",
@@ -114,6 +122,7 @@ class Search:
         identifiers: The identifier of each of those, by name.
         opaque_identifiers: The identifier of each object of a library, by name.
         module_names: The program's modules that `add_new_modules` has returned.
+        trees: The syntax trees of those modules, by path.
         packages: The top-level packages that are imported, or that the source imports.
     """
 
@@ -128,7 +137,7 @@ class Search:
         self._state_ids: Set[int] = frozenset()
         self._module_dictionary_ids: set[int] = set()
         self.module_names: set[str] = set()
-        self._trees: dict[str, ast.Module] = {}
+        self.trees: dict[str, ast.Module] = {}
         self._postponed: deque[tuple[_Child, str | None]] = deque()
 
     def add_new_modules(self, names: Iterable[str]) -> list[_Child]:
@@ -143,12 +152,12 @@ class Search:
         if modules or not self.module_names:
             for name, _, module in modules:
                 self.module_names.add(name)
-                tree = self._trees[vars(module).get("__file__") or name] = _parse_module(module)
+                tree = self.trees[vars(module).get("__file__") or name] = _parse_module(module)
                 self.packages.update(_list_imported_packages(tree))
             self.usage, self.code = (
-                Usage(self._trees.values()),
+                Usage(self.trees.values()),
                 StepCode(
-                    self._trees,
+                    self.trees,
                     self._advance,
                     self.opaque_identifiers.values(),
                     self._none_identifiers,
@@ -158,12 +167,12 @@ class Search:
         return modules
 
     def analyze_setup(self) -> SetupValues:
-        return SetupValues(self._trees.values(), self.code.step_nodes)
+        return SetupValues(self.trees.values(), self.code.step_nodes)
 
     def add_worker_locals(self) -> list[_Child]:
         """Add holders for the local variables of waiting threads, and return those variables."""
         children: list[_Child] = []
-        for holder, names in create_worker_contents(self._trees):
+        for holder, names in create_worker_contents(self.trees):
             self.holders.append(holder)
             items = zip(names, holder.get_initial(WHOLE), strict=False)
             children += ((f"{holder.name}[{name!r}]", name, value) for name, value in items)
@@ -358,6 +367,18 @@ def _may_enter(value: Any, library_name: str | None) -> bool:
     if _has_own_attributes(value) or is_stateless:
         return False
     return has_only_attributes(kind) if library_name else is_transparent(value, is_own_module)
+
+
+def weaken_file_owner(value: Any) -> Any:
+    """Return a `WeakValue` for an object that may own a file, and otherwise `value`."""
+    kind = type(value)
+    if kind.__module__ == "builtins" or find_content_access(value):  # Such as a dataset in memory.
+        return value
+    attributes = vars(value) if is_own_module(kind.__module__) and kind.__dictoffset__ else {}
+    if hasattr(kind, "close") or any(hasattr(type(item), "close") for item in attributes.values()):
+        with contextlib.suppress(TypeError):
+            return WeakValue(weakref.ref(value))
+    return value
 
 
 def is_attribute(key: object) -> bool:

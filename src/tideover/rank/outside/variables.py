@@ -12,7 +12,6 @@ import itertools
 import logging
 import queue
 import sys
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -50,7 +49,6 @@ from tideover.rank.outside.holders import (
     resolve_value,
 )
 from tideover.rank.outside.late_variables import LateVariables, encode_context
-from tideover.rank.outside.library_contents import find_content_access
 from tideover.rank.outside.native_references import create_reference_holders, list_targets
 from tideover.rank.outside.own_instances import compute_attribute_digest
 from tideover.rank.outside.package_search import add_package_variables, get_package
@@ -66,10 +64,11 @@ from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
 from tideover.rank.outside.search import (
     LOGGING_NAME,
+    OUTPUT_PACKAGES,
     SCALAR_TYPES,
     Search,
-    is_own_module,
     is_own_native_code,
+    weaken_file_owner,
 )
 from tideover.rank.outside.setup_values import copy_constant, keep_current_text
 from tideover.rank.outside.unsavable import (
@@ -82,6 +81,7 @@ from tideover.rank.outside.unsavable import (
     is_saved_elsewhere,
 )
 from tideover.rank.outside.values import ValueDecoder, ValueEncoder, is_bound_method
+from tideover.rank.outside.worker_processes import WorkerProcesses
 from tideover.rank.state.codec import EncodedState, StateOrigins, encode_state, read_state
 from tideover.rank.state.constants import Identities
 from tideover.rank.state.encoder import (
@@ -101,10 +101,6 @@ COPIED_BYTES = 8 << 20
 MIN_REPORTED_BYTES = 64 << 10
 # An array that is discarded at longer intervals, in steps, keeps data between them.
 MAX_DISCARD_INTERVAL = 4
-# A call on an object of these packages produces output, and fills no cache.
-_OUTPUT_PACKAGES = frozenset(
-    "PIL h5py loguru matplotlib netCDF4 rich sqlite3 tqdm xarray".split()  # noqa: SIM905
-)
 
 
 class OutsideVariables:
@@ -164,6 +160,7 @@ class OutsideVariables:
         self._setup_values = search.analyze_setup()
         self._setup_variables = list(self._setup_values.list_variables(self._holders))
         record_factorizations()
+        self._workers = WorkerProcesses(output_directory, report, is_strict=is_strict)
         self.late_variables = LateVariables(search, output_directory)
 
     def _add_objects(
@@ -470,6 +467,7 @@ class OutsideVariables:
             "is_unverified": self.is_unverified,
             "graph": encoder.graph.finish(),
             "native_memory": self._save_native_memory(),
+            "workers": self._workers.save(),
         }
         return encode_state(fields)
 
@@ -543,7 +541,7 @@ class OutsideVariables:
         self, changed: list[Variable], encoder: ValueEncoder, omitted_packages: Iterable[str] = ()
     ) -> Substitution:
         search = self._search
-        ignored_packages = _OUTPUT_PACKAGES | self._packages.difference(omitted_packages)
+        ignored_packages = OUTPUT_PACKAGES | self._packages.difference(omitted_packages)
         substitution = Substitution(search, changed, self._list_state_names, encoder, self._refuse)
         substitution.invalidate_library_caches(
             {
@@ -615,6 +613,7 @@ class OutsideVariables:
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
         del retained_values
+        self._workers.restore(record.get("workers", {}))
         self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
 
@@ -882,22 +881,12 @@ class OutsideVariables:
 
     def _weaken(self, covered_ids: set[int], state_ids: set[int], value: Any) -> Any:
         """Let the program release the state's arrays, and objects that may own a file."""
-        kind = type(value)
-        if kind is np.ndarray:
+        if type(value) is np.ndarray:
             for labels in (self._origins.values, self._origins.bases):
                 if (label := labels.get_label(value)) and id(find_base(value)[0]) in covered_ids:
                     return WeakValue(functools.partial(labels.objects.get, label))
-        elif kind.__module__ != "builtins" and id(value) not in state_ids:
-            if find_content_access(value):  # Such as a dataset in memory, which owns no file.
-                return value
-            attributes = (
-                vars(value) if is_own_module(kind.__module__) and kind.__dictoffset__ else {}
-            )
-            if hasattr(kind, "close") or any(
-                hasattr(type(item), "close") for item in attributes.values()
-            ):
-                with contextlib.suppress(TypeError):
-                    return WeakValue(weakref.ref(value))
+        elif id(value) not in state_ids:
+            return weaken_file_owner(value)
         return value
 
     def _list_holders(self, kind: type[Any]) -> list[Any]:
