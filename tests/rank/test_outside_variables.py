@@ -761,7 +761,7 @@ class Process:
 
 @pytest.fixture
 def start_process(tmp_path, monkeypatch):
-    for module in ("search", "values", "variables"):
+    for module in ("search", "values"):
         target = f"tideover.rank.outside.{module}.is_own_module"
         monkeypatch.setattr(target, lambda name: name == "model")
     return lambda source: Process(
