@@ -14,8 +14,10 @@ from tideover.node.provisioning.ledger import Ledger, LedgerStore, Machine
 from tideover.node.provisioning.policy import Policy
 from tideover.node.provisioning.provisioner import Provisioner
 from tideover.node.settings import ProvisioningSettings
+from tideover.protocol.messages import StoreHeartbeat
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.status import JobStatus, NodeStatus
+from tideover.store.heartbeats import write_heartbeat
 from tideover.store.location import open_store
 from tideover.store.rank_logs import RankLogReader
 
@@ -181,6 +183,26 @@ def test_two_coordinators_request_each_machine_once(tmp_path):
     names = (tmp_path / "requests").read_text().split()
     assert len(names) == 2
     assert sorted(names) == sorted(LedgerStore(store, "id").read()[1].machines)
+
+
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_new_coordinator_releases_an_absent_machine_only_if_its_heartbeats_have_stopped(
+    tmp_path, monkeypatch, is_alive
+):
+    """CORE-34. The machine has been absent for longer than the grace period."""
+    store, now = open_store(str(tmp_path), "job", create=True), 0
+    clock = SimpleNamespace(time=lambda: now, monotonic=lambda: now)
+    monkeypatch.setattr("tideover.node.provisioning.provisioner.time", clock)
+    ledger_store = LedgerStore(store, "id")
+    ledger_store.replace(ledger_store.read()[0], Ledger({"m0": Machine("absent", 0.0)}))
+    provisioner, commands = Provisioner(PROVISIONING, SETTINGS, store, "id"), []
+    monkeypatch.setattr(provisioner, "_start_command", lambda *command: commands.append(command))
+    status = JobStatus(state="recovering", nodes=(create_node("first"),))
+    context = SimpleNamespace(call_store=asyncio.to_thread)
+    for now in range(10_000, 10_000 + 2 * int(PARAMETERS.failure_timeout_seconds)):
+        write_heartbeat(store, StoreHeartbeat("m0-0123abcd", now * is_alive, None, True, ()))
+        asyncio.run(provisioner.reconcile(context, lambda: status))
+    assert (("release", "m0") in commands) != is_alive
 
 
 def test_failure_of_the_final_release_is_logged(tmp_path, monkeypatch):

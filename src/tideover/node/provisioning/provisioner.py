@@ -44,6 +44,8 @@ class Provisioner:
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS)
         self._commands: dict[str, Future[CommandResult]] = {}
         self._heartbeats = HeartbeatTracker(settings.parameters.failure_timeout_seconds)
+        # For each absent machine, the tracker's `watched_seconds` at the first read for it.
+        self._watched_since: dict[str, float] = {}
 
     async def run(self, context: NodeContext, get_status: Callable[[], JobStatus | None]) -> None:
         """Provision until cancelled."""
@@ -53,7 +55,7 @@ class Provisioner:
         while True:
             await context.ticker.wait(parameters.heartbeat_seconds)
             if get_status() is None:
-                follower_at, self._current = time.monotonic(), None
+                follower_at, self._current, self._watched_since = time.monotonic(), None, {}
             elif time.monotonic() - follower_at >= settling_seconds:
                 await self.reconcile(context, get_status)
 
@@ -143,12 +145,19 @@ class Provisioner:
         return result
 
     def _list_cut_off_names(self, ledger: Ledger) -> set[str]:
+        """Return the absent machines whose heartbeats are not known to have stopped."""
         names = {name for name, machine in ledger.machines.items() if machine.state == "absent"}
         writer_ids = heartbeats.list_heartbeat_writers(self._store) if names else []
         node_ids = [node_id for node_id in writer_ids if get_machine_name(node_id) in names]
         found = heartbeats.read_heartbeats(self._store, node_ids)
         self._heartbeats.observe(found, time.monotonic())
-        return {get_machine_name(item.node_id) for item in self._heartbeats.list_alive()}
+        now = self._heartbeats.watched_seconds
+        self._watched_since = {name: self._watched_since.get(name, now) for name in names}
+        timeout = self._settings.parameters.failure_timeout_seconds
+        new_names = {name for name, since in self._watched_since.items() if now - since < timeout}
+        return new_names | {
+            get_machine_name(item.node_id) for item in self._heartbeats.list_alive()
+        }
 
     def _start_command(self, action: Action, name: str) -> None:
         self._commands[name] = self._executor.submit(
