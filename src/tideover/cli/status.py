@@ -111,6 +111,11 @@ def _describe_resume(job_status: "JobStatus") -> str:
     condition = {"stopped": "To resume it", "failed": "To resume it once the cause is removed"}.get(
         job_status.state, "If no node is left, to resume it"
     )
+    if job_status.has_permanent_failure:
+        condition = (
+            "Its checkpoints are incomplete, so a plain resume fails too. To resume it if the "
+            "difference is harmless, add --ignore-divergence to its options. With that"
+        )
     if not job_status.resume_command:
         return (
             f"{condition}, repeat its command without --fresh, and for agents with a new --run-id."

@@ -56,6 +56,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
         highest_step: Under this coordinator. It exceeds `step` while lost steps are repeated.
         seconds_without_progress: Since the job reached `highest_step`.
         is_outdated: The job has no outcome, and no coordinator answers or writes its status.
+        has_permanent_failure: The job has failed, and a resume needs --ignore-divergence.
         reported_at: When the coordinator made the snapshot, in seconds since the Unix epoch.
     """
 
@@ -78,6 +79,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     seconds_without_progress: float = 0.0
     reported_at: float | None = None
     is_outdated: bool = False
+    has_permanent_failure: bool = False
     resume_command: str = ""
     nodes: tuple[NodeStatus, ...] = ()
 

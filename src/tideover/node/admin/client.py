@@ -130,6 +130,7 @@ class JobClient:
             heartbeats.read_status(self.store) or JobStatus(state="starting"),
             committed_step=committed_step,
             store_step=stored.step if stored else 0,
+            has_permanent_failure=tail.failure is not None and tail.failure.is_permanent,
         )
         if newest is not None and newest.is_final:
             status = replace(status, step_count=committed_step)
