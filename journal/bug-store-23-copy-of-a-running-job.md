@@ -1,8 +1,11 @@
-# STORE-23: a resume from a copy of a running job's directory keeps removed files (open)
+# STORE-23: a resume from a copy of a running job's directory kept removed files
 
 - **Found by:** An independent tester (a language model).
 - **Symptom:** `cp -a` read `receipts/` before `output/`. The job that resumed from the copy finished with 12 files that the program had removed.
 - **Cause:** The final publication deletes only paths that a receipt announces, and such a copy is no state that the store ever had.
-- **Fix:** None was tried. In the copy nothing tells these files from ones that the user has put into `output/`. Deleting every surplus file
-  would destroy those, and failing on one would stop correct jobs.
-- **Test:** `test_removed_file_is_deleted_from_a_copy_with_older_receipts`, expected to fail
+- **Fix:** A job records the inode and birth time of `job.json`, or its version or time on S3. The first start in a copy records the files
+  that have no receipt. The final publication moves those that are not the job's output to `unknown-output/`, since they may be the user's.
+  It also writes every file again: one with a single announced version can have a later one in the copy. The tester's case is now exact.
+- **Cost:** One listing per group at the end, and one per rank that has files. A copy publishes all output twice, and the files that the
+  user had put into its `output/` move. A copy that was made before this release first ran the job is not recognised.
+- **Tests:** `test_output_is_exact_in_a_copy_with_older_receipts`, `test_file_without_a_receipt_leaves_the_output_only_in_a_copy`

@@ -60,6 +60,9 @@ class MemoryStore(Store):
         self._record("get_size", key)
         return len(self.objects[key]) if key in self.objects else None
 
+    def get_object_identity(self, key):
+        return str(id(self))
+
     def create(self, key, data):
         self._record("create", key)
         return self.objects.setdefault(key, bytes(data))

@@ -14,6 +14,7 @@ from tests.output.support import (
 )
 from tideover.errors import CorruptDataError, ProgramError, StoreError
 from tideover.output.claims import MIN_LISTED_CLAIM_COUNT
+from tideover.output.copied_store import record_store_copy
 from tideover.output.copies import MAX_UNMATCHED_COUNT
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import Transfers
@@ -352,14 +353,29 @@ def test_empty_file_of_a_step_outlives_only_an_earlier_removal_by_another_rank(
     assert store.read_output() == expected
 
 
-@pytest.mark.xfail(
-    reason="STORE-23: a file without a receipt may be the user's",
-    raises=AssertionError,
-    strict=True,
-)
-def test_removed_file_is_deleted_from_a_copy_with_older_receipts(directory, store):
+def test_output_is_exact_in_a_copy_with_older_receipts(directory, store):
+    job, copy = (
+        SimpleNamespace(initial_format_version=1, group_count=1, group_size=1),
+        MemoryStore(),
+    )
+    record_store_copy(store, job)
+    publish(store, write_files(directory, {"status": b"0"}))
+    copy.objects = dict(store.objects)
+    publish(store, write_files(directory, {"status": b"1", "kept": b"2", "removed": b"3"}))
+    copy.objects |= {key: store.objects[key] for key in store.list_keys("output")}
+    record_store_copy(copy, job)
+    copy.put("output/plot", b"4")
+    record_store_copy(copy, job)
+    publish(copy, write_files(directory, {"status": b"0", "kept": b"2"}), is_final=True)
+    assert copy.read_output() == {"status": b"0", "kept": b"2", "plot": b"4"}
+    assert copy.list_keys("unknown-output") == ["unknown-output/removed"]
+
+
+def test_removed_file_that_a_late_write_restores_is_deleted_again(directory, store):
+    def ignore_first_delete(key):
+        del store.delete
+
     publish(store, write_files(directory, {"a": b"1"}))
-    for key in store.list_keys("receipts"):
-        del store.objects[key]
+    store.delete = ignore_first_delete
     publish(store, write_files(directory, {}), is_final=True)
     assert store.read_output() == {}

@@ -226,3 +226,10 @@ def test_incomplete_writes_are_listed_and_deleted(store):
     store.put("a", b"1")
     assert not store.put_guarded("a", [b"2"], delete_staged_data)
     assert store.get("a") == b"1"
+
+
+def test_object_keeps_its_identity(store):
+    store.create("a", b"1")
+    identity = store.get_object_identity("a")
+    store.create("a", b"2")
+    assert store.get_object_identity("a") == identity

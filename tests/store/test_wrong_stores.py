@@ -1,10 +1,11 @@
 """A store that is a copy, is unmounted, or has damaged or misplaced files."""
 
+import shutil
 import subprocess
 
 import pytest
 
-from tests.sandbox.harness import require_precondition, wait_until
+from tests.sandbox.harness import read_files, require_precondition, wait_until
 from tests.sandbox.jobs import require_step, run_until_stopped, start_file_server, with_control
 from tests.store.gates import WAIT_FOR_GATE, open_gate, run_reference
 from tideover.errors import StoreError
@@ -25,6 +26,25 @@ def test_agent_with_copy_of_store_does_not_split_job(sandbox, uses_copy):
     assert ("is a copy" in spare.stderr_path.read_text()) == uses_copy
     open_gate(sandbox)
     sandbox.assert_output(agent, expected)
+
+
+@pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
+def test_file_without_a_receipt_leaves_the_output_only_in_a_copy(sandbox, uses_copy):
+    """STORE-23. The resume uses the file server, which must not make the original a copy."""
+    sandbox.write_program(step=WAIT_FOR_GATE)
+    sandbox.step_seconds, directory = 0, sandbox.store / "job"
+    expected = run_reference(sandbox, rank_count=1)
+    run_until_stopped(sandbox, "--nodes", 1, "--spares", 0)
+    (directory / "output").mkdir(exist_ok=True)
+    (directory / "output" / "frame").write_bytes(b"1")
+    if uses_copy:
+        shutil.copytree(directory.rename(sandbox.root / "original"), directory)
+    start_file_server(sandbox)
+    open_gate(sandbox)
+    assert sandbox.start_agent("--nodes", 1).wait_for_exit() == 0
+    unknown_files = {"frame": b"1"}
+    assert read_files(directory / "output") == expected | ({} if uses_copy else unknown_files)
+    assert read_files(directory / "unknown-output") == (unknown_files if uses_copy else {})
 
 
 def test_spare_during_unmounted_store(sandbox):

@@ -41,6 +41,7 @@ from tideover.node.startup.runs import join_run
 from tideover.node.startup.store_identity import check_store_identity
 from tideover.node.startup.upgrade import upgrade_job
 from tideover.node.supervisor_messages import AgentFailed
+from tideover.output.copied_store import record_store_copy
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
@@ -252,6 +253,7 @@ def _join_job(
                 upgrade_job(store, settings.token)
                 check_store_identity(JobClient(store, settings.token), settings.store_location)
                 check_job_options(store, settings, _check_notice)
+                record_store_copy(store, job)
                 _check_notice()
             state = describe_start(tail, is_late=is_late)
             print_message(

@@ -61,6 +61,11 @@ def get_output_key(path: str) -> str:
     return f"{OUTPUT_DIRECTORY_NAME}/{path}"
 
 
+def list_output_paths(store: Store) -> set[str]:
+    """Return the paths of the files under `output/`."""
+    return {key.removeprefix(get_output_key("")) for key in store.list_keys(OUTPUT_DIRECTORY_NAME)}
+
+
 def merge_listings(listings: Iterable[FinalListing]) -> FinalListing:
     """Return the union of `listings`."""
     result = FinalListing()
@@ -102,8 +107,8 @@ def complete_output(
     listing: FinalListing,
     delete_file: Callable[[str], None],
     write_empty_file: Callable[[str], None],
-) -> None:
-    """Make `output/` equal to the `listing` of the whole job.
+) -> set[str]:
+    """Apply the `listing` of the whole job to `output/`, and return its other files' paths.
 
     Raises:
         ProgramError: Two ranks have different contents at one path.
@@ -120,13 +125,14 @@ def complete_output(
     empty_paths = listing.empty_paths - listing.published_paths - removed_paths
     run_in_threads(write_empty_file, empty_paths)
 
-    def check_presence() -> None:
-        expected_keys = set(map(get_output_key, listing.published_paths | empty_paths))
-        if keys := expected_keys.difference(store.list_keys(OUTPUT_DIRECTORY_NAME)):
+    def list_surplus_paths() -> set[str]:
+        expected_paths, paths = listing.published_paths | empty_paths, list_output_paths(store)
+        if missing_paths := expected_paths - paths:
             raise CorruptDataError(
-                f"{min(keys)} was published, but is missing from the store; a resume of the job "
-                "publishes it again"
+                f"{get_output_key(min(missing_paths))} was published, but is missing from the "
+                "store; a resume of the job publishes it again"
             )
+        return paths - expected_paths
 
     @cache
     def read_digest(key: str) -> str:
@@ -138,6 +144,9 @@ def complete_output(
             read_digest.cache_clear()
             raise create_conflict_error(copy.path, copy.owner, copy.rank)
 
-    repeat_failed_read(check_presence)
+    surplus_paths = repeat_failed_read(list_surplus_paths)
+    # S3 may have applied a stale completion after the first delete.
+    run_in_threads(delete_file, surplus_paths & removed_paths)
     for copy in listing.copies:
         repeat_failed_read(partial(compare_copy, copy), (ProgramError,))
+    return surplus_paths - removed_paths

@@ -3,7 +3,8 @@
 Invariants:
 
 - A version of a path is announced in the rank's receipt log before any write of it starts. So after
-  the fence, a path with one announced version is either absent or has that version.
+  the fence, a path with one announced version is either absent or has that version. That does not
+  hold in a copy of the store: see `copied_store`.
 - A path is claimed before it is announced, so one rank's log covers all writes to it. The
   exceptions are an empty file, and a path that a rank has acquired after `job.run`.
 - The store cannot fence a delete. So only the final publication deletes, and only paths that the
@@ -28,6 +29,7 @@ from tideover.output.claims import (
     create_conflict_error,
     get_parent_paths,
 )
+from tideover.output.copied_store import list_copy_records, move_unknown_files
 from tideover.output.copies import CopyComparison, compute_contents_digest
 from tideover.output.final_listings import (
     Copy,
@@ -134,7 +136,9 @@ class Publisher:
 
         prefix = f"claims/{self._scope}listings/{output_id}"
         if total := exchange_listing(self._store, prefix, group, group_count, listing):
-            complete_output(self._store, total, partial(self._delete_file, guard), write_empty_file)
+            delete_file = partial(self._delete_file, guard)
+            surplus_paths = complete_output(self._store, total, delete_file, write_empty_file)
+            move_unknown_files(self._store, self._scope, surplus_paths, delete_file)
 
     @contextlib.contextmanager
     def _open_log(self, rank: int) -> Iterator[ReceiptLog]:
@@ -339,6 +343,8 @@ class Publisher:
         new_paths = {entry.path for entry in entries} - log.announced_versions.keys()
         new_paths |= acquired_paths
         versions = {entry.path: compute_version(entry) for entry in entries}
+        if output_id and list_copy_records(self._store, self._scope):
+            new_paths.update(versions)
         log.append(Receipt(False, versions))
         completed: dict[str, str] = {}
         is_refused = threading.Event()

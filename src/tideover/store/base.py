@@ -57,6 +57,10 @@ class Store(ABC):
         """Return the size in bytes, or None if the object does not exist."""
 
     @abstractmethod
+    def get_object_identity(self, key: str) -> str:
+        """Return a value that differs between the existing object and a copy of it."""
+
+    @abstractmethod
     def create(self, key: str, data: Bytes) -> bytes:
         """Write the object if it is absent. Return the bytes that `key` now durably holds."""
 

@@ -37,6 +37,7 @@ from tideover.store.staging import (
     sync_path,
     translate_os_errors,
 )
+from tideover.system_calls import read_birth_time
 
 _FSTAB_PATH = Path("/etc/fstab")
 _READ_SIZE = 4 << 20
@@ -108,6 +109,11 @@ class DirectoryStore(Store):
             return None
         with translate_os_errors("read", self.root / key), file:
             return os.fstat(file.fileno()).st_size
+
+    def get_object_identity(self, key: str) -> str:
+        path = self._get_path(key)
+        with translate_os_errors("read", path), FileIO(path) as file:
+            return get_file_identity(file)
 
     def create(self, key: str, data: Bytes) -> bytes:
         validate_key(key)
@@ -388,6 +394,12 @@ class _BatchStore(DirectoryStore):
 
     def _sync_directories(self, directory: Path) -> None:
         self.changed_directories.add(directory)
+
+
+def get_file_identity(file: FileIO) -> str:
+    """Return the inode number and the birth time, since a copy may reuse the number."""
+    birth_ns = read_birth_time(b"/proc/self/fd/%d" % file.fileno())
+    return f"{os.fstat(file.fileno()).st_ino:x}-{birth_ns:x}"
 
 
 def _find_missing_mount(path: Path) -> Path | None:

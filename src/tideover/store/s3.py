@@ -100,6 +100,13 @@ class S3Store(Store):
             return size
         return None
 
+    def get_object_identity(self, key: str) -> str:
+        with self._request("read", key) as client:
+            result = client.get(self._get_path(key), options={"range": (0, 1)})
+            version, modification_time = result.meta["version"], result.meta["last_modified"]
+            result.bytes()  # Frees the connection for reuse.
+        return version if version and version != "null" else modification_time.isoformat()
+
     def create(self, key: str, data: Bytes) -> bytes:
         path = self._get_path(key)
         data = bytes(data)

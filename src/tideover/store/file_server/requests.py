@@ -24,7 +24,7 @@ from aiohttp import web
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import StoreFullError
 from tideover.store.commit_log import LOG_PREFIX
-from tideover.store.directory import MissingRootError
+from tideover.store.directory import MissingRootError, get_file_identity
 from tideover.store.file_server.replies import Reply, ReplyLog
 from tideover.store.file_server.signature import NONCE_HEADER, AuthenticationError, verify_signature
 from tideover.store.file_server.storage import (
@@ -188,11 +188,14 @@ class RequestHandler:
         if file is None:
             raise RequestError(404, "NoSuchKey", f"{key!r} does not exist")
         try:
-            status = await self._run(lambda: os.fstat(file.fileno()))
+            status, identity = await self._run(
+                lambda: (os.fstat(file.fileno()), get_file_identity(file))
+            )
             response = web.StreamResponse(
                 headers={
                     "ETag": get_etag(status),
                     "Last-Modified": formatdate(status.st_mtime, usegmt=True),
+                    "x-amz-version-id": identity,
                 }
             )
             offset, end = 0, status.st_size
