@@ -26,3 +26,5 @@
   date made all items of a command line restored values, so a container now counts only if all of its items are affected. A restored stamp
   gave another path than set-up's variable had, so it stays each process's own if steps build that path again. Tests:
   `tests/hidden_state/test_setup_stamps.py`.
+- **Fifth fix.** `options.setdefault("seed", time.time_ns())` now counts as an assignment to that key, and to no other item. Test:
+  `test_stamp_from_setdefault_survives_reclaim`.

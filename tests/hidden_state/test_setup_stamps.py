@@ -40,3 +40,15 @@ def test_path_that_steps_build_again_equals_that_of_setup(sandbox):
         step='assert directory == f"work_{stamp}"',
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_stamp_from_setdefault_survives_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        options = {"marker": (marker := os.readlink("/proc/self"))}
+        options.setdefault("seed", time.time_ns())
+        state["copy"] = options["seed"]
+        """,
+        end='assert options == {"marker": marker, "seed": state.pop("copy")}',
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")

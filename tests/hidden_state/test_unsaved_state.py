@@ -264,7 +264,7 @@ def test_local_variables_of_queue_worker_survive_reclaim(sandbox):
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="K1: a saved flag guards a registration in a library", strict=True)
+@pytest.mark.xfail(reason="K1, HID-40: a registration in a library is not saved", strict=True)
 def test_registered_mime_type_survives_reclaim(sandbox):
     sandbox.write_program(
         setup="import mimetypes",

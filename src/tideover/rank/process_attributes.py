@@ -63,7 +63,9 @@ class ProcessAttributes:
             "numpy_buffer": _create_table(np.getbufsize, np.setbufsize),
             **{item.name: _Table(item.read, item.assign) for item in self._options},
             "decimal": _Table(_read_decimal_context, _assign_decimal_field),
-            "log_levels": _Table(_read_log_levels, _assign_log_level),
+            "log_levels": _create_logger_table("level", logging.NOTSET),
+            "log_propagation": _create_logger_table("propagate", True),
+            "disabled_loggers": _create_logger_table("disabled", False),
             "log_threshold": _create_table(lambda: logging.root.manager.disable, logging.disable),
             "warnings": _Table(read_shown_warnings, assign_shown_warnings),
             "descriptors": _Table(redirections.read_descriptors, redirections.assign_descriptor),
@@ -190,17 +192,22 @@ def _assign_decimal_field(name: str, value: Any) -> None:
     setattr(decimal.getcontext(), name, value)
 
 
-def _read_log_levels() -> dict[str, int]:
-    loggers = {**logging.root.manager.loggerDict, "": logging.root}
-    return {
-        name: logger.level
-        for name, logger in loggers.items()
-        if isinstance(logger, logging.Logger) and logger.level
-    }
+def _create_logger_table(key: str, default: int) -> _Table:
+    """Return the attribute `key` of each logger in which it differs from `default`."""
 
+    def read_values() -> dict[str, int]:
+        loggers = {**logging.root.manager.loggerDict, "": logging.root}
+        return {
+            name: getattr(logger, key)
+            for name, logger in loggers.items()
+            if isinstance(logger, logging.Logger) and getattr(logger, key) != default
+        }
 
-def _assign_log_level(name: str, level: int | None) -> None:
-    """A library that a step has imported keeps the level that its import has set."""
-    package = name.partition(".")[0]
-    if level is not None or not (package in sys.modules and is_installed(package)):
-        logging.getLogger(name).setLevel(level or logging.NOTSET)
+    def assign_value(name: str, value: int | None) -> None:
+        """A library that a step has imported keeps the value that its import has set."""
+        package = name.partition(".")[0]
+        if value is not None or not (package in sys.modules and is_installed(package)):
+            setattr(logger := logging.getLogger(name), key, default if value is None else value)
+            logger.setLevel(logger.level)  # Clears the cache of enabled levels.
+
+    return _Table(read_values, assign_value)

@@ -34,10 +34,12 @@ from tideover.rank.outside.library_contents import (
     find_content_access,
     get_handler_settings,
     get_image_file,
+    get_logger_filters,
     get_logging_setup,
     get_netcdf_settings,
     put_handler_settings,
     put_image_file,
+    put_logger_filters,
     put_logging_setup,
     put_netcdf_settings,
 )
@@ -441,6 +443,14 @@ def create_view_content(
     get = functools.partial(get_blocks, base_ids)
     is_same = functools.partial(are_same_blocks, held_ids)
     return Content(holder.name, holder.identifier, holder.owner, get, put_blocks, is_same)
+
+
+def create_filter_content(is_saved: Callable[[Any], bool]) -> Content:
+    """Return the holder of the loggers' filters for which `is_saved` is true."""
+    get = functools.partial(get_logger_filters, is_saved)
+    put = functools.partial(put_logger_filters, is_saved)
+    manager = logging.Logger.manager
+    return Content("the filters of logging", "addFilter", manager, get, put, _are_identical_lists)
 
 
 def create_defaults_content(name: str, identifier: str, function: types.FunctionType) -> Content:

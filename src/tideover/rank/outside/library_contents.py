@@ -146,7 +146,8 @@ def _is_same_xarray(content: Any, other_content: Any) -> bool:
 def _list_metadata(value: Any) -> list[Any]:
     owners = (value, *list_xarray_variables(value).values())
     name = value.name if type(value).__name__ == "DataArray" else None
-    return [name, *((owner.attrs, owner.encoding) for owner in owners)]
+    dtypes = [str(variable.dtype) for variable in owners[1:]]
+    return [name, dtypes, *((owner.attrs, owner.encoding) for owner in owners)]
 
 
 def _have_same_digest(first: Any, second: Any) -> bool:
@@ -309,6 +310,23 @@ def put_logging_setup(manager: logging.Manager, items: list[Any]) -> None:
             logger.addHandler(item)
             if item.stream is None:
                 item.mode = "a"
+
+
+def get_logger_filters(is_saved: Callable[[Any], bool], manager: logging.Manager) -> list[Any]:
+    """Return a logger's name and a filter in turn, for each filter for which `is_saved` is true."""
+    loggers = sorted(list_loggers(manager).items())
+    pairs = ((name, item) for name, logger in loggers for item in filter(is_saved, logger.filters))
+    return [item for pair in pairs for item in pair]
+
+
+def put_logger_filters(
+    is_saved: Callable[[Any], bool], manager: logging.Manager, items: list[Any]
+) -> None:
+    """Invert `get_logger_filters`."""
+    for logger in list_loggers(manager).values():
+        logger.filters[:] = [item for item in logger.filters if not is_saved(item)]
+    for name, item in zip(items[::2], items[1::2], strict=True):
+        logging.getLogger(name).addFilter(item)
 
 
 def is_console_handler(handler: logging.Handler) -> bool:

@@ -13,6 +13,7 @@ import io
 import logging
 import logging.handlers
 import math
+import random
 import types
 from typing import Any
 from xml.etree.ElementTree import Element, ElementTree
@@ -41,6 +42,8 @@ _NUMERICAL_PACKAGES = (
     "scipy.integrate.",
     "scipy.interpolate.",
     "scipy.spatial.",
+    "scipy.stats._continuous_distns",
+    "scipy.stats._discrete_distns",
     "xarray.coding.",
     "xarray.core.indexing",
 )
@@ -51,6 +54,8 @@ _PURE_FUNCTIONS: dict[str, Any] = {
     **{f"numpy.{name}": getattr(np, name) for name in ("clip", "dot", "interp", "polyval")},
 }
 _PURE_FUNCTION_NAMES = {id(item): name for name, item in _PURE_FUNCTIONS.items()}
+_GLOBAL_GENERATORS = {"numpy": vars(np.random.mtrand)["_rand"], "random": vars(random)["_inst"]}
+_RESULT_PACKAGES = ("scipy.integrate.", "scipy.optimize.", "scipy.stats.")
 _XARRAY_OPENERS = ("h5netcdf.File", "netCDF4.Dataset")
 
 
@@ -84,6 +89,16 @@ def split_library_value(value: Any) -> tuple[str, tuple[Any, ...]] | None:
             return "xarray_file", (opener_name, path, dict(value._kwargs))
     if id(value) in _PURE_FUNCTION_NAMES:
         return "pure_function", (_PURE_FUNCTION_NAMES[id(value)],)
+    for key, generator in _GLOBAL_GENERATORS.items():
+        if value is generator:
+            return "global_generator", (key,)
+    if issubclass(kind, dict | tuple) and str(kind.__module__).startswith(_RESULT_PACKAGES):
+        with contextlib.suppress(CorruptDataError):
+            if _find_result_class(*(names := (kind.__module__, kind.__name__))) is kind:
+                content = dict(value) if issubclass(kind, dict) else tuple(value)
+                return "result", (*names, content, dict(getattr(value, "__dict__", {})))
+    if kind is np.void and value.base is not None and not value.dtype.hasobject:
+        return "item", (np.asarray(value), ())  # Both are views.
     if kind is Element:
         return "xml_element", tuple(get_xml_parts(value))
     if kind is ElementTree:
@@ -120,6 +135,23 @@ def _find_definition(module_name: str, qualified_name: str) -> Any:
     if getattr(definition, "__module__", None) != module_name:
         raise CorruptDataError(f"{module_name} does not define {qualified_name}")
     return definition
+
+
+def _find_result_class(module_name: str, class_name: str) -> Any:
+    is_allowed = module_name.startswith(_RESULT_PACKAGES)
+    kind = vars(importlib.import_module(module_name)).get(class_name) if is_allowed else None
+    if not (isinstance(kind, type) and issubclass(kind, dict | tuple)):
+        raise CorruptDataError(f"a checkpoint must not name {module_name}.{class_name}")
+    return kind
+
+
+def _build_result(module_name: str, class_name: str, content: Any, attributes: Any) -> Any:
+    result: Any = type(content).__new__(_find_result_class(module_name, class_name), content)
+    if isinstance(result, dict):
+        dict.update(result, content)
+    if attributes:
+        vars(result).update(attributes)
+    return result
 
 
 def _build_instance(kind: Any, state: Any) -> Any:
@@ -194,6 +226,8 @@ _BUILDERS: dict[str, Any] = {
     "xarray_file": _create_file_manager,
     "definition": _find_definition,
     "formatter": logging.Formatter,
+    "global_generator": _GLOBAL_GENERATORS.__getitem__,
+    "result": _build_result,
     "handler": _build_handler,
     "hdf5_file": lambda path: importlib.import_module("h5py").File(path, "r"),
     "instance": _build_instance,

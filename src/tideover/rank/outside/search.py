@@ -44,6 +44,7 @@ from tideover.rank.outside.holders import (
     Namespace,
     WeakValue,
     create_content,
+    create_filter_content,
 )
 from tideover.rank.outside.library_contents import (
     find_content_access,
@@ -86,6 +87,7 @@ _STATELESS_PACKAGES = (
     "tideover",
 )
 _ANALYSIS_PACKAGES = ("h5py", "matplotlib", "mpi4py", "netCDF4", "pandas", "xarray")
+_CELL_TYPES = (deque, dict, list, set, np.ndarray, np.random.Generator)
 _PLAIN_NAMESPACE_TYPES = (types.SimpleNamespace, argparse.Namespace, Status)
 
 # A name, its last identifier and its value.
@@ -177,6 +179,11 @@ class Search:
             items = zip(names, holder.get_initial(WHOLE), strict=False)
             children += ((f"{holder.name}[{name!r}]", name, value) for name, value in items)
         return children
+
+    def add_logger_filters(self) -> list[_Child]:
+        """Add a holder for the program's own filters of loggers, and return those."""
+        self.holders.append(holder := create_filter_content(_has_own_attributes))
+        return [(f"{holder.name}[{i}]", "addFilter", x) for i, x in enumerate(holder.read(WHOLE))]
 
     def walk(self, roots: list[_Child], state_ids: Set[int], known: Iterable[Any] = ()) -> None:
         """Visit what `roots` reach, other than through the objects in `known`.
@@ -516,11 +523,29 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{name}.obj", item) for item in gc.get_referents(*gc.get_referents(value)))
     elif issubclass(kind, np.flatiter | np.void):
         yield f"{name}.base", value.base
+    elif str(kind.__module__).partition(".")[0] == "pandas":
+        yield from ((f"{name}[part #{i}]", x) for i, x in enumerate(_list_pandas_parts(value)))
     elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):
         for key, owner in {None: value, **list_xarray_variables(value)}.items():
             yield from list_members(f"{name}[{key!r}].attrs", owner.attrs)
         for key, variable in list_loaded_variables(value).items():
             yield f"{name}[{key!r}].variable" if key else f"{name}.variable", variable
+
+
+def _list_pandas_parts(value: Any) -> Iterator[Any]:
+    """Yield the mutable cells of a table, which its copies share, or the memory of an array."""
+    class_names = {parent.__name__ for parent in type(value).__mro__}
+    if "ExtensionArray" in class_names:
+        arrays = (getattr(value, key, None) for key in ("_ndarray", "_data", "_mask"))
+        yield from (array for array in arrays if type(array) is np.ndarray)
+    for block in value._mgr.blocks if "NDFrame" in class_names else ():
+        if type(cells := block.values) is np.ndarray and cells.dtype == object:
+            kinds = {
+                kind
+                for kind in set(map(type, cells.flat))
+                if issubclass(kind, _CELL_TYPES) or is_own_module(kind.__module__)
+            }
+            yield from (item for item in (cells.flat if kinds else ()) if type(item) in kinds)
 
 
 def _is_own_instance(value: Any) -> bool:

@@ -194,7 +194,9 @@ class SetupValues:
                 self._timestamps.update(map(get_key, targets))
             case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
                 self._members.add(get_key(node))
-            case ast.keyword(str(name)):
+            case ast.keyword(str(name)) | ast.Call(
+                ast.Attribute(_, "setdefault"), [ast.Constant(str(name)), _]
+            ):
                 self._members.add(name)
             case ast.Dict(keys):
                 self._members.update(filter(None, map(_get_text, keys)))
@@ -223,6 +225,8 @@ class SetupValues:
             case ast.Dict(keys, values):
                 for name, value in zip(map(_get_text, keys), values, strict=True):
                     self._add_flow(value, scope, [(name, None)] if name else [])
+            case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str(name)), value]):
+                self._add_flow(value, scope, [(name, None)])
             case ast.Call():
                 self._note_call(node, scope)
             case ast.BinOp(left, ast.Sub(), right) if self._is_time(left):

@@ -64,7 +64,13 @@ from tideover.rank.state.converters import get_converter
 from tideover.rank.state.converters.base import Identity, UnsupportedValueError
 from tideover.rank.state.converters.definitions import describe_code, find_code
 from tideover.rank.state.encoder import has_state_dict, select_converter
-from tideover.rank.state.memory import find_base, get_address
+from tideover.rank.state.memory import (
+    covers_array,
+    create_range_view,
+    find_base,
+    get_address,
+    get_address_range,
+)
 
 # The codec allows 64 levels, and each object takes three.
 MAX_DEPTH = 16
@@ -128,6 +134,15 @@ class ValueEncoder:
     @functools.cached_property
     def _state_objects(self) -> dict[int, tuple[int, Any]]:
         return {id(item): (index, item) for index, item in enumerate(self._list_state_objects())}
+
+    @functools.cached_property
+    def _state_arrays(self) -> dict[int, list[Any]]:
+        """By the id of their base, which a restore does not create."""
+        arrays: dict[int, list[Any]] = {}
+        for _, item in self._state_objects.values():
+            if type(item) is np.ndarray and not item.dtype.hasobject:
+                arrays.setdefault(id(find_base(item)[0]), []).append(item)
+        return arrays
 
     def encode(self, value: Any) -> Any:
         """Return the node for `value`. Raise `UnsavableError` if there is none."""
@@ -252,9 +267,10 @@ class ValueEncoder:
         if kind is np.ndarray and value.base is not None and value.size and value.dtype != object:
             base = find_base(value)[0]
             if base.flags.forc and (reference := self._find_reference(base)):
-                offset = get_address(value) - get_address(base)
-                template = np.empty(0, value.dtype)
-                return ("view", reference, template, value.shape, offset, value.strides)
+                return _describe_view(value, base, reference)
+            for array in self._state_arrays.get(id(base), ()):
+                if covers_array(array, value):
+                    return _describe_view(value, array, self._find_reference(array))
         if kind is np.ndarray and value.dtype.kind in "biufc" and not value.dtype.metadata:
             return ("leaf", value)
         if kind in _COLLECTION_TYPES.values():
@@ -314,6 +330,7 @@ class ValueEncoder:
         elif (
             package in self._packages
             and is_data_class(kind)
+            and kind.__name__ != "CFTimeIndex"  # Like any index of pandas, it has a converter.
             and not has_own_reduction(kind)
             and not (isinstance(value, enum.Enum) or has_state_dict(value))
         ):
@@ -334,6 +351,11 @@ class ValueEncoder:
             exclude_held_streams(value)
             raise UnsavableError(value) from None
         return ("leaf", value)
+
+
+def _describe_view(view: Any, array: Any, reference: object) -> tuple[Any, ...]:
+    offset = get_address(view) - get_address_range(array)[0]
+    return ("view", reference, np.empty(0, view.dtype), view.shape, offset, view.strides)
 
 
 def _may_be_in_cycle(value: Any, tag: str, is_first: bool) -> bool:
@@ -371,6 +393,7 @@ def _is_plain_class(kind: type) -> bool:
     return types.BuiltinFunctionType not in map(type, constructors) and all(
         is_own_module(parent.__module__) or parent.__module__ in ("abc", "typing")
         for parent in kind.__mro__[:-1]
+        if parent is not logging.Filter
     )
 
 
@@ -460,7 +483,8 @@ class ValueDecoder:
                 kind = find_data_class(module_name, class_name, self._packages)
                 return self._set_attributes(object.__new__(kind), keys, items)
             case ["view", reference, template, shape, offset, strides]:
-                memory = self.decode(reference)
+                array = self.decode(reference)
+                memory = array if array.flags.forc else create_range_view(array)
                 return np.ndarray(shape, template.dtype, memory, offset, strides)
             case ["collection", "list", items]:
                 value = self._values[id(fields)] = []

@@ -180,7 +180,8 @@ class OutsideVariables:
             search.walk(list_targets(references), state_ids, list(objects.values()))
             self._packages = add_package_variables(search, state_ids)
             self._queue_threads.wait([holder.owner for holder in self._list_queue_holders()])
-            search.walk(search.add_worker_locals(), state_ids, list(objects.values()))
+            roots = [*search.add_worker_locals(), *search.add_logger_filters()]
+            search.walk(roots, state_ids, list(objects.values()))
             self._holders += [*create_frozen_contents(objects), *create_extension_contents(search)]
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})

@@ -48,13 +48,35 @@ def get_address_range(array: Array) -> tuple[int, int]:
     return address + start, address + end
 
 
+def create_range_view(array: Array) -> Array:
+    """Return the bytes of `get_address_range(array)`, with those between the items."""
+    lowest = array[(*(slice(-1, None) if x < 0 else slice(1) for x in array.strides), None)]
+    start, end = compute_bounds(array)
+    return np.lib.stride_tricks.as_strided(lowest.view(np.uint8), (end - start,), (1,))
+
+
+def covers_array(array: Array, view: Array) -> bool:
+    """Return whether each byte of `view` is in an item of `array`."""
+    (start, end), (view_start, view_end) = get_address_range(array), get_address_range(view)
+    if not (array.size and start <= view_start and view_end <= end):
+        return False
+    flags = np.zeros(end - start, bool)
+    array_flags, view_flags = (
+        np.ndarray((*x.shape, x.itemsize), bool, flags, get_address(x) - start, (*x.strides, 1))
+        for x in (array, view)
+    )
+    if not array.flags.forc:
+        array_flags[...] = True
+    return array.flags.forc or bool(view_flags.all())
+
+
 def find_base(array: Array) -> tuple[Array, object]:
     """Return the last array and the last object in the chain of owners of `array`'s memory."""
     base = array
     owner: object = array
     while True:
         parent = owner.obj if isinstance(owner, memoryview) else getattr(owner, "base", None)
-        if parent is None:
+        if parent is None or parent is owner:  # An array of Cython is its own base.
             return base, owner
         owner = parent
         if isinstance(owner, np.ndarray):

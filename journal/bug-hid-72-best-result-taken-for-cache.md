@@ -1,0 +1,9 @@
+# HID-72: the best result so far was taken for a cache
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** With `if best is None or result.fun < best_cost`, a job ended with another optimum after a reclaim, with exit code 0.
+- **Cause.** SciPy's results could not be saved, so a restore set `best` to `None`. The new `best_cost` then counted as a cache's new key,
+  which excuses another value.
+- **Fix.** SciPy's result classes are saved.
+- **Cost.** None.
+- **Test.** "best result" and "statistical result" in `tests/rank/test_step_objects.py`.

@@ -1,0 +1,124 @@
+"""Libraries' objects and views that steps create or change outside the state are restored."""
+
+import pytest
+
+from tests.rank.test_cache_effects import assert_replacement_is_exact
+from tests.rank.test_library_contents import build_source
+from tests.rank.test_outside_variables import start_process  # noqa: F401
+from tests.sandbox.fault_runs import assert_survives_reclaim
+
+VIEW_STEP = """
+global view
+if step in (0, 3):
+    state["t"] = %s
+    view = state["t"][1]
+state["t"] += 1
+state["u"] += view.sum()
+"""
+# Set-up code and the body of a step.
+PROGRAMS = {
+    "best result": (
+        "from scipy.optimize import minimize\nbest = None",
+        """
+        global best
+        result = minimize(lambda x: (x[0] - step) ** 2 + abs(step - 3), [0.0], method="L-BFGS-B")
+        if best is None or result.fun < best.fun:
+            best = result
+        state["u"] += best.x
+        """,
+    ),
+    "statistical result": (
+        "from scipy import stats",
+        """
+        global fit
+        if step < 4:
+            fit = stats.linregress(range(4), state["u"] ** 0.5)
+        state["u"] += fit.slope + fit.intercept_stderr
+        """,
+    ),
+    "rotation": (
+        "from scipy.spatial.transform import Rotation\ntilt = Rotation.from_euler('x', 1)",
+        "state['u'][:3] = tilt.apply(state['u'][:3])",
+    ),
+    "axis of cftime": (
+        "import cftime, xarray\nsnapshots = []",
+        """
+        date = cftime.DatetimeNoLeap(2000, 1, 1 + step)
+        snapshots.append(xarray.DataArray(state["u"] + 1).expand_dims(time=[date]))
+        state["u"] += int(xarray.concat(snapshots, "time").time.dt.day.sum())
+        """,
+    ),
+    "dtype of a coordinate": (
+        "import xarray\ngrid = xarray.Dataset(coords={'x': [1, 2]})",
+        """
+        if step == 3:
+            grid["x"] = grid.x.astype(float)
+        state["u"] += grid.x.dtype == float
+        """,
+    ),
+    "cells of a frame": (
+        "import pandas\nsites = pandas.DataFrame({'count': 0, 'history': [[], []]})",
+        """
+        sites.at[0, "history"].append(step)
+        sites.at[0, "count"] += step > 8
+        state["u"] += sum(sites.at[0, "history"])
+        """,
+    ),
+    "arrays of pandas": (
+        """
+        import pandas
+        phases, counts = pandas.Categorical([0] * 12, [0, 1]), pandas.array([None] * 12, "Int64")
+        """,
+        "phases[step] = counts[step] = 1\nstate['u'] += sum(phases) + counts.sum()",
+    ),
+    "view of a reshaped array": ("", VIEW_STEP % "np.arange(6.0).reshape(3, 2)"),
+    "view of an interior": ("", VIEW_STEP % "np.arange(20.0).reshape(5, 4)[-2:0:-1, 1:-1]"),
+    "view of permuted axes": ("", VIEW_STEP % "np.ones((2, 3, 4)).transpose(1, 2, 0) + 1"),
+    "view of a masked array": ("", VIEW_STEP % "np.ma.masked_less(np.eye(3), 1)"),
+    "record of an array": (
+        "state['t'] = np.zeros(4, [('mass', float)])",
+        """
+        global record
+        if step < 4:
+            record = state["t"][step]
+        state["t"]["mass"] += 1
+        state["u"] += record["mass"]
+        """,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_object_is_restored(start_process, name):  # noqa: F811
+    assert_replacement_is_exact(start_process, build_source(*PROGRAMS[name]))
+
+
+def test_frozen_distributions_keep_global_generator(sandbox):
+    sandbox.write_program(
+        setup="from scipy import stats\nnp.random.seed(1)\ndistributions = []",
+        step="""
+        if step == 12:
+            distributions.extend([stats.multivariate_normal([0], [[1]]), stats.norm(1, 2)])
+        if step > 150:
+            state["u"] += sum(item.rvs() for item in distributions) + np.random.rand()
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_flags_and_filters_of_loggers_survive_reclaim(sandbox):
+    sandbox.write_program(
+        setup="""
+        import logging
+        logging.basicConfig(filename=output_directory / f"{comm.rank}.log")
+        loggers = list(map(logging.getLogger, ("ice", "land", "ocean")))
+        """,
+        step="""
+        if step == 12:
+            loggers[0].propagate, loggers[1].disabled = False, True
+            loggers[2].addFilter(lambda record: record.msg % 2)
+        for logger in loggers:
+            logger.warning(step)
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
