@@ -12,6 +12,7 @@ import pytest
 from tests.sandbox import harness
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.harness import wait_until
+from tideover.output import polling_threads
 from tideover.output.worker_activity import (
     Activity,
     get_activity,
@@ -101,10 +102,7 @@ def test_thread_whose_helper_takes_the_items_polls():
         thread.join()
 
 
-@pytest.mark.parametrize(
-    "target",
-    ["path", "none", pytest.param("logger", marks=pytest.mark.xfail(reason="K11", strict=True))],
-)
+@pytest.mark.parametrize("target", ["path", "none", "logger"])
 def test_thread_that_polls_a_flag_is_awaited_if_it_can_write_output(tmp_path, target):
     flags, logger = {"is_running": True}, logging.Logger("results")
     logger.addHandler(logging.FileHandler(tmp_path / "log", delay=True))
@@ -159,8 +157,7 @@ def test_thread_that_polls_an_attribute_is_awaited(tmp_path, shared):
         thread.join()
 
 
-@pytest.mark.xfail(reason="K11: a stop event looks like a request", strict=True)
-def test_watchdog_with_a_stop_event_is_not_awaited(tmp_path):
+def test_watchdog_with_a_stop_event_is_awaited_only_once(tmp_path, monkeypatch):
     finished = threading.Event()
 
     def watch_load():
@@ -171,7 +168,45 @@ def test_watchdog_with_a_stop_event_is_not_awaited(tmp_path):
 
     (thread := threading.Thread(target=watch_load, daemon=True)).start()
     try:
-        assert not wait_until(lambda: polls_for_requests(thread, tmp_path), 10)
+        assert wait_until(lambda: is_wait_skipped(thread, tmp_path, monkeypatch))
     finally:
         finished.set()
+        thread.join()
+
+
+def is_wait_skipped(thread, directory, monkeypatch):
+    """Return whether a checkpoint goes on without waiting for a sleep of the polling `thread`."""
+    awaited_threads, identify_sleep = [], polling_threads._identify_sleep
+    is_polling = polls_for_requests(thread, directory)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            polling_threads,
+            "_identify_sleep",
+            lambda item: awaited_threads.append(item) or identify_sleep(item),
+        )
+        polling_threads.wait_for_polling_threads(directory)
+    return is_polling and thread not in awaited_threads
+
+
+def test_thread_that_was_idle_is_awaited_after_a_request(tmp_path, monkeypatch):
+    shared = argparse.Namespace(is_running=True, is_due=False)
+
+    def poll():
+        while shared.is_running:
+            if shared.is_due:
+                shared.is_due = False
+                time.sleep(0.3)
+                (tmp_path / "result").write_text("data")
+            time.sleep(0.05)
+
+    (thread := threading.Thread(target=poll, daemon=True)).start()
+    try:
+        for is_taken in (False, True):
+            assert wait_until(lambda: is_wait_skipped(thread, tmp_path, monkeypatch))
+            shared.is_due = True
+            assert not is_taken or wait_until(lambda: not shared.is_due)
+            polling_threads.wait_for_polling_threads(tmp_path)
+            (tmp_path / "result").unlink()
+    finally:
+        shared.is_running = False
         thread.join()

@@ -89,6 +89,25 @@ def test_k9_existence_test_in_step(sandbox):
     run_with_input_change(sandbox, (sandbox.current_directory / "storm.flag").touch, "storm.flag")
 
 
+def test_existence_test_is_checked_with_ignore_divergence(sandbox):
+    sandbox.write_program(
+        step="""
+        state["u"] += step > 0 and os.path.exists("storm.flag")
+        if step == 8:
+            print("gated", file=sys.stderr)
+            while os.path.exists("gate"):
+                time.sleep(0.05)
+        """,
+        step_count=12,
+    )
+    (gate_path := sandbox.current_directory / "gate").touch()
+    launcher = sandbox.start_launcher("--spares", 0, "--ignore-divergence")
+    assert wait_until(lambda: "gated" in launcher.stderr_path.read_text())
+    gate_path.rename(sandbox.current_directory / "storm.flag")
+    assert launcher.wait_for_exit() == 1
+    assert "'storm.flag', for which steps test" in launcher.stderr_path.read_text()
+
+
 def test_steps_may_test_for_files_of_the_job_and_wait_for_an_input(sandbox):
     sandbox.write_program(
         setup="from pathlib import Path",

@@ -185,3 +185,17 @@ def test_truncation_through_the_descriptor_reaches_the_log():
 def test_open_compressed_log_is_refused():
     with pytest.raises(ProgramError, match=r"compressed file .*log\.gz"):
         RankProcess("import gzip; log = gzip.open('log.gz', 'at')")
+
+
+@pytest.mark.parametrize("earlier_text", ["", "0\n1\n"])
+@pytest.mark.parametrize("name", WRITERS)
+def test_relaunch_before_the_first_commit_appends_no_line_again(name, earlier_text):
+    setup, statement = WRITERS[name]
+    steps = [statement.format(step) for step in range(5)]
+    if earlier_text:
+        append_text(earlier_text)
+    RankProcess(setup, steps[0]).run_steps(*steps[1:3])
+    process = RankProcess(setup, steps[0])
+    process.run_steps(*steps[1:])
+    process.save()
+    assert Path("log").read_text() == earlier_text + "0\n1\n2\n3\n4\n"

@@ -46,6 +46,16 @@ PROGRAMS = {
         "Path(directory + '_{0}').write_text('{0}')",
         MERGE.replace("/*", "_*"),
     ),
+    "padded process id in the file names": (
+        "directory = tempfile.gettempdir()",
+        "Path(directory, '%010d_{0}' % os.getpid()).write_text('{0}')",
+        MERGE.replace("/*", "/{os.getpid():010d}_*"),
+    ),
+    "short number after a time in the file names": (
+        "import time; directory = f'{tempfile.gettempdir()}/{time.time_ns()}_{os.getpid() % 9973}'",
+        "Path(directory + '_{0}').write_text('{0}')",
+        MERGE.replace("/*", "_*"),
+    ),
     "UUID in the file names": (
         "import uuid; directory = f'{tempfile.gettempdir()}/model_{uuid.uuid4().hex[:12]}'",
         "Path(directory + '_{0}').write_text('{0}')",
@@ -477,3 +487,19 @@ def test_glob_that_misses_files_by_the_time_of_setup_is_an_error():
     replacement.restore(piece)
     with pytest.raises(ProgramError, match="has the time of a repeated set-up"):
         replacement.return_and_run(f"glob.glob({prefix} + '_*')")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("path", ["f'{directory}/{time.time_ns()}'", "tempfile.mkstemp()[1]"])
+def test_file_that_a_lost_step_has_named_differently_is_removed(path, is_replaced):
+    setup, step = "import time; directory = tempfile.gettempdir()", f"write({path})"
+    process = RankProcess(setup)
+    process.run_steps(step)
+    piece = process.save()
+    process.run_steps(step)
+    process.save()
+    process = RankProcess(setup, original=process) if is_replaced else process
+    process.restore(piece)
+    process.run_steps(step)
+    process.return_and_run(MERGE)
+    assert process.evaluate("result") == b"data" * 2

@@ -10,6 +10,7 @@ import psutil
 
 from tideover.output.worker_activity import (
     Activity,
+    describe_sleeping_thread,
     get_activity,
     polls_for_items,
     polls_for_requests,
@@ -22,6 +23,8 @@ _POLL_SECONDS = 0.001
 
 # They sleep for longer than the timeout, or write in every iteration, like a progress report.
 _timers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+# A thread that is in the state in which it was found idle has got no request, like a watchdog.
+_idle_states: weakref.WeakKeyDictionary[threading.Thread, object] = weakref.WeakKeyDictionary()
 
 
 def wait_for_polling_threads(directory: Path | None = None) -> None:
@@ -34,6 +37,7 @@ def wait_for_polling_threads(directory: Path | None = None) -> None:
         thread: set()
         for thread in threads
         if polls_for_items(thread) or (directory and polls_for_requests(thread, directory))
+        if not _is_still_idle(thread)
     }
     deadline = time.monotonic() + _TIMEOUT_SECONDS
     while sleeps and time.monotonic() < deadline:
@@ -43,8 +47,14 @@ def wait_for_polling_threads(directory: Path | None = None) -> None:
             is_active = get_activity(thread) in (Activity.BUSY, Activity.SLEEPING)
             if not is_active or len(sleeps[thread]) >= _IDLE_SLEEP_COUNT:
                 del sleeps[thread]
+                _idle_states[thread] = describe_sleeping_thread(thread) if is_active else None
         time.sleep(_POLL_SECONDS)
     _timers.update(sleeps)
+
+
+def _is_still_idle(thread: threading.Thread) -> bool:
+    state = _idle_states.get(thread)
+    return state is not None and state == describe_sleeping_thread(thread)
 
 
 def _identify_sleep(thread: threading.Thread) -> tuple[int, int] | None:

@@ -10,17 +10,19 @@ import functools
 import inspect
 import io
 import linecache
+import logging
 import os
 import re
 import sys
 import textwrap
 import threading
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any
 
 import numpy as np
+import psutil
 
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 
@@ -35,6 +37,18 @@ _CONTAINER_TYPES = (
     threading.Event,
     types.SimpleNamespace,
 )
+_SCALAR_TYPES = (bytes, float, int, np.number, PosixPath, str, types.NoneType)
+_CONSTANT_TYPES = (
+    *_FILE_TYPES,
+    logging.Logger,
+    psutil.Process,
+    type,
+    types.CellType,
+    types.MethodDescriptorType,
+)
+_READING_METHOD_NAMES = [
+    f"__{name}__" for name in ("bool", "call", "contains", "getattr", "getitem", "iter", "len")
+]
 _MAX_VALUE_COUNT = 10_000
 
 
@@ -44,10 +58,57 @@ def writes_on_request(frames: Iterable[types.FrameType], directory: Path) -> boo
     Without a condition it writes in every iteration, like a heartbeat. Without a variable that a
     step can set it is a watchdog.
     """
-    values = list(_iterate_values([frame for frame in frames if is_own_code(frame.f_code)]))
+    own_frames = [frame for frame in frames if is_own_code(frame.f_code)]
+    values = list(_iterate_values(own_frames, lambda function: is_own_code(function.__code__)))
     has_condition = any(type(item) is types.CodeType and _has_condition(item) for item in values)
     has_output = has_condition and any(_is_output(item, directory) for item in values)
     return has_output and any(map(_may_hold_request, values))
+
+
+def describe_thread_state(frames: list[types.FrameType]) -> list[object] | None:
+    """Return the position and the values of `frames`, or None if a value can change unseen."""
+    descriptions = list(map(_describe_value, _iterate_values(frames, _is_program_function)))
+    if len(descriptions) >= _MAX_VALUE_COUNT or None in descriptions:
+        return None
+    return [*(frame.f_lasti for frame in frames), *descriptions]
+
+
+def _describe_value(value: Any) -> object:
+    kind = type(value)
+    if issubclass(kind, _SCALAR_TYPES):
+        return repr(value)
+    if kind in (collections.deque, dict, list, set, tuple) and len(value) < _MAX_VALUE_COUNT:
+        items = [*value, *value.values()] if kind is dict else list(value)
+        return repr(items) if all(issubclass(type(item), _SCALAR_TYPES) for item in items) else None
+    if kind is threading.Event:
+        return value.is_set()
+    if kind in (types.MethodType, types.BuiltinFunctionType):
+        return _describe_value(value.__self__)
+    if kind is types.CodeType:
+        is_complete = _list_names(value).isdisjoint(("getattr", "globals", "vars"))
+    elif kind is types.ModuleType:
+        is_standard = value.__name__.partition(".")[0] in sys.stdlib_module_names
+        is_complete = is_standard or str(vars(value).get("__file__")).endswith(".py")
+    elif kind is types.FunctionType:  # `_iterate_values` does not follow a library's wrapper.
+        is_complete = _is_program_function(value) or not value.__closure__
+    else:
+        is_complete = issubclass(kind, _CONSTANT_TYPES) or all(map(_is_plain_class, kind.__mro__))
+    return id(value) if is_complete else None
+
+
+def _is_program_function(function: types.FunctionType) -> bool:
+    package = str(function.__globals__.get("__name__")).partition(".")[0]
+    return package not in sys.stdlib_module_names and is_own_code(function.__code__)
+
+
+def _is_plain_class(kind: type) -> bool:
+    """Return whether code can read its instances only through the attributes that it names."""
+    if kind in (*argparse.Namespace.__mro__, threading.Thread, types.SimpleNamespace):
+        return True
+    path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
+    is_own = path.endswith(".py") and INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(path).parts)
+    is_standard = kind.__module__.partition(".")[0] in (*sys.stdlib_module_names, "tideover")
+    return is_own and not is_standard and vars(kind).keys().isdisjoint(_READING_METHOD_NAMES)
 
 
 def is_own_code(code: types.CodeType) -> bool:
@@ -55,7 +116,9 @@ def is_own_code(code: types.CodeType) -> bool:
     return INSTALLATION_DIRECTORY_NAMES.isdisjoint(Path(code.co_filename).parts)
 
 
-def _iterate_values(frames: list[types.FrameType]) -> Iterator[object]:
+def _iterate_values(
+    frames: list[types.FrameType], is_followed: Callable[[types.FunctionType], bool]
+) -> Iterator[object]:
     """Yield the program's code, and the variables, attributes and items that it names."""
     pending: list[tuple[Any, frozenset[str]]] = []
     visited: dict[tuple[int, frozenset[str]], object] = {}
@@ -65,15 +128,22 @@ def _iterate_values(frames: list[types.FrameType]) -> Iterator[object]:
         pending.extend((item, names) for item in (code, *map(namespace.get, names), *values))
 
     for frame in frames:
-        add_code(frame.f_code, frame.f_globals, list(frame.f_locals.values()))
+        # A watchdog's measurement differs in every iteration, but its truth value does not.
+        values = [
+            bool(item) if _is_measurement(item) else item for item in list(frame.f_locals.values())
+        ]
+        add_code(frame.f_code, frame.f_globals, values)
     while pending and len(visited) < _MAX_VALUE_COUNT:
         value, names = pending.pop()
+        if type(value) in (*_SCALAR_TYPES, bool):
+            yield value
+            continue
         is_method = type(value) is types.MethodType
         if (key := (hash(value) if is_method else id(value), names)) in visited:
             continue
         yield visited.setdefault(key, value)
         if type(function := value.__func__ if is_method else value) is types.FunctionType:
-            if is_own_code(function.__code__):
+            if is_followed(function):
                 values = [*(function.__closure__ or ()), is_method and value.__self__]
                 add_code(function.__code__, function.__globals__, values)
         elif type(value) is types.CellType:
@@ -87,6 +157,12 @@ def _iterate_values(frames: list[types.FrameType]) -> Iterator[object]:
                 pending.append((types.MethodType(item, value) if is_function else item, names))
 
 
+def _is_measurement(value: object) -> bool:
+    package = str(type(value).__module__).partition(".")[0]
+    is_record = issubclass(type(value), tuple) and package in ("os", "psutil", "resource", "shutil")
+    return is_record or type(value) in (float, int)
+
+
 @functools.cache
 def _list_names(code: types.CodeType) -> frozenset[str]:
     children = (_list_names(item) for item in code.co_consts if type(item) is types.CodeType)
@@ -98,8 +174,10 @@ def _list_names(code: types.CodeType) -> frozenset[str]:
 def _has_condition(code: types.CodeType) -> bool:
     try:
         nodes = list(ast.walk(ast.parse(textwrap.dedent(inspect.getsource(code)))))
-    except (OSError, SyntaxError):
+    except OSError:
         return False
+    except SyntaxError:  # A string of several lines prevents the removal of the indentation.
+        return True
     has_inner_loop = sum(isinstance(node, ast.While) for node in nodes) > 1
     return has_inner_loop or any(isinstance(node, (ast.For, ast.If, ast.Match)) for node in nodes)
 
@@ -129,6 +207,12 @@ def _list_shared_names(path: str) -> frozenset[str]:
 
 def _is_output(value: Any, directory: Path) -> bool:
     kind, path = type(value), ""
+    if value is logging or issubclass(kind, logging.Logger):
+        logger = logging.root if value is logging else value
+        handlers = list(map(vars, logger.handlers))
+        targets = [item.get(name) for item in handlers for name in ("baseFilename", "stream")]
+        targets.append(logger.parent if logger.propagate else None)
+        return any(_is_output(item, directory) for item in targets)
     if kind in _FILE_TYPES:
         with contextlib.suppress(OSError, ValueError):
             path = os.readlink(f"/proc/self/fd/{value.fileno()}")

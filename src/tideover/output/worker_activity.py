@@ -14,7 +14,7 @@ from pathlib import Path
 
 import psutil
 
-from tideover.output.thread_references import is_own_code, writes_on_request
+from tideover.output.thread_references import describe_thread_state, is_own_code, writes_on_request
 
 # A thread whose innermost frame has one of these names waits for work.
 _IDLE_FUNCTIONS = {
@@ -126,6 +126,15 @@ def polls_for_requests(thread: threading.Thread, directory: Path) -> bool:
     if thread is threading.current_thread() or get_activity(thread).is_idle:
         return False
     return writes_on_request(_list_examined_frames(thread), directory)
+
+
+def describe_sleeping_thread(thread: threading.Thread) -> list[object] | None:
+    """Return the result of `describe_thread_state`, or None unless the thread sleeps."""
+    frames = _list_examined_frames(thread)
+    if get_activity(thread) is not Activity.SLEEPING:
+        return None
+    is_own = all(is_own_code(frame.f_code) for frame in frames)
+    return describe_thread_state(frames) if is_own else None
 
 
 def has_writing_code(thread: threading.Thread) -> bool:

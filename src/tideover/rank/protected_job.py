@@ -203,8 +203,7 @@ class ProtectedJob(Job):
         try:
             endpoint, files = self._link.endpoint, self._stepper.files
             # A stop file may precede the end of the run by any number of steps.
-            is_checked = self._specification.is_divergence_fatal and not is_ended_by_until
-            changes = files.list_presence_changes() if is_checked else []
+            changes = [] if is_ended_by_until else files.list_presence_changes()
             own = versions, {key for item in changes for key in item.hashes}
             versions, hashes = reduce_over_job(
                 endpoint,

@@ -313,7 +313,7 @@ class FileLedger:
         self._inputs.start_steps()
         self.temporary_files.start_steps()
         if not self._is_restored:
-            self.logs.end_repetitions()
+            self.logs.end_repetitions(is_setup_only=True)
 
     def finish_steps(self, step: int) -> None:
         """Note the return of `job.run` before `step`."""
@@ -367,7 +367,7 @@ class FileLedger:
             self._tested_paths.restore(original.presence, original.logs.saved_ns)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
-        self.temporary_files.restore(original.temporary_files if original else [])
+        self.temporary_files.restore(original.temporary_files if original else [], step)
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
 
     def _enter_step(self, step: int) -> None:
@@ -392,6 +392,7 @@ class FileLedger:
             self.temporary_files.observe_write(real_path, self._step, is_replaced=False)
 
     def _observe_new_file(self, real_path: bytes) -> None:
+        self.temporary_files.mark_new_file(real_path, self._step)
         is_saved = self._scope.is_temporary(real_path) or self.temporary_files.is_private(real_path)
         if self._step > 0 and not (
             self._scope.is_compiled or is_saved or real_path in self._writes

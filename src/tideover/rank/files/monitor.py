@@ -24,6 +24,7 @@ from tideover.rank.channel import receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import AccessTracker
+from tideover.rank.files.file_origins import FileOrigins
 from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
 from tideover.rank.files.former_paths import FormerPaths
 from tideover.rank.files.input_files import InputFiles
@@ -128,6 +129,9 @@ class _Session:
             registration.ignored_patterns,
         )
         self._original = _decode_record(registration.original_record)
+        self._origins = FileOrigins(
+            "" if scope.is_compiled else registration.job_id, registration.rank
+        )
         self._ledger = FileLedger(
             scope,
             InputFiles(scope, fingerprints, registration.rank, registration.pid),
@@ -136,8 +140,9 @@ class _Session:
                 get_substitute_directory(registration.excluded_directories[0]),
                 registration.pid,
                 is_repeated=registration.is_setup_repeated,
+                origins=self._origins,
             ),
-            TemporaryFiles(scope, registration.rank, registration.pid),
+            TemporaryFiles(scope, registration.rank, registration.pid, self._origins),
             is_strict=registration.is_strict,
         )
         self._original_inputs = OriginalInputs(self._original, scope, fingerprints)
@@ -226,6 +231,7 @@ class _Session:
     def _run_tasks(self) -> None:
         for task in iter(self._tasks.get, None):
             task()
+            self._origins.write_values(lambda: not self._tasks.empty())
 
     def _forward_last_lines(self) -> None:
         with contextlib.suppress(OSError):  # The agent has removed the rank's directories.

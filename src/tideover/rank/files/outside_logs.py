@@ -17,6 +17,7 @@ import xxhash
 
 from tideover.output.background_writers import iterate_process_trees
 from tideover.rank.files.clock_text import mask_clock_text, match_line
+from tideover.rank.files.file_origins import FileOrigins
 from tideover.system_calls import list_descriptor_paths, read_birth_time, read_descriptor_flags
 
 _SUBSTITUTE_DIRECTORY_NAME = b"log-substitutes"
@@ -173,9 +174,14 @@ class OutsideLogs:
         is_repeated: The job has run set-up and step 0 before.
     """
 
-    def __init__(self, directory: bytes, pid: int, *, is_repeated: bool) -> None:
+    def __init__(
+        self, directory: bytes, pid: int, *, is_repeated: bool, origins: FileOrigins | None = None
+    ) -> None:
+        self._origins = origins or FileOrigins()
         self.record = LogRecord()
         self._directory, self._pid, self._is_repeated = directory, pid, is_repeated
+        # A loss before the first commit repeats all lines of such a process.
+        self._is_initial_launch = not is_repeated
         self._substitutes: dict[bytes, _Substitute] = {}
         self._initial_sizes: dict[bytes, int] = {}
         self._used_paths: set[bytes] = set()  # Open at any time since the last `save`.
@@ -200,6 +206,8 @@ class OutsideLogs:
             elif size and self.record.saved_ns:
                 with contextlib.suppress(OSError):  # The file system has no such attributes.
                     os.setxattr(path, self._attribute_name, b"%d %d" % (time.time_ns(), size))
+            if offset == size and self._is_initial_launch:
+                self._origins.add_value(path, "offset", size)
         self._used_paths.add(path)
 
     def select_file(self, path: bytes, *, is_readable: bool) -> bytes:
@@ -223,6 +231,8 @@ class OutsideLogs:
         self.record.sizes.pop(path, None)
         self.record.digests.pop(path, None)
         self._initial_sizes.pop(path, None)
+        if self._is_initial_launch:
+            self._origins.remove_value(path, "offset")
 
     def list_open_logs(self) -> dict[int, bytes]:
         """Return for each descriptor of the process on a log the file that it should refer to."""
@@ -256,6 +266,7 @@ class OutsideLogs:
     def restore(self, original: LogRecord, may_repeat: Callable[[bytes], bool]) -> None:
         """Continue from a piece. Call when the process's buffers are flushed."""
         self.end_repetitions()
+        self._is_initial_launch = False
         # A piece of an earlier release has no sizes.
         sizes = self._initial_sizes if original.saved_ns else {}
         sizes = {path: size for path, size in sizes.items() if path not in original.sizes}
@@ -270,15 +281,19 @@ class OutsideLogs:
             if may_repeat(path) and (rotated_paths or _get_size(path) > size):
                 self._begin_repetition(path, size, rotated_paths)
 
-    def end_repetitions(self) -> None:
-        """Treat all further lines as new."""
+    def end_repetitions(self, *, is_setup_only: bool = False) -> None:
+        """Treat all further lines as new. With `is_setup_only`, lost steps may still follow."""
+        if is_setup_only and self._is_initial_launch:
+            return
         self._is_repeated, self._restore_interval_ns = False, (0, 0)
         for substitute in self._substitutes.values():
             substitute.end()
 
     def remove_attributes(self) -> None:
         """Call when no step can be repeated."""
+        self._is_initial_launch = False
         for path in self.record.sizes:
+            self._origins.remove_value(path, "offset")
             with contextlib.suppress(OSError):
                 os.removexattr(path, self._attribute_name)
 
@@ -298,6 +313,9 @@ class OutsideLogs:
 
     def _find_lost_lines(self, path: bytes, size: int) -> int:
         """Return the offset of the rank's first append, if that was in a lost step, or `size`."""
+        if self._is_initial_launch:
+            first_offset = self._origins.read_value(path, "offset")
+            return size if first_offset is None else min(first_offset, size)
         saved_ns, restored_ns = self._restore_interval_ns
         if size and saved_ns < restored_ns:
             if saved_ns < read_birth_time(path) < restored_ns:

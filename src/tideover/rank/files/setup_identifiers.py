@@ -31,6 +31,10 @@ def find_identifiers(advance: object) -> Identifiers:
                     ).encode()
                     identifier = part[: ends[-1]].encode(errors="replace")
                     identifiers[xxhash.xxh3_64_intdigest(key)] = identifier
+                    # A shorter number may follow, such as another rank's process id.
+                    if suffix := re.match(r".*[0-9]", part[ends[-1] :]):
+                        identifier += suffix[0].encode(errors="replace")
+                        identifiers[xxhash.xxh3_64_intdigest(key + b"+")] = identifier
     return identifiers
 
 

@@ -9,6 +9,7 @@ use a root too.
 import collections
 import contextlib
 import difflib
+import glob
 import os
 import re
 import stat
@@ -19,6 +20,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.rank.files.file_origins import FileOrigins
 from tideover.rank.files.offsets.native_streams import has_random_access_format
 from tideover.rank.files.renamed_files import mark_earlier_path, read_current_path
 from tideover.rank.files.scope import FileScope
@@ -27,7 +29,7 @@ from tideover.rank.files.setup_identifiers import (
     replace_identifiers,
     select_identifiers,
 )
-from tideover.rank.files.temporary_merges import TemporaryMerges
+from tideover.rank.files.temporary_merges import TemporaryMerges, has_current_time
 from tideover.system_calls import list_descriptor_paths, read_descriptor_flags
 
 # Per rank. Larger files are usually scratch, and the use of one that a fault has lost is an error.
@@ -98,7 +100,10 @@ class _Root:
 class TemporaryFiles:
     """Those of the process `pid` and its children. Paths are real paths."""
 
-    def __init__(self, scope: FileScope, rank: int, pid: int) -> None:
+    def __init__(
+        self, scope: FileScope, rank: int, pid: int, origins: FileOrigins | None = None
+    ) -> None:
+        self._origins, self._restored_step = origins or FileOrigins(), 0
         self.record: list[SavedRoot] = []
         self.identifiers: Identifiers = {}
         self._scope, self._rank, self._pid = scope, rank, pid
@@ -201,6 +206,29 @@ class TemporaryFiles:
             for item in sorted(paths - {path})
             if os.path.isfile(item) and not (item in self._roots or self._find_earlier_root(item))
         ]
+
+    def mark_new_file(self, path: bytes, step: int) -> None:
+        """Note the `step` that creates a file which its repetition would name differently."""
+        root = self._find_root(path)
+        if step > 0 and root and self._scope.is_temporary(path) and not os.path.lexists(path):
+            is_unique = not root.saved.is_shared and root.saved.path == path
+            if is_unique or has_current_time(os.path.basename(path)):
+                self._origins.add_value(path, "step", step)
+
+    def _remove_lost_files(self) -> None:
+        """Remove those of `mark_new_file` that are newer than the piece. A shadow keeps its own."""
+        roots = [*self._pending_roots, *(root.saved for root in self._roots.values())]
+        directories = {root.path if root.key else os.path.dirname(root.path) for root in roots}
+        for directory in {self.directory, *filter(self._scope.is_temporary, directories)}:
+            for name in glob.glob(b"*", root_dir=directory):
+                step = self._origins.read_value(path := directory + b"/" + name, "step")
+                if step is None or step < self._restored_step or self._scope.is_exempt(path):
+                    continue
+                root = self._find_root(path)
+                is_own = root and path.removeprefix(root.saved.path) in root.names
+                if self._has_started_steps or not is_own:
+                    with contextlib.suppress(OSError):
+                        os.remove(path)
 
     def observe_rename(self, source: bytes, target: bytes) -> None:
         """Follow a lost file within its root, and the files below the directory `source`."""
@@ -337,6 +365,8 @@ class TemporaryFiles:
 
     def start_steps(self) -> None:
         """Note that no other process runs this rank's steps any more."""
+        if self._is_restored and not self._scope.is_compiled:
+            self._remove_lost_files()
         self._has_started_steps = True
         while self._own_setup_paths:
             original, path = self._own_setup_paths.popitem()
@@ -344,14 +374,16 @@ class TemporaryFiles:
             if any(item in path and item not in original for item in self._list_identifiers()):
                 self.merges.add_earlier_path(original, path, is_marked=True)
         pending_roots, self._pending_roots = self._pending_roots, []
-        own_paths = _replace_pids(pending_roots, self._pid)
-        for saved in pending_roots:
-            path = own_paths.get(saved.path, saved.path)
-            if not all(
-                item in path for item in saved.path_identifiers.values() if item in saved.path
-            ):
-                path = saved.path  # An identifier includes the process id.
-            path = replace_identifiers(path, saved.path_identifiers, self.identifiers)
+        renamed_roots = [
+            msgspec.structs.replace(
+                saved,
+                path=replace_identifiers(saved.path, saved.path_identifiers, self.identifiers),
+            )
+            for saved in pending_roots
+        ]
+        own_paths = _replace_pids(renamed_roots, self._pid)
+        for saved, renamed in zip(pending_roots, renamed_roots, strict=True):
+            path = own_paths.get(renamed.path, renamed.path)
             root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared
             _restore_root(root, saved)
@@ -414,9 +446,9 @@ class TemporaryFiles:
                 self._check_growth(path, file.size)
         self.record = [*(root.saved for root in self._roots.values()), *self._pending_roots]
 
-    def restore(self, record: list[SavedRoot]) -> None:
-        """Return to a piece's `record`. Call when the process's buffers are flushed."""
-        self._is_restored = True
+    def restore(self, record: list[SavedRoot], step: int) -> None:
+        """Return to a piece's `record` at `step`. Call when the process's buffers are flushed."""
+        self._is_restored, self._restored_step = True, step
         self._drop_removed_roots()
         setup_roots = self._match_roots([saved for saved in record if saved.key])
         # A shadow must not yet write at the paths that the rank's running process uses.
@@ -558,11 +590,15 @@ def _replace_pids(record: list[SavedRoot], pid: int) -> dict[bytes, bytes]:
             series[tuple(parts[::2])].append(parts)
     paths = {}
     for rows in series.values():
-        are_pids = [set(column) == {b"%d" % record[0].pid} for column in zip(*rows, strict=True)]
+        are_pids = [
+            {part.lstrip(b"0") for part in column} == {b"%d" % record[0].pid}
+            for column in zip(*rows, strict=True)
+        ]
         for parts in rows:
             items = zip(parts, are_pids, strict=True)
             paths[b"".join(parts)] = b"".join(
-                b"%d" % pid if is_pid else part for part, is_pid in items
+                b"%0*d" % (len(part) * part.startswith(b"0"), pid) if is_pid else part
+                for part, is_pid in items
             )
     return paths
 

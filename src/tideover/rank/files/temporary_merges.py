@@ -1,6 +1,7 @@
 """Notices that after a fault a merge would have a temporary file twice, or would lack one."""
 
 import fnmatch
+import functools
 import os
 import re
 import time
@@ -9,6 +10,9 @@ from collections.abc import Iterable
 from tideover.errors import ProgramError
 from tideover.rank.files.renamed_files import mark_earlier_path, read_current_path, resolve_parent
 from tideover.rank.files.scope import FileScope
+
+# Those of HHMMSS and of a Unix time.
+_EXACT_DIGIT_COUNTS = (6, 10)
 
 
 class TemporaryMerges:
@@ -28,12 +32,8 @@ class TemporaryMerges:
 
     def finish_setup(self) -> None:
         """Note the end of step 0."""
-        for seconds in range(self._start_time, int(time.time()) + 1):
-            self._exact_times.add(b"%d" % seconds)
-            for fields in (time.localtime(seconds), time.gmtime(seconds)):
-                self._exact_times.add(b"%02d%02d%02d" % fields[3:6])
-                self._times |= {b"%02d%02d" % fields[3:5], b"%d%02d%02d" % fields[:3]}
-        self._times |= self._exact_times
+        self._times = _list_times(self._start_time, int(time.time()))
+        self._exact_times = {item for item in self._times if len(item) in _EXACT_DIGIT_COUNTS}
 
     def begin_step(self) -> None:
         """Forget the listings and the reads."""
@@ -105,6 +105,26 @@ class TemporaryMerges:
         if parent:
             return self._current_paths[parent] + path.removeprefix(parent)
         return read_current_path(path) or path
+
+
+def has_current_time(name: bytes) -> bool:
+    """Return whether `name` has a Unix time or a time of day of the last minute."""
+    now = int(time.time())
+    return any(
+        len(item) in _EXACT_DIGIT_COUNTS for item in _select_times(_list_times(now - 60, now), name)
+    )
+
+
+@functools.lru_cache(maxsize=1)
+def _list_times(start: int, end: int) -> set[bytes]:
+    """Return the Unix times of the interval, and their forms HHMMSS, HHMM and YYYYMMDD."""
+    times = set()
+    for seconds in range(start, end + 1):
+        times.add(b"%d" % seconds)
+        for fields in (time.localtime(seconds), time.gmtime(seconds)):
+            time_of_day = b"%02d%02d%02d" % fields[3:6]
+            times |= {time_of_day, time_of_day[:4], b"%d%02d%02d" % fields[:3]}
+    return times
 
 
 def _select_times(times: set[bytes], path: bytes) -> set[bytes]:
