@@ -503,3 +503,12 @@ def test_file_that_a_lost_step_has_named_differently_is_removed(path, is_replace
     process.run_steps(step)
     process.return_and_run(MERGE)
     assert process.evaluate("result") == b"data" * 2
+
+
+def test_process_id_in_a_restored_identifier_is_not_replaced():
+    setup = "directory = tempfile.gettempdir(); prefix = f'20270109_{%s}'"
+    original = RankProcess(setup % "os.getpid()")
+    original.run_steps("write(f'{directory}/{prefix}_1')")
+    piece, pid = original.save(), original.evaluate("os.getpid()")
+    create_replacement(setup % pid, original).restore(piece)
+    assert os.listdir(tempfile.gettempdir()) == [f"20270109_{pid}_1"]

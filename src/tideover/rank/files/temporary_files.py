@@ -383,7 +383,11 @@ class TemporaryFiles:
         ]
         own_paths = _replace_pids(renamed_roots, self._pid)
         for saved, renamed in zip(pending_roots, renamed_roots, strict=True):
-            path = own_paths.get(renamed.path, renamed.path)
+            keeps_pid = any(  # A restored variable has it.
+                item in renamed.path and b"%d" % saved.pid in item
+                for item in saved.path_identifiers.values()
+            )
+            path = renamed.path if keeps_pid else own_paths.get(renamed.path, renamed.path)
             root = self._roots.setdefault(path, _Root(SavedRoot(path)))
             root.saved.is_shared = saved.is_shared
             _restore_root(root, saved)
