@@ -199,3 +199,49 @@ def test_relaunch_before_the_first_commit_appends_no_line_again(name, earlier_te
     process.run_steps(*steps[1:])
     process.save()
     assert Path("log").read_text() == earlier_text + "0\n1\n2\n3\n4\n"
+
+
+FORTRAN_APPEND = """
+with open(os.open('log', os.O_RDWR | os.O_CREAT), 'r+') as log:
+    log.seek(0, os.SEEK_END)
+    print({0}, file=log)
+"""
+
+
+def create_k8_case(*values, reason):
+    return pytest.param(*values, marks=pytest.mark.xfail(reason=f"K8: {reason}", strict=True))
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize(
+    ("statement", "saved_count"),
+    [
+        (FORTRAN_APPEND, 2),
+        create_k8_case(FORTRAN_APPEND, 0, reason="the piece does not have gfortran's log"),
+        create_k8_case("shell('echo {0} $$ >> log')", 2, reason="a line has a process id"),
+    ],
+    ids=["fortran", "first_fortran_append", "pid"],
+)
+def test_log_has_one_line_for_each_step(statement, saved_count, is_replaced):
+    steps = [statement.format(step) for step in range(6)]
+    process = RankProcess()
+    process.run_steps(*steps[:saved_count])
+    piece = process.save()
+    process.run_steps(*steps[saved_count:4])
+    process = RankProcess(original=process) if is_replaced else process
+    process.restore(piece)
+    process.run_steps(*steps[saved_count:])
+    process.save()
+    assert [line[0] for line in Path("log").read_text().splitlines()] == list("012345")
+
+
+@pytest.mark.xfail(reason="K8: a log does not show which rank wrote a line", strict=True)
+def test_equal_line_of_another_rank_is_not_taken_for_the_own():
+    process = RankProcess()
+    process.run_steps("shell('echo 0 >> log')")
+    piece = process.save()
+    append_text("1\n")
+    process.restore(piece)
+    process.run_steps("shell('echo 1 >> log')")
+    process.save()
+    assert Path("log").read_text() == "0\n1\n1\n"

@@ -2,11 +2,13 @@
 
 import json
 
+import h5netcdf
 import pytest
 import xarray
 
 from tests.sandbox.harness import TIDEOVER, read_files
 from tests.sandbox.jobs import require_success
+from tideover.veros.string_attributes import replace_string
 
 PROGRAM = """
 import sys
@@ -67,7 +69,6 @@ def test_extension_refuses_lower_runlen_and_added_output_variable(sandbox):
         assert expected in launcher.stderr_path.read_text()
 
 
-@pytest.mark.xfail(reason="OPS-6: HDF5 stores a longer runlen at another offset", strict=True)
 def test_extension_to_a_runlen_with_more_digits_has_the_bytes_of_one_longer_run(sandbox):
     (sandbox.current_directory / "model.py").write_text(PROGRAM)
     single = start_job(sandbox, "single", "model.py", 2, "temp")
@@ -75,3 +76,22 @@ def test_extension_to_a_runlen_with_more_digits_has_the_bytes_of_one_longer_run(
     launcher = start_job(sandbox, "job", "--restart-from", "source", "model.py", 2, "temp")
     require_success(single, "the longer run finishes")
     sandbox.assert_output(launcher, read_files(sandbox.store / "single" / "output"))
+
+
+@pytest.mark.parametrize(
+    ("growth", "variable_count"),
+    [
+        *((growth, 2) for growth in (-9, 0, 1, 5, 20)),
+        (1, 200),
+        pytest.param(5, 200, marks=pytest.mark.xfail(reason="OPS-6: a full heap", strict=True)),
+    ],
+)
+def test_replaced_string_has_the_bytes_of_a_new_file(tmp_path, growth, variable_count):
+    texts = {"actual": "a" * 100, "expected": "b" * (100 + growth)}
+    for name, text in texts.items():
+        with h5netcdf.File(tmp_path / name, "w") as file:
+            file.attrs.update(first="first", settings=text, last="last")
+            for index in range(variable_count):
+                file.create_variable(f"u{index}", (), "f8").attrs["units"] = "m/s"
+    assert replace_string(tmp_path / "actual", *(text.encode() for text in texts.values()))
+    assert (tmp_path / "actual").read_bytes() == (tmp_path / "expected").read_bytes()

@@ -9,7 +9,6 @@ import datetime
 import glob
 import io
 import json
-import mmap
 import os
 import shutil
 import string
@@ -25,6 +24,7 @@ from veros.diagnostics.base import VerosDiagnostic
 from veros.io_tools import hdf5, netcdf
 
 from tideover.errors import ProgramError
+from tideover.veros.string_attributes import replace_string
 
 # The `date_created` attribute. The current time would make the files of two runs differ.
 CREATION_DATE = datetime.datetime(1970, 1, 1)
@@ -156,15 +156,9 @@ def _replace_run_length(path: Path, run_seconds: float) -> None:
     new_text = json.dumps(settings | {"runlen": run_seconds})
     if "runlen" not in settings or new_text == old_text:
         return
-    if len(new_text) != len(old_text):
+    if not replace_string(path, old_text.encode(), new_text.encode()):
         with h5netcdf.File(path, "r+") as file:
             file.attrs["setup_settings"] = new_text
-        return
-    # HDF5 would add a second string. The first is in its global heap, which has no checksum.
-    with path.open("r+b") as stream:
-        with mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ) as content:
-            stream.seek(content.find(old_text.encode()))
-        stream.write(new_text.encode())
 
 
 def _check_relative(name: str) -> str:

@@ -230,6 +230,7 @@ class FileLedger:
             if _is_appended(path, update):
                 self._retract_read(path)
                 self._observe_append(update.real_path, update.size)
+                self._add_fortran_log(update.real_path, update.size)
             elif path in self._inputs and not self._inputs.is_unchanged(path):
                 if self._step > 0:
                     self._check_input_write(path, update.real_path)
@@ -480,6 +481,11 @@ class FileLedger:
                 self._writes.is_log(real_path) and not self._writes.is_erased(real_path)
             ):
                 self._skip_repetitions(request)
+        elif flags & os.O_CREAT and (
+            substitute := self._select_fortran_substitute(real_path, size)
+        ):
+            self._observe_append(real_path, size)
+            proceed(substitute)
         else:
             self._writes.check_conflict(real_path, is_destructive=False)
             is_input = path in self._inputs and not (
@@ -502,6 +508,18 @@ class FileLedger:
         if path != real_path:
             proceed(path)
         return path == real_path
+
+    def _add_fortran_log(self, real_path: bytes, size: int) -> None:
+        """gfortran omits `O_APPEND`, so only the first append shows that a file is a log."""
+        if not (self._scope.is_compiled or self.temporary_files.is_private(real_path)):
+            self.logs.observe_append(real_path, size, may_repeat=False)
+
+    def _select_fortran_substitute(self, real_path: bytes, size: int) -> bytes | None:
+        if self._scope.is_compiled or real_path not in self.logs.record.sizes:
+            return None
+        self._add_fortran_log(real_path, size)
+        path = self.logs.select_file(real_path, is_readable=True)
+        return None if path == real_path else path
 
     def _may_repeat_lines(self, real_path: bytes) -> bool:
         """A log with a copy in the output directory needs all lines, since the copy rolls back."""
