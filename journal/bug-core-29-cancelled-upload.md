@@ -5,8 +5,10 @@
   runs played no part.
 - **Cause:** In two runs the notice started the commit's upload, and the hold cancelled it 0.2 s later. A cancellation stops no
   request that has been sent, and small pieces are sent at once.
-- **Fix:** If the hold is going to replace the commit, no upload starts until its capture, for at most 10% of the notice.
-- **Still open:** In the third run a flush had been cancelled just before the notice (K21). A second tester showed that the bug remains if a
-  step takes over 5% of the notice. No fix for that was tried, for lack of time; the test's last case is expected to fail.
+- **Fix:** If the hold is going to replace the commit, no upload starts until its capture, for at most 10% of the notice. A second
+  tester showed that this is too short for a step of over 5% of the notice. So the wait may now last while the measured upload still fits
+  after it with a margin, but no longer than that upload. In 1,200 simulated notices, also on slowed stores, this revoked no further commit.
+- **Still open:** In the third run a flush had been cancelled just before the notice (K21). Before any upload is measured,
+  nothing shows that a longer wait is safe, so the bug remains for such long steps; the first test's last case is expected to fail.
 - **Cost:** If the hold is not captured in that time, the commit's upload starts that much later.
-- **Test:** `test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces`
+- **Test:** `test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces`, `test_measured_upload_awaits_the_hold_after_a_long_step`

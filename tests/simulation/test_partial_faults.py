@@ -372,6 +372,30 @@ def test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces(spread_seco
     assert [item.checkpoint_id for item in uploads[:3]] == [stored_id] * 3
 
 
+def test_measured_upload_awaits_the_hold_after_a_long_step():
+    """CORE-29. Two steps exceed 10% of the notice, and the upload still fits after them."""
+    scenario = Scenario(
+        faults=(
+            Fault(1, "save_request"),
+            Fault(9, "capacity_outage", duration=60),
+            Fault(32, "reclaim", "all", 10),
+        ),
+        step_seconds=0.8,
+        group_count=3,
+        spare_count=0,
+        step_count=200,
+        store_bundle_seconds=1.8,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 32 and not world.get_live_hosts())
+    uploads = [item for item in select_entries(world, history.UploadStarted) if item.time > 32]
+    stored = world.store.records[-1].newest_store_commit
+    assert {item.checkpoint_id for item in uploads[:3]} == {stored.checkpoint_id}
+    assert stored.step == select_entries(world, history.Captured)[-1].step
+
+
 def test_upload_of_the_final_output_is_not_taken_for_that_of_a_checkpoint():
     [world] = run_seeds(group_count=1, spare_count=0, has_output_files=True, seed_count=1)
     record = next(item for item in world.store.records if item.kind == "output")

@@ -91,7 +91,7 @@ class Evacuation:
             return False
         cut_seconds = 2 * costs.step_seconds + costs.capture_seconds
         waits = [
-            (self._environment.now - member.deadline + length, NOTICE_MARGIN * length)
+            (self._environment.now - member.deadline + length, self._compute_max_delay(length))
             for member in members
             if (length := member.state.notice_seconds) and not member.is_quarantined
         ]
@@ -103,6 +103,12 @@ class Evacuation:
             )
             and not any(member.uploading for member in members)
         )
+
+    def _compute_max_delay(self, notice_seconds: float) -> float:
+        """Return how long uploads may await a hold, after which the commit's must still fit."""
+        upload_seconds = self._estimate_next_upload()
+        slack_seconds = notice_seconds - UPLOAD_MARGIN * upload_seconds
+        return max(NOTICE_MARGIN * notice_seconds, min(upload_seconds, slack_seconds))
 
     @staticmethod
     def _create_order(checkpoint_id: str, upload_seconds: float, seconds: float) -> EvacuationOrder:
