@@ -18,9 +18,9 @@ from tideover.protocol.messages import Failure
 from tideover.rank import messages
 from tideover.rank.state.value_digests import find_different_key
 from tideover.store.commit_log import CommitLog
+from tideover.store.keys import get_digest_prefix
 from tideover.store.verified_reads import repeat_failed_read
 
-DIGEST_DIRECTORY = "digests"
 MIN_WRITE_INTERVAL_SECONDS = 0.5
 # The digests of this many checkpoints are kept, and those of the older ones that the log names.
 RECENT_CHECKPOINT_COUNT = 8
@@ -71,7 +71,7 @@ class RestoreCheck:
             group,
             fail,
         )
-        self._key = f"{DIGEST_DIRECTORY}/{context.job_id}/{group}"
+        self._key = f"{get_digest_prefix(context.job_id)}/{group}"
         self._pending: list[messages.DigestComputed] = []
         self._task: asyncio.Task[None] | None = None
         self._is_stopped = False

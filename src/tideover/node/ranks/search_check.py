@@ -25,6 +25,7 @@ from tideover.output.search_patterns import (
     decompress_paths,
     is_listing,
 )
+from tideover.store.keys import get_search_prefix
 
 READER_THREAD_COUNT = 16
 # The interval between early checks doubles from the first to the second value.
@@ -47,7 +48,7 @@ class SearchCheck:
     ) -> None:
         self._context, self._group, self._list_files = context, group, list_files
         self._is_compiled = context.settings.program.model is not None
-        self._prefix = f"claims/searches/{context.job_id}"
+        self._prefix = get_search_prefix(context.job_id)
         self._searches: Searches = {}
         self._search_count = self._stored_search_count = 0
         self._removed_paths: defaultdict[int, list[bytes]] = defaultdict(list)

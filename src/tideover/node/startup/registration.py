@@ -21,7 +21,7 @@ from tideover.rank.compiled.settings import IMAGE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.store.heartbeats import STATUS_KEY, read_status
-from tideover.store.keys import InvalidKeyError
+from tideover.store.keys import InvalidKeyError, get_digest_prefix, get_search_prefix
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 
 # What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
@@ -125,6 +125,8 @@ def register_job(
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
     if tail and is_correctable and identity != proposed.identity:
+        store.delete_prefix(get_digest_prefix(job.job_id))
+        store.delete_prefix(get_search_prefix(job.job_id))
         log.append(tail.with_identity(proposed.identity))
         # Another node's record may have taken the slot.
         return register_job(store, proposed, settings)
