@@ -6,6 +6,7 @@ import pytest
 
 from tests.compiled.test_inexact_restarts import (
     MARKER_OPTIONS,
+    PRINT_MARKER,
     assert_error,
     build_client_model,
     build_marker_model,
@@ -136,7 +137,6 @@ def test_output_of_a_launch_at_the_last_step_is_checked(sandbox, use):
     assert ("differ at the exit: 'final." in launcher.stderr_path.read_text()) != is_exact
 
 
-@pytest.mark.xfail(reason="EXEC-40: only a run from the job's beginning can decide", strict=True)
 def test_extended_run_may_be_restarted_at_its_last_step(sandbox):
     """Like a run of over 10 minutes, it is not repeated."""
     end = f'if (step == 200 && !rank && !mkdir("{sandbox.root}/crashed", 0755)) _exit(1);'
@@ -146,6 +146,63 @@ def test_extended_run_may_be_restarted_at_its_last_step(sandbox):
         build_model(sandbox, "c", step_count, flags=get_client_flags(), **sections)
         launcher = run_job(sandbox, *options)
         assert launcher.returncode == 0, launcher.describe_result()
+
+
+EXTENSION_OPTIONS = (*MARKER_OPTIONS, "--restart-from", "source")
+
+
+def prepare_extension(sandbox, **sections):
+    """Like a run of over 10 minutes, an extension is not repeated whole. Return mpiexec's files."""
+    build_marker_model(sandbox, marker=PRINT_MARKER + "if (step == 100) break;", step_seconds=0)
+    launcher = run_job(sandbox, *MARKER_OPTIONS, "--final-step", 100, "--job", "source")
+    assert launcher.returncode == 0, launcher.describe_result()
+    build_marker_model(sandbox, step_seconds=0, **sections)
+    return run_reference(sandbox)
+
+
+@pytest.mark.parametrize("fault", ["notice", "kill", "stop"])
+def test_long_run_repeats_its_last_steps_after_an_interruption_at_its_end(sandbox, fault):
+    """Each step computes `total` again, so the restart files omit it."""
+    gate_path = sandbox.root / "gate"
+    wait = f"""{{
+        if (!access("{gate_path}", F_OK)) fputs("waiting\\n", stderr);
+        while (!access("{gate_path}", F_OK)) usleep(10000);
+    }}"""
+    is_notice = fault == "notice"
+    end = wait * (not is_notice) + 'u += total, puts(total ? "has total" : "no total");'
+    expected = prepare_extension(sandbox, step=f"if (step == 190) {wait}" * is_notice, end=end)
+    gate_path.touch()
+    launcher = start_job(sandbox, *EXTENSION_OPTIONS)
+    assert wait_until(lambda: "waiting\n" in launcher.stderr_path.read_text())
+    status = sandbox.wait_for_step(180)
+    if is_notice:
+        sandbox.reclaim_node(status)
+        time.sleep(3)  # For the hold. Without one, the job only finishes sooner.
+    elif fault == "kill":
+        kill_nodes(sandbox, [item for item in status["nodes"] if 0 in item["ranks"]])
+    else:
+        sandbox.run_tideover("stop")
+        assert launcher.wait_for_exit() == 130, launcher.describe_result()
+    gate_path.unlink()
+    if fault == "stop":
+        launcher = start_job(sandbox, *EXTENSION_OPTIONS)
+    sandbox.assert_output(launcher, expected)
+    text = launcher.stdout_path.read_text()
+    assert (text.count("has total"), text.count("no total")) == (2, 0)
+    assert sandbox.run_tideover("check").returncode != 1
+
+
+def test_exit_that_always_crashes_fails_a_long_run(sandbox):
+    prepare_extension(sandbox, end=f'if (!access("{sandbox.root}/gate", F_OK)) _exit(1);')
+    (sandbox.root / "gate").touch()
+    assert_error(run_job(sandbox, *EXTENSION_OPTIONS), "from the last step to its exit")
+    assert sandbox.get_status()["store_step"] == 200
+
+
+@pytest.mark.xfail(reason="EXEC-40: only a run from the job's beginning can decide", strict=True)
+def test_run_that_cannot_be_repeated_may_overwrite_a_file_after_a_restart(sandbox):
+    setup = f'fclose(fopen("{sandbox.current_directory}/outside", "w"));'
+    sandbox.assert_output(*run_with_restart(sandbox, setup=setup, step=TWO_WRITES))
 
 
 @pytest.mark.xfail(reason="EXEC-41: the start-up may have replaced it", strict=True)

@@ -157,6 +157,7 @@ class InstanceEnded(InstanceEntry, frozen=True):
 
     reason: str
     is_divergence: bool | msgspec.UnsetType = msgspec.UNSET
+    needs_earlier_commit: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_failure(self) -> bool:

@@ -114,6 +114,7 @@ class InstanceState:
                     history.InstanceEnded,
                     reason=event.failure.message,
                     is_divergence=event.failure.kind in ("divergence", "inexact") or UNSET,
+                    needs_earlier_commit=event.failure.kind == "no_step" or UNSET,
                 )
 
     def note_interruption(self, step: int) -> None:

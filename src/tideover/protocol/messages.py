@@ -206,10 +206,11 @@ class Failure(Value, frozen=True):
 
     A "mismatch" is a set-up that differs from its log, and a "divergence" a shadow whose state
     differs from its primary's. A rank that a load has "interrupted" needs a new process. A
-    restore or a model's restart that proves "inexact" fails every resume too.
+    restore or a model's restart that proves "inexact" fails every resume too. A model with
+    restart files reports "no_step" if it needs a launch from before its last step.
     """
 
-    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact"]
+    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact", "no_step"]
     message: str
 
 

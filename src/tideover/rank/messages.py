@@ -329,7 +329,7 @@ class VariablesNoticed(ChannelMessage, frozen=True):
 class Failed(ChannelMessage, frozen=True):
     """The rank exits."""
 
-    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact"]
+    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact", "no_step"]
     message: str
 
 

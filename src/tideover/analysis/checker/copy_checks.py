@@ -10,6 +10,7 @@ from tideover.protocol.history import (
     BundleReleased,
     BundleStored,
     BundleUnusable,
+    InstanceEnded,
     UploadStarted,
 )
 from tideover.protocol.identifiers import BundleKey
@@ -90,8 +91,12 @@ def check_saved_checkpoints(evidence: Evidence, findings: GroupFindings) -> Verd
 def check_revocations(evidence: Evidence, findings: GroupFindings, verdict: Verdict) -> int:
     """Add a finding for each revoked commit that was still complete. Return the number examined."""
     revocations = [record for record in evidence.records if record.kind == "revoke"]
+    requests = [
+        item for item in evidence.select(InstanceEnded) if item.needs_earlier_commit is True
+    ]
     for record in revocations:
-        if record.index not in findings.justified_revocations:
+        is_requested = requests and record.revoked[0].is_final
+        if not is_requested and record.index not in findings.justified_revocations:
             verdict.add_finding(
                 f"record {record.index} revokes step {record.revoked[0].step}, although every "
                 "group had a copy in the store or on a node that was alive",

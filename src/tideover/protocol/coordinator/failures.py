@@ -172,6 +172,10 @@ class Failures:
             elif failure.kind in ("error", "divergence", "inexact"):
                 self._termination.end_job(Outcome("failed", failure.message))
                 return
+            elif failure.kind == "no_step":
+                if not self._recovery.repeat_last_steps():
+                    self._termination.end_job(Outcome("failed", failure.message))
+                return
             elif failure.kind == "mismatch":
                 self._recovery.relaunch(
                     f"a rank could not replay earlier communication calls: {failure.message}"

@@ -153,6 +153,12 @@ class Recovery:
         self._environment.output.append(history.RecoveryStarted(reason=f"{reason}; relaunching"))
         self.remove_ranks()
 
+    def repeat_last_steps(self) -> bool:
+        """Relaunch from the commit before the final one. Return whether that is possible."""
+        if is_possible := self._restore_point.reject_final_commit():
+            self.relaunch("the model was interrupted after its last step")
+        return is_possible
+
     def remove_ranks(self) -> None:
         """Remove every instance. If ranks are needed again, that is a relaunch."""
         self._kind, self._paused_at_id, self._announced_targets = "relaunch", None, None

@@ -21,7 +21,7 @@ from tideover.rank.compiled.base_driver import BaseDriver
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.model_process import ModelFailure
 from tideover.rank.compiled.model_runner import ExitFailure, ModelRunner
-from tideover.rank.compiled.restart_check import InexactOutputError, RestartCheck
+from tideover.rank.compiled.restart_check import InexactOutputError, NoStepError, RestartCheck
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.trial_restarts import TrialRestarts
 from tideover.rank.failures import describe_failure
@@ -70,6 +70,10 @@ class Driver(BaseDriver[DriverLink]):
                 with contextlib.suppress(Rollback):
                     self._run_until_exit()
                     os._exit(0)
+        except NoStepError as error:
+            self._runner.kill_model()
+            link.send(messages.Failed("no_step", self._runner.describe_error(str(error))))
+            os._exit(1)
         except Exception as error:
             self._runner.kill_model()
             self._marker.end_step(self._runner.step)
@@ -93,6 +97,8 @@ class Driver(BaseDriver[DriverLink]):
                 self._trials.handle_boundary(self._runner, is_first=is_first)
             self._check_restart()
             self._serve_boundary()
+            if self._is_checked:
+                self._check.check_last_launch()
             self._runner.finish(self._check.handle_exit if self._is_checked else lambda: None)
         except ModelFailure as failure:
             self._runner.kill_model()

@@ -52,6 +52,19 @@ class InexactOutputError(ProgramError):
     """The job's last checkpoint follows an inexact restart, so a resume must fail too."""
 
 
+class NoStepError(ProgramError):
+    """The coordinator relaunches the job from an earlier commit, or else fails it with this text."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the model was interrupted after its last step, and the job has no earlier checkpoint "
+            "or has used it too often. After a restart at the last step, the final output lacks "
+            "any value that only a step computes. If the restart files hold all that it needs, "
+            f"resume with {Check.RESTART.option}. Otherwise pass an earlier checkpoint to "
+            "--restart-from"
+        )
+
+
 class RestartCheck:
     """All ranks take the same decisions. A difference raises `ProgramError`."""
 
@@ -101,6 +114,11 @@ class RestartCheck:
             if self._last_start:
                 self._last_start.delete()
             self._last_start, self._last_time = self._save_boundary(), time.monotonic()
+
+    def check_last_launch(self) -> None:
+        """Call before the exit. Raise `NoStepError` for a launch that no trial could check."""
+        if not self._runner.boundary_count and self._checks_output and self._is_run_long:
+            raise NoStepError
 
     def handle_exit(self) -> None:
         """Call after the model's exit. That shows results over the whole run, such as a mean."""
@@ -163,12 +181,7 @@ class RestartCheck:
             )
             trial = self._compare_interval(self._last_start, None, paths | exit_paths)
         elif exit_paths:
-            raise ProgramError(
-                f"the model was restarted at its last step, so {min(exit_paths)!r} lacks any value "
-                "that only a step computes. If the restart files hold all that the final output "
-                f"needs, resume with {Check.RESTART.option}. Otherwise pass an earlier checkpoint "
-                "to --restart-from"
-            )
+            raise NoStepError
         if trial is None:
             self._refuse_ambiguity(paths | copies)
         elif trial.run_directory:
@@ -190,23 +203,28 @@ class RestartCheck:
     def _plan_whole_run(self, paths: set[str]) -> Literal["needless", "too long", "repeat"]:
         """Decide on a run from the job's beginning, which would check `paths`."""
         entries = {"needed": ""} if paths else {}
-        is_long = self._runner.files.run_seconds > MAX_LAST_INTERVAL_SECONDS
-        if is_long or self._specification.imported_step:
+        if self._is_run_long:
             entries["long"] = ""
         if "needed" not in (entries := self._pass_fence(entries)):
             return "needless"
         self._omission = "the run is too long to repeat"
         return "too long" if "long" in entries else "repeat"
 
+    @property
+    def _is_run_long(self) -> bool:
+        is_long = self._runner.files.run_seconds > MAX_LAST_INTERVAL_SECONDS
+        return is_long or bool(self._specification.imported_step)
+
+    @property
+    def _checks_output(self) -> bool:
+        return (
+            Check.LOST_OUTPUT not in self._specification.ignored_checks
+            and self._specification.is_divergence_fatal
+            and self._runner.files.has_trials
+        )
+
     def _select_checked_paths(self, paths: set[str]) -> set[str]:
-        specification = self._specification
-        if (
-            Check.LOST_OUTPUT in specification.ignored_checks
-            or not specification.is_divergence_fatal
-            or not self._runner.files.has_trials
-        ):
-            return set()
-        return {path for path in paths if not self._is_exempt_name(path)}
+        return {path for path in paths if self._checks_output and not self._is_exempt_name(path)}
 
     def _has_prefix(self, trial: ModelState, path: str) -> bool:
         """A file that the exit appends to may differ earlier, as a log of many launches does."""
