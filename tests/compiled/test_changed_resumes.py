@@ -68,6 +68,16 @@ def test_resume_may_lower_the_final_step(sandbox):
     sandbox.assert_output(run_job(sandbox, *options), expected)
 
 
+@pytest.mark.parametrize("final_step", [160, 170], ids=["at_marker", "between_markers"])
+def test_resume_may_raise_the_final_step(sandbox, final_step):
+    build_marker_model(sandbox, step_seconds=0, step=GATE.replace("sleep(1)", "usleep(200000)"))
+    expected = run_reference(sandbox)
+    launcher = run_with_resume(sandbox, *MARKER_OPTIONS, "--final-step", final_step)
+    assert_error(launcher, "--final-step")
+    options = (*MARKER_OPTIONS, "--ignore-file", sandbox.root / "gate")
+    sandbox.assert_output(run_job(sandbox, *options), expected)
+
+
 def test_resume_with_images_refuses_another_standard_input(sandbox):
     build_model(sandbox, "c")
     for name, exit_code in (("first", 0), ("first", 0), ("second", 1)):

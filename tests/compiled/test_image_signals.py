@@ -189,11 +189,7 @@ def test_model_that_polls_for_sigterm_does_not_end_the_run(sandbox, uses_client,
     [
         ("step", True),
         ("end", True),
-        pytest.param(
-            "end",
-            False,
-            marks=pytest.mark.xfail(reason="EXEC-32: the model exits first", strict=False),
-        ),
+        ("end", False),
     ],
 )
 def test_model_rolls_back_if_its_child_gets_the_signal_first(sandbox, section, uses_client):

@@ -122,17 +122,29 @@ def test_k32_marker_of_rank_0_only_is_saved_or_stops_the_job(sandbox):
     assert_error(run_job(sandbox, *MARKER_OPTIONS), "another rank has printed none")
 
 
+ORDERED_MARKERS = f"""
+for (int turn = 0; step % 20 == 0 && turn < 2; turn++) {{
+    if (turn == rank) {PRINT_MARKER}
+    MPI_Barrier(MPI_COMM_WORLD);
+}}
+"""
+
+
+@pytest.mark.xfail(reason="K32: a checkpoint needs all ranks in their markers", strict=True)
+@pytest.mark.parametrize(
+    "marker", [ORDERED_MARKERS, f"if (!rank) {PRINT_MARKER}"], ids=["rank_order", "rank_0"]
+)
+def test_markers_need_not_be_simultaneous(sandbox, marker):
+    build_marker_model(sandbox, marker=marker, step_seconds=0)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox, *MARKER_OPTIONS), expected)
+
+
 @pytest.mark.parametrize(
     "options", [(), ("--step-timeout", "8s")], ids=["default", "short_timeout"]
 )
 def test_k32_markers_in_rank_order_stop_the_job_at_the_first_marker(sandbox, options):
-    marker = f"""
-    for (int turn = 0; step % 20 == 0 && turn < 2; turn++) {{
-        if (turn == rank) {PRINT_MARKER}
-        MPI_Barrier(MPI_COMM_WORLD);
-    }}
-    """
-    build_marker_model(sandbox, marker=marker)
+    build_marker_model(sandbox, marker=ORDERED_MARKERS)
     assert_error(run_job(sandbox, *MARKER_OPTIONS, *options), "markers in rank order")
 
 

@@ -483,9 +483,8 @@ def test_extension_without_the_edit_of_a_wrapper_script_is_refused(sandbox):
     assert_error(run_job(sandbox, *options, "--ignore-file", "data.in"), "must follow step 100")
 
 
-@pytest.mark.xfail(reason="EXEC-44: each launch gets a removed input again", strict=True)
 def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
     build_wrapped_model(sandbox, "[ -e done ] || { rm -f data.in; touch done; }")
     expected = run_reference(sandbox)
     launcher = run_with_resume(sandbox, "--input", "data.in")
-    sandbox.assert_output_or_error(launcher, expected, "data.in")
+    sandbox.assert_output(launcher, expected)

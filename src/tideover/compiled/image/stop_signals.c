@@ -173,6 +173,13 @@ static void reset_handlers(void) {
     restore_mask();
 }
 
+/* The signal may reach a child first, and the exit would then count as a success without its work. */
+__attribute__((destructor)) static void wait_for_node_signal(void) {
+    struct timespec duration = {.tv_sec = 1};
+    if (getpid() != model_pid || count_child_faults() == forgotten_fault_count) return;
+    while (syscall(SYS_nanosleep, &duration, &duration) && errno == EINTR) continue;
+}
+
 void tideover_discard_stop_signals(void) {
     model_pid = getpid();
     replace_handler(SIGTERM, SIG_IGN, discard_signal);

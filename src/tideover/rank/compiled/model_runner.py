@@ -166,7 +166,7 @@ class ModelRunner:
         if boundary:
             raise ProgramError(
                 f"the model reported step {boundary.step} after its last step"
-                + "; a new --job can continue with --restart-from and a later --final-step"
+                + "; resume with the step of its last marker as --final-step"
                 * bool(self._settings.restart_marker)
             )
         if not model.has_succeeded:

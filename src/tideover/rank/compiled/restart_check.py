@@ -41,6 +41,12 @@ MAX_LISTED_FILE_COUNT = 4
 _OUTSIDE_EFFECTS = (
     "the model writes outside its working directory, or its last commands use the network"
 )
+_NO_STEP_MESSAGE = (
+    "the model was interrupted after its last step, and the job has no earlier checkpoint or has "
+    "used it too often. After a restart at the last step, the final output lacks any value that "
+    "only a step computes. If the restart files hold all that it needs, resume with "
+    f"{Check.RESTART.option}. Otherwise pass an earlier checkpoint to --restart-from"
+)
 _TIMEOUT_FACTOR, _MIN_TIMEOUT_SECONDS = 3, 30.0
 # The saved boundary and two trials, with room for what they write.
 _DISK_FACTOR, _MEMORY_FACTOR = 4, 1.5
@@ -53,16 +59,7 @@ class InexactOutputError(ProgramError):
 
 
 class NoStepError(ProgramError):
-    """The coordinator relaunches the job from an earlier commit, or else fails it with this text."""
-
-    def __init__(self) -> None:
-        super().__init__(
-            "the model was interrupted after its last step, and the job has no earlier checkpoint "
-            "or has used it too often. After a restart at the last step, the final output lacks "
-            "any value that only a step computes. If the restart files hold all that it needs, "
-            f"resume with {Check.RESTART.option}. Otherwise pass an earlier checkpoint to "
-            "--restart-from"
-        )
+    """The coordinator relaunches the job from an earlier commit, or fails it with this text."""
 
 
 class RestartCheck:
@@ -117,8 +114,13 @@ class RestartCheck:
 
     def check_last_launch(self) -> None:
         """Call before the exit. Raise `NoStepError` for a launch that no trial could check."""
+        if self._runner.step < (self._settings.final_step or 0):
+            raise NoStepError(
+                f"the job has ended at the earlier --final-step {self._runner.step}; a new --job "
+                "can continue with --restart-from"
+            )
         if not self._runner.boundary_count and self._checks_output and self._is_run_long:
-            raise NoStepError
+            raise NoStepError(_NO_STEP_MESSAGE)
 
     def handle_exit(self) -> None:
         """Call after the model's exit. That shows results over the whole run, such as a mean."""
@@ -181,7 +183,7 @@ class RestartCheck:
             )
             trial = self._compare_interval(self._last_start, None, paths | exit_paths)
         elif exit_paths:
-            raise NoStepError
+            raise NoStepError(_NO_STEP_MESSAGE)
         if trial is None:
             self._refuse_ambiguity(paths | copies)
         elif trial.run_directory:
