@@ -488,3 +488,33 @@ def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
     expected = run_reference(sandbox)
     launcher = run_with_resume(sandbox, "--input", "data.in")
     sandbox.assert_output(launcher, expected)
+
+
+_STALE_PATH = pytest.mark.xfail(reason="EXEC-48: the saved path is another node's", strict=True)
+
+
+@pytest.mark.parametrize("run", [run_job, pytest.param(run_with_resume, marks=_STALE_PATH)])
+def test_wrapper_script_may_save_the_path_of_the_working_directory(sandbox, run):
+    setup = """
+    char history_path[4096];
+    sprintf(path, "path.%d", rank), fscanf(file = fopen(path, "r"), "%s", history_path);
+    fclose(file);
+    """
+    step = 'if (!(file = fopen(history_path, "a"))) return 1; fputs("x", file), fclose(file);'
+    build_gated_model(sandbox, uses_client=True, setup=setup, step=step)
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    model_path.write_text(
+        "#!/bin/sh\n[ -e path.$PMI_RANK ] || echo $PWD/history.$PMI_RANK > path.$PMI_RANK\n"
+        f"{program_path} && rm path.$PMI_RANK\n"
+    )
+    model_path.chmod(0o755)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run(sandbox), expected)
+
+
+@pytest.mark.xfail(reason="EXEC-49: a wrapper's children inherit the ignored signal", strict=True)
+def test_wrapper_script_may_end_its_background_process_with_sigterm(sandbox):
+    build_wrapped_model(sandbox, "sleep 2 & kill $!; wait $!; echo $? > status.$PMI_RANK")
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox, "--input", "data.in"), expected)

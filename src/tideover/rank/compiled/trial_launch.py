@@ -1,5 +1,6 @@
 """Restarts a model in a copy of its files, while the job's own process waits at a boundary."""
 
+import contextlib
 import filecmp
 import math
 import os
@@ -13,6 +14,7 @@ from typing import NamedTuple
 
 from tideover.errors import ProgramError
 from tideover.output.scanner import create_symbolic_link, list_tree, read_symbolic_link
+from tideover.rank.compiled.directory_redirection import redirect_directory
 from tideover.rank.compiled.inputs import InputState
 from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.log_comparison import has_equal_records
@@ -21,6 +23,7 @@ from tideover.rank.compiled.model_runner import ModelRunner
 from tideover.rank.compiled.pickle_comparison import are_equal_pickles
 from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directory
 from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
+from tideover.rank.compiled.write_evidence import WriteSampler
 from tideover.rank.messages import RankSpecification
 
 
@@ -125,6 +128,30 @@ class SavedBoundary:
             directory.prepare_launch(self.step if self.is_restart else None, runner.environment)
             sampler = runner.files.create_sampler(path) if self.is_restart else None
             state = state._replace(run_directory=directory)
+        with contextlib.ExitStack() as stack:
+            if self._has_run_directory:
+                stack.enter_context(redirect_directory(runner.files.run_directory.path, path))
+            failures = self._launch_trial(state, path, sampler, end_step, timeout_seconds)
+        if state.run_directory and not failures:
+            own = runner.files.run_directory
+            own.copies.observe_trial(own.path, path, state.run_directory.copies)
+        return failures.get("failure") or failures.get("timeout") or state
+
+    def delete(self) -> None:
+        """Delete the copy and the files of its trials."""
+        for root in (self._local_root, self._run_root):
+            shutil.rmtree(root, ignore_errors=True)
+
+    def _launch_trial(
+        self,
+        state: ModelState,
+        path: Path,
+        sampler: WriteSampler | None,
+        end_step: int | None,
+        timeout_seconds: float,
+    ) -> dict[str, str]:
+        """Return the failures of all ranks."""
+        link, runner = self._link, self._runner
         link.relaunch_count += 1
         is_sender = self._settings.shared_directory and self._has_run_directory
         entries = link.pass_fence("trial-start", {"path": str(path)} if is_sender else {})
@@ -154,15 +181,7 @@ class SavedBoundary:
             link.deadline = math.inf
             model.kill()
         link.relaunch_count += 1
-        if state.run_directory and not failures:
-            own = runner.files.run_directory
-            own.copies.observe_trial(own.path, path, state.run_directory.copies)
-        return failures.get("failure") or failures.get("timeout") or state
-
-    def delete(self) -> None:
-        """Delete the copy and the files of its trials."""
-        for root in (self._local_root, self._run_root):
-            shutil.rmtree(root, ignore_errors=True)
+        return failures
 
     def _run_model(self, model: ModelProcess, end_step: int | None, directory: Path) -> None:
         has_markers = self._settings.restart_marker is not None
