@@ -490,27 +490,48 @@ def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-_STALE_PATH = pytest.mark.xfail(reason="EXEC-48: the saved path is another node's", strict=True)
-
-
-@pytest.mark.parametrize("run", [run_job, pytest.param(run_with_resume, marks=_STALE_PATH)])
-def test_wrapper_script_may_save_the_path_of_the_working_directory(sandbox, run):
+def build_model_with_saved_path(sandbox, command):
+    """At its first launch, the wrapper script's `command` writes a directory to the model's file."""
     setup = """
-    char history_path[4096];
-    sprintf(path, "path.%d", rank), fscanf(file = fopen(path, "r"), "%s", history_path);
-    fclose(file);
+    char root[2048];
+    fscanf(file = fopen(argv[1], "r"), "%s", root), fclose(file);
+    sprintf(path, "mkdir -p %s", root), u += system(path);
     """
-    step = 'if (!(file = fopen(history_path, "a"))) return 1; fputs("x", file), fclose(file);'
-    build_gated_model(sandbox, uses_client=True, setup=setup, step=step)
+    step = 'sprintf(path, "%s/history.%d", root, rank), fputs("x", file = fopen(path, "a"));'
+    build_gated_model(sandbox, uses_client=True, setup=setup, step=step + "fclose(file);")
     model_path = sandbox.root / "model"
     program_path = model_path.rename(sandbox.root / "program")
-    model_path.write_text(
-        "#!/bin/sh\n[ -e path.$PMI_RANK ] || echo $PWD/history.$PMI_RANK > path.$PMI_RANK\n"
-        f"{program_path} && rm path.$PMI_RANK\n"
-    )
+    model_path.write_text(f"#!/bin/sh\n{command.format(program=program_path)}\n")
     model_path.chmod(0o755)
-    expected = run_reference(sandbox)
-    sandbox.assert_output(run(sandbox), expected)
+
+
+GENERATION = "p=path.$PMI_RANK; [ -e $p ] || echo $PWD > $p; {program} $p && rm $p"
+EDIT = 'sed -i "s|@DIRECTORY@|$PWD|" path.in; exec {program} path.in'
+
+
+@pytest.mark.parametrize(
+    ("command", "run"),
+    [
+        (EDIT, run_with_resume),
+        (GENERATION, run_job),
+        pytest.param(
+            *(GENERATION, run_with_resume),
+            marks=pytest.mark.xfail(reason="EXEC-48: output files are not edited", strict=True),
+        ),
+    ],
+    ids=["edited_input", "generated_file", "generated_file_with_resume"],
+)
+def test_wrapper_script_may_save_the_path_of_the_working_directory(sandbox, command, run):
+    (sandbox.current_directory / "path.in").write_text("@DIRECTORY@\n")
+    build_model_with_saved_path(sandbox, command)
+    launcher = run(sandbox, *("--input", "path.in") * (command == EDIT))
+    assert launcher.returncode == 0, launcher.describe_result()
+    assert [sandbox.read_output()[f"history.{rank}"] for rank in range(2)] == [b"x" * 100] * 2
+
+
+def test_write_to_the_directory_of_an_earlier_launch_stops_the_job(sandbox):
+    build_model_with_saved_path(sandbox, GENERATION)
+    assert_error(run_with_resume(sandbox), "of an earlier launch")
 
 
 @pytest.mark.xfail(reason="EXEC-49: a wrapper's children inherit the ignored signal", strict=True)

@@ -1,6 +1,7 @@
-"""Keeps a trial out of the job's directory if a file, such as a namelist, holds that path."""
+"""Supports a file, such as a namelist, that holds the absolute path of the working directory."""
 
 import contextlib
+import shutil
 import stat
 from collections.abc import Iterator
 from pathlib import Path
@@ -23,6 +24,17 @@ def redirect_directory(job_path: Path, trial_path: Path) -> Iterator[None]:
     finally:
         job_path.unlink(missing_ok=True)
         moved_path.rename(job_path)
+
+
+def replace_reference(path: Path, former_root: bytes, root: bytes) -> None:
+    """Update a text file. A binary one may have fields of fixed length."""
+    if former_root == root or path.stat().st_size > _MAX_SEARCHED_BYTES:
+        return
+    if former_root in (text := path.read_bytes()) and b"\0" not in text:
+        copy_path = path.with_name(".tideover-edit")  # The file may be read-only.
+        copy_path.write_bytes(text.replace(former_root, root))
+        shutil.copystat(path, copy_path)
+        copy_path.replace(path)
 
 
 def _has_reference(root: Path, text: bytes) -> bool:

@@ -173,6 +173,7 @@ class ModelFiles:
             self.run_seconds,
             self.variables,
             tuple(sorted(self.run_directory.list_edited_inputs())),
+            self.run_directory.launch_paths,
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -194,6 +195,7 @@ class ModelFiles:
             for path in set(index.edited_inputs) - restart_paths:
                 self.run_directory.discard_edited_input(path)
         self.run_directory.record_edited_inputs(index.edited_inputs)
+        self.run_directory.launch_paths = index.launch_paths
         self.run_directory.copies.record = index.copies
         self.restart_check = "early" if is_import else index.restart_check
         self.run_seconds = index.run_seconds

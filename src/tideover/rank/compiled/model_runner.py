@@ -183,7 +183,8 @@ class ModelRunner:
             self.files.check_restart(None)
         self._searches.report_pending(self.step, includes_startup=is_launched)
         self.files.record_exit(self.step)
-        self._has_late_effects = self._read_write_record().has_late_effects
+        self.files.run_directory.check_outside_writes(record := self._read_write_record())
+        self._has_late_effects = record.has_late_effects
         handle_exit()
         self.files.run_directory.finish(self.step)
 
@@ -191,6 +192,7 @@ class ModelRunner:
         """Have the model write the restart files of its boundary."""
         with self._measure_run_time():
             self.files.write_restart(self._model, self.step)
+        self.files.run_directory.check_outside_writes(self._read_write_record())
         self.is_written = True
         self.written_steps.add(self.step)
 

@@ -73,6 +73,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     run_seconds: float = 0.0
     variables: dict[str, str | None] | None = None  # A `VariableRecord`.
     edited_inputs: tuple[str, ...] = ()  # See `RunDirectory`.
+    launch_paths: tuple[bytes, ...] = ()  # Likewise.
 
 
 def describe_files(

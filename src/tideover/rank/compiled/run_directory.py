@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.scanner import list_tree
+from tideover.rank.compiled.directory_redirection import replace_reference
 from tideover.rank.compiled.hard_links import find_hard_links
 from tideover.rank.compiled.inputs import (
     InputState,
@@ -27,6 +28,7 @@ from tideover.rank.compiled.patterns import fill_placeholders, match_paths
 from tideover.rank.compiled.restart_copies import RestartCopies
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
+from tideover.rank.files.record import WriteRecord, hash_path
 from tideover.rank.files.scope import FileScope
 from tideover.rank.messages import RankSpecification
 from tideover.rank.stop_signals import ignore_stop_signals
@@ -46,6 +48,7 @@ class RunDirectory:
 
     Attributes:
         input_states: The inputs that the model has not removed; None before the first launch.
+        launch_paths: The directory's path at the job's first launch and at its latest, if any.
     """
 
     def __init__(
@@ -70,6 +73,7 @@ class RunDirectory:
         self._supplied_signatures: dict[str, tuple[int, ...]] = {}  # From before the hook.
         self._is_first_launch = False
         self.input_states: dict[str, InputState] | None = None
+        self.launch_paths: tuple[bytes, ...] = ()
 
     @property
     def path(self) -> Path:
@@ -83,7 +87,12 @@ class RunDirectory:
         if self._temporary_signatures:  # Otherwise the inputs' hard links are those of a piece.
             self.input_states = self.list_remaining_inputs()
         self._remove_temporary_files()
-        self.record_edited_inputs(self.list_edited_inputs())
+        edited_paths = self.list_edited_inputs()
+        first_root, former_root = self.launch_paths or (bytes(root),) * 2
+        for path in edited_paths:
+            replace_reference(root / path, former_root, bytes(root))
+        self.launch_paths = first_root, bytes(root)
+        self.record_edited_inputs(edited_paths)
         saved_tree = list_tree(root)
         if restart_step is not None and (self._settings.restart_hook or self._settings.is_script):
             self._copy_restart_files(restart_step)
@@ -125,6 +134,21 @@ class RunDirectory:
             self._remove_consumed_inputs()
         self._record_present_inputs()
         self.copies.put_back_files(self.path)
+
+    def check_outside_writes(self, record: WriteRecord) -> None:
+        """Refuse a write to one of this directory's files under the path of the first launch."""
+        first_root = self.launch_paths[0] if self.launch_paths else bytes(self.path)
+        if first_root == bytes(self.path) or not (record.setup_paths or record.step_files):
+            return
+        real_root = os.path.realpath(first_root)
+        with contextlib.suppress(FileNotFoundError):  # Another process has removed a file.
+            for name in list_tree(self.path):
+                path = os.path.join(real_root, os.fsencode(name))
+                if path in record.setup_paths or hash_path(path) in record.step_files:
+                    raise ProgramError(
+                        f"the model writes {os.fsdecode(path)!r}, in the working directory of an "
+                        "earlier launch. Give it a relative path, or save the path at each launch"
+                    )
 
     def discard_edited_input(self, path: str) -> None:
         """Have the next launch get a new copy, which the wrapper script must edit again."""
