@@ -442,7 +442,28 @@ def test_scratch_directory_with_files_of_a_lost_node_is_created_again(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-@pytest.mark.xfail(reason="EXEC-26: only its first file marks a directory as own", strict=True)
+def test_empty_scratch_directory_of_a_lost_node_is_created_again(sandbox):
+    directory, gate_path = sandbox.root / "tmp" / "scratch", sandbox.root / "gate"
+    step = f"""
+    if (step == 15 && !rank) {{
+        u += mkdir("{directory}", 0700);
+        remove("{sandbox.root}/absent"), fputs("waiting\\n", stderr); /* Waits for the monitor. */
+        while (!access("{gate_path}", F_OK)) usleep(10000);
+        if (!(file = fopen("{directory}/data", "wx"))) return 1;
+        fclose(file), remove("{directory}/data"), remove("{directory}");
+    }}
+    """
+    build_model(sandbox, "c", step=step)
+    expected = run_reference(sandbox)
+    gate_path.touch()
+    launcher = start_job(sandbox)
+    assert wait_until(lambda: "waiting\n" in launcher.stderr_path.read_text())
+    kill_nodes(sandbox, [item for item in sandbox.wait_for_step(1)["nodes"] if 0 in item["ranks"]])
+    gate_path.unlink()
+    sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.xfail(reason="EXEC-26: a directory without the attribute may be foreign", strict=True)
 def test_scratch_directory_that_a_lost_node_has_left_can_be_used_again(sandbox):
     directory = sandbox.root / "scratch.90"
     step = f"""
@@ -491,7 +512,7 @@ def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
 
 
 def build_model_with_saved_path(sandbox, command):
-    """At its first launch, the wrapper script's `command` writes a directory to the model's file."""
+    """At its first launch, the wrapper script's `command` saves a directory for the model."""
     setup = """
     char root[2048];
     fscanf(file = fopen(argv[1], "r"), "%s", root), fclose(file);

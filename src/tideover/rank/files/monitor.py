@@ -34,6 +34,7 @@ from tideover.rank.files.original_inputs import OriginalInputs
 from tideover.rank.files.output_requests import OutputRequests
 from tideover.rank.files.outside_logs import OutsideLogs, get_substitute_directory
 from tideover.rank.files.outside_writes import OutsideWriteCheck
+from tideover.rank.files.placeholders import PlaceholderSettings
 from tideover.rank.files.record import FileRecord
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import (
@@ -150,7 +151,9 @@ class _Session:
         self._listings = ListingTracker(directory) if directory else None
         self._misses = MissTracker(directory) if directory else None
         directories = registration.tracked_directories
-        self._accesses = AccessTracker(directories, registration.pid) if directories else None
+        self._accesses = (
+            AccessTracker(directories, registration.pid, scope.is_exempt) if directories else None
+        )
         self._former_paths = FormerPaths(directories, registration.pid) if directories else None
         self._outside_writes = (
             OutsideWriteCheck(
@@ -225,6 +228,10 @@ class _Session:
         elif command.name == "take_accesses" and self._accesses:
             self._words[messages.HAS_ACCESSES] = False
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._accesses.take_paths())))
+        elif command.name == "configure_placeholders" and self._accesses:
+            settings = msgspec.msgpack.decode(command.record, type=PlaceholderSettings)
+            self._accesses.placeholders.settings = settings
+            self._send(messages.Reply())
         else:
             self._tasks.put(partial(self._answer_command, command))
 
@@ -272,6 +279,8 @@ class _Session:
                 proceed(self._outside_writes.create_substitute(request))
 
         answer(self._apply(observe))
+        if self._outside_writes:
+            self._outside_writes.mark_new_directory()
 
     def _answer_command(self, command: messages.Command) -> None:
         if command.name not in (

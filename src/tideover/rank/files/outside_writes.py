@@ -9,6 +9,7 @@ import os
 import re
 import shutil
 import stat
+import time
 
 from tideover.errors import ProgramError
 from tideover.rank.files.scope import FileScope
@@ -25,6 +26,7 @@ _SHARED_MEMORY_PREFIX = b"/dev/shm/"
 # LLVM's and Intel's OpenMP libraries create this file to detect a second copy of themselves.
 _OPENMP_REGISTRATION_PREFIX = b"/dev/shm/__KMP_REGISTERED_LIB_"
 _MAX_SUBSTITUTE_BYTES = 64 << 20  # For each rank, in memory.
+_MKDIR_TIMEOUT_SECONDS = 2.0
 
 
 class OutsideWriteCheck:
@@ -50,6 +52,7 @@ class OutsideWriteCheck:
         self._open_files: dict[bytes, tuple[int, tuple[int, int] | None]] = {}
         self._substitutes: dict[bytes, io.FileIO] = {}
         self._substitute_bytes = 0
+        self._new_directory: bytes | None = None
 
     @property
     def has_open_files(self) -> bool:
@@ -78,6 +81,17 @@ class OutsideWriteCheck:
             if change := self._find_change(path, request):
                 _, separator, rest = name.partition(b"/../")
                 raise self._create_error(change, path, b"../" + rest if separator else path)
+
+    def mark_new_directory(self) -> None:
+        """Call once an observed call may proceed. The node may be lost before the first file."""
+        path, self._new_directory = self._new_directory, None
+        if path is None or not os.access(os.path.dirname(path), os.W_OK):
+            return
+        deadline = time.monotonic() + _MKDIR_TIMEOUT_SECONDS
+        while not os.path.lexists(path) and time.monotonic() < deadline:
+            time.sleep(0.0002)
+        with contextlib.suppress(OSError):  # The file system may have no such attributes.
+            os.setxattr(path, _OWNER_ATTRIBUTE, self._owner, os.XATTR_CREATE)
 
     def create_substitute(self, request: FileRequest) -> bytes | None:
         """Under `verify`, return a copy of the file that an observed call opens for an update."""
@@ -125,6 +139,7 @@ class OutsideWriteCheck:
         if request.mode == PRIVATE_DIRECTORY_MODE and is_temporary:
             self._remove_leftover(path)
             self._add_scratch_path(path)
+            self._new_directory = path if path in self.scratch_paths else None
         return None
 
     def _observe_open(self, path: bytes, request: FileRequest) -> bool:
