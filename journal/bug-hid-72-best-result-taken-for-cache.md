@@ -7,3 +7,6 @@
 - **Fix.** SciPy's result classes are saved.
 - **Cost.** None.
 - **Test.** "best result" and "statistical result" in `tests/rank/test_step_objects.py`.
+- **Second fix.** For any other unsavable value, a key that only the repeated block has changed no longer excuses another value (HID-43),
+  and neither does a reset if the condition has an inequality. The job stops instead. Test: `test_unsavable_best_result_is_no_cache`. A
+  condition that calls a function is not observed.

@@ -8,6 +8,7 @@ from scipy.io import netcdf_file
 
 from tests.rank.test_library_contents import build_source
 from tests.rank.test_outside_variables import start_process  # noqa: F401
+from tests.sandbox.fault_runs import assert_survives_reclaim
 from tideover.rank.failures import DivergenceError
 
 SETUP = """
@@ -70,10 +71,6 @@ def test_reader_is_saved_by_its_path(start_process, tmp_path, monkeypatch, value
         "with open(output / 'history', 'w'): pass",
         "scale = comm.bcast(month)",
         "logger.warning(month)",
-        pytest.param(
-            "np.negative(state['u'], state['u'])",
-            marks=pytest.mark.xfail(reason="HID-43: a library's call is repeated", strict=True),
-        ),
     ],
 )
 def test_cache_with_effect_is_refused(start_process, tmp_path, monkeypatch, effect):  # noqa: F811
@@ -109,3 +106,64 @@ def test_cached_function_with_effect_runs_once(start_process, effect):  # noqa: 
     setup = f"@functools.cache\ndef release_dye():\n    {effect}"
     step = "step > 2 and release_dye()\nstate['u'] *= 2"
     assert_replacement_is_exact(start_process, build_source(setup, step))
+
+
+def restore_replacement(start, source, step=6):
+    (original := start(source)).run_until(step)
+    checkpoint = original.save()
+    (replacement := start(source)).restore(checkpoint)
+    return replacement
+
+
+def test_repeated_call_that_changes_state_is_refused(start_process):  # noqa: F811
+    source = build_unsavable_cache("np.negative(state['u'], state['u'])")
+    with pytest.raises(DivergenceError, match="changed an array of the state"):
+        restore_replacement(start_process, source).run_until(7)
+    expected = start_process(source).run_until(12)
+    assert restore_replacement(start_process, source, step=8).run_until(12) == expected
+
+
+@pytest.mark.parametrize(
+    ("condition", "reset"),
+    [
+        ("best is None or cost < best_cost", ""),
+        ("cost < best_cost", ""),
+        ("best is None or cost < best()", "if step == 11: best = None"),
+    ],
+)
+def test_unsavable_best_result_is_no_cache(start_process, condition, reset):  # noqa: F811
+    step = f"""
+        global best, best_cost
+        cost = abs(step - 4)
+        if {condition}:
+            best, best_cost = create_unsavable(cost), cost
+        {reset}
+        """
+    source = build_source("best, best_cost = None, 9\ndef summarize(): return best()", step)
+    with pytest.raises(DivergenceError, match=r"`model\.best`"):
+        restore_replacement(start_process, source).run_until(7)
+
+
+def test_repeated_block_logs_no_line(sandbox):
+    sandbox.write_program(
+        setup="""
+        import logging, operator
+        path, loaded = output_directory / f"{comm.rank}.log", None
+        logging.basicConfig(filename=path, format="%(asctime).2s %(message)s")
+        """,
+        step="""
+        global loaded, get_item
+        if (month := (step + 190) // 195) != loaded:
+            loaded, get_item = month, operator.itemgetter(month)
+            logging.warning(month)
+        state["u"] += get_item([1, 2])
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+@pytest.mark.xfail(reason="HID-43: a block with an `else` is not observed", strict=True)
+def test_repeated_call_in_block_with_alternative_is_refused(start_process):  # noqa: F811
+    source = build_unsavable_cache("np.negative(state['u'], state['u'])\nelse: pass")
+    with pytest.raises(DivergenceError):
+        restore_replacement(start_process, source).run_until(7)

@@ -764,9 +764,8 @@ def start_process(tmp_path, monkeypatch):
     for module in ("search", "values"):
         target = f"tideover.rank.outside.{module}.is_own_module"
         monkeypatch.setattr(target, lambda name: name == "model")
-    return lambda source: Process(
-        source, tmp_path / str(len(list(tmp_path.iterdir()))), monkeypatch
-    )
+    yield lambda source: Process(source, tmp_path / str(len(list(tmp_path.iterdir()))), monkeypatch)
+    sys.settrace(None)  # A restored process may not have reached its caches.
 
 
 @pytest.mark.parametrize("checkpoint_step", [1, 2, 12])

@@ -71,6 +71,25 @@ PROGRAMS = {
         """,
         "phases[step] = counts[step] = 1\nstate['u'] += sum(phases) + counts.sum()",
     ),
+    "variable of xarray": (
+        "import xarray\ntotal = xarray.Variable('x', np.zeros(4))",
+        "total[:] += step\nstate['u'] += total.values",
+    ),
+    "values of an interpolator": (
+        """
+        from scipy.interpolate import LinearNDInterpolator
+        interpolate = LinearNDInterpolator([(0, 0), (0, 1), (1, 0)], np.zeros(3))
+        """,
+        """
+        if step == 3:
+            interpolate.values = np.ones((3, 1))
+        state["u"] += interpolate(0.1, 0.1)
+        """,
+    ),
+    "adapter of a logger": (
+        "import logging\nadapter = logging.LoggerAdapter(logging.root, {'phase': 0})",
+        "adapter.extra['phase'] += 1\nstate['u'] += adapter.extra['phase']",
+    ),
     "view of a reshaped array": ("", VIEW_STEP % "np.arange(6.0).reshape(3, 2)"),
     "view of an interior": ("", VIEW_STEP % "np.arange(20.0).reshape(5, 4)[-2:0:-1, 1:-1]"),
     "view of permuted axes": ("", VIEW_STEP % "np.ones((2, 3, 4)).transpose(1, 2, 0) + 1"),

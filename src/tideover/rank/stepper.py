@@ -141,6 +141,8 @@ class Stepper:
     def release_program(self) -> None:
         """Drop the state, whose objects may own files that are flushed when they are collected."""
         self._advance, self._state, self._origins = _do_nothing, None, StateOrigins()
+        if self.variables is not None:
+            self.variables.release_program()
         self._late_entries = self._late_imports = self.variables = None
         self._end_condition = EndCondition(None, None)
         self._open_inputs.release_program()

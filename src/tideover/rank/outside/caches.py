@@ -46,8 +46,27 @@ class Guard:
         statement: ast.If | ast.While,
         block: list[ast.stmt],
     ) -> None:
-        self._code, self._function = code, function
+        self._code, self.function = code, function
         self.statement, self.block = statement, block
+
+    @functools.cached_property
+    def path(self) -> str:
+        return next(
+            key for key, tree in self._code.trees.items() if self.function in ast.walk(tree)
+        )
+
+    @functools.cached_property
+    def lines(self) -> range:
+        """From the condition to the end of the block."""
+        start = getattr(self.statement.test, "lineno", self.statement.lineno)
+        return range(start, (self.block[-1].end_lineno or start) + 1)
+
+    @property
+    def has_inequality(self) -> bool:
+        return any(
+            isinstance(x, ast.Gt | ast.GtE | ast.Lt | ast.LtE)
+            for x in ast.walk(self.statement.test)
+        )
 
     @functools.cached_property
     def nodes(self) -> list[ast.AST]:
@@ -172,7 +191,7 @@ class Guard:
 
     @property
     def _sources(self) -> dict[str, list[ast.expr]]:
-        return _find_local_sources(self._function)
+        return _find_local_sources(self.function)
 
     @functools.cached_property
     def local_identifiers(self) -> set[str]:
@@ -220,6 +239,7 @@ class StepCode:
         output_directory: Path = Path(),
     ) -> None:
         nodes = [x for tree in trees.values() for x in ast.walk(LazyFormRewriter().visit(tree))]
+        self.trees = dict(trees)
         self._definitions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
         self.functions: dict[str, list[ast.stmt]] = {}
         for function in self._definitions:

@@ -87,6 +87,13 @@ _STATELESS_PACKAGES = (
     "tideover",
 )
 _ANALYSIS_PACKAGES = ("h5py", "matplotlib", "mpi4py", "netCDF4", "pandas", "xarray")
+# The attributes that programs assign in objects that also hold native memory or a stream.
+_DATA_ATTRIBUTES = {
+    "logging.LoggerAdapter": ("extra",),
+    "scipy.CloughTocher2DInterpolator": ("grad", "values"),
+    "scipy.LinearNDInterpolator": ("values",),
+    "scipy.NearestNDInterpolator": ("values",),
+}
 _CELL_TYPES = (deque, dict, list, set, np.ndarray, np.random.Generator)
 _PLAIN_NAMESPACE_TYPES = (types.SimpleNamespace, argparse.Namespace, Status)
 
@@ -293,6 +300,11 @@ class Search:
             yield from ((f"{name}.{key}", identifier, item) for key, item in namespace.list_items())
             return
         self._postpone((key, identifier, item) for key, item in _list_further_members(name, value))
+        if keys := _DATA_ATTRIBUTES.get(
+            f"{str(kind.__module__).partition('.')[0]}.{kind.__name__}"
+        ):
+            self.holders.append(namespace := Namespace(name, identifier, value, keys.__contains__))
+            self._postpone((f"{name}.{key}", key, item) for key, item in namespace.list_items())
         if content is not None and str(kind.__module__).startswith("numba."):
             arrays = enumerate(list_shared_arrays(content.get_initial(WHOLE)))
             self._postpone((f"{name}[array #{index}]", identifier, item) for index, item in arrays)
@@ -523,6 +535,8 @@ def _list_further_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{name}.obj", item) for item in gc.get_referents(*gc.get_referents(value)))
     elif issubclass(kind, np.flatiter | np.void):
         yield f"{name}.base", value.base
+    elif kind.__module__.startswith("xarray.") and kind.__name__ == "Variable":
+        yield from [(f"{name}.data", value._data)] if type(value._data) is np.ndarray else ()
     elif str(kind.__module__).partition(".")[0] == "pandas":
         yield from ((f"{name}[part #{i}]", x) for i, x in enumerate(_list_pandas_parts(value)))
     elif kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset"):

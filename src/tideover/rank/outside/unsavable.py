@@ -4,6 +4,7 @@ The default is a `LostValue`, which stops the job if the restored program uses i
 where a stop should come at once, and where the program computes the value again.
 """
 
+import ast
 import contextlib
 import functools
 import inspect
@@ -86,6 +87,14 @@ class Recomputation(NamedTuple):
     attributes: dict[Location, int | None]
 
 
+class Invalidation(NamedTuple):
+    """A restore makes `guard` assign `location`. Its condition reads `keys`, with these values."""
+
+    location: Location
+    guard: Guard
+    keys: dict[Location, Any]
+
+
 class Substitution:
     """The decisions for one checkpoint. `refuse` receives the message that stops the job.
 
@@ -93,6 +102,7 @@ class Substitution:
         values: What the checkpoint holds in place of the current values.
         omitted: The variables that a restore leaves alone.
         recomputations: What a restored process must verify.
+        invalidations: The blocks that a restored process repeats.
     """
 
     def __init__(
@@ -106,6 +116,7 @@ class Substitution:
         self.values: dict[Location, Any] = {}
         self.omitted: list[Variable] = []
         self.recomputations: list[Recomputation] = []
+        self.invalidations: list[Invalidation] = []
         self._search, self._code, self._changed = search, search.code, changed
         self._list_state_names, self._known_ids, self._refuse = list_state_names, known_ids, refuse
 
@@ -247,8 +258,22 @@ class Substitution:
                 and (isinstance(obstacle, Comm) or not guard.has_communication)
                 and (isinstance(obstacle, Comm) or self._verify_later(location, name, guard, keys))
             ):
+                is_observed = type(guard.statement) is ast.If and not isinstance(obstacle, Comm)
+                if is_observed and not self._is_reset(name, guard):
+                    saved = {
+                        key: key.read()
+                        for key in (*keys, *values)
+                        if key != location
+                        if key.variable.key or key.path
+                    }
+                    self.invalidations.append(Invalidation(location, guard, saved))
                 return values
         return {}
+
+    def _is_reset(self, name: str, guard: Guard) -> bool:
+        """A block such as `if best is None or cost < best.cost` is no cache in any case."""
+        names = {name, *guard.list_triggers(name)}
+        return self._code.is_reset(names, guard) and not guard.has_inequality
 
     def _are_repeatable(self, guard: Guard, stale_names: set[str]) -> bool:
         """A stale key also repeats every other block that compares it."""
@@ -269,7 +294,7 @@ class Substitution:
         assigned = [x.read() for key in guard.assigned for x in self._locations.get(key, ())]
         if has_artist([location.read(), assigned], self._known_ids):
             return False  # A new figure would lack what steps have drawn.
-        if not keys and self._code.is_reset({name, *guard.list_triggers(name)}, guard):
+        if not keys and self._is_reset(name, guard):
             return True  # A difference could as well come from the program's own invalidation.
         digest = compute_attribute_digest(location.read(), self._known_ids)
         attributes: dict[Location, int | None] = {location: digest} if instances else {}
@@ -363,6 +388,24 @@ def get_source_name(location: Location, code: StepCode) -> str:
         if is_named and location.path[0] in code.item_keys
         else location.variable.identifier
     )
+
+
+def apply_items(values: dict[Location, Any]) -> dict[Variable, Any]:
+    """Return the content that each variable has once `values` are assigned."""
+    contents, containers = {}, dict[Variable, dict[Any, Any]]()
+    for (variable, path), value in values.items():
+        if not path:
+            contents[variable] = value
+            continue
+        if variable not in containers:
+            containers[variable] = variable.split_items(variable.read())
+        containers[variable][path[0]] = value
+    return {item: item.join_items(items) for item, items in containers.items()} | contents
+
+
+def assign_values(values: dict[Location, Any]) -> None:
+    for variable, content in apply_items(values).items():
+        variable.holder.write(variable.key, content)
 
 
 def create_stale_key(location: Location, value: Any) -> StaleKey:

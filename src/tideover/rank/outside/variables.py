@@ -12,6 +12,7 @@ import itertools
 import logging
 import queue
 import sys
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -62,6 +63,7 @@ from tideover.rank.outside.placeholders import (
 )
 from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
+from tideover.rank.outside.repeated_blocks import RepeatedBlocks
 from tideover.rank.outside.search import (
     LOGGING_NAME,
     OUTPUT_PACKAGES,
@@ -73,11 +75,15 @@ from tideover.rank.outside.search import (
 from tideover.rank.outside.setup_values import copy_constant, keep_current_text
 from tideover.rank.outside.unsavable import (
     CurrentItem,
+    Invalidation,
     Location,
     Recomputation,
     Substitution,
+    apply_items,
+    assign_values,
     compute_number_digest,
     create_stale_key,
+    get_source_name,
     is_saved_elsewhere,
 )
 from tideover.rank.outside.values import ValueDecoder, ValueEncoder, is_bound_method
@@ -93,6 +99,7 @@ from tideover.rank.state.encoder import (
 )
 from tideover.rank.state.format import Array
 from tideover.rank.state.memory import find_base
+from tideover.rank.state.value_digests import compute_value_digest
 from tideover.rank.variables import walk_own_variables
 
 # The smallest arrays, up to this total, are copied after step 0.
@@ -134,6 +141,7 @@ class OutsideVariables:
         self.is_unverified = False
         self._errors: list[str] = []  # From the uses of a `LostValue`.
         self._recomputations: list[Recomputation] = []
+        self._blocks = RepeatedBlocks(weakref.proxy(self))
         self._aliases: list[tuple[Variable, Any]] = []
         self._arrays: dict[int, ArrayContent] = {}
         self._copied_bytes = 0
@@ -310,10 +318,33 @@ class OutsideVariables:
     def end_step(self, step: int) -> None:
         """Call after each step. Raise `UnsavedVariableError` if it has missed an unsaved value."""
         self._step = step + 1
+        self._blocks.stop_if_finished()
         if self._errors:
             raise UnsavedVariableError(self._errors[0])
         if self._recomputations:
             self._verify_recomputations()
+
+    def compute_array_digests(self) -> list[int]:
+        """Hash the arrays of the state. A step may be running."""
+        return [compute_value_digest(entry.array) for entry in self._walk_state_in_step().arrays]
+
+    def note_repetition(self, location: Location, has_changed_state: bool) -> None:
+        """A key that the repeated block itself has changed is no reason for another value."""
+        if has_changed_state and self._is_strict:
+            self._errors.append(
+                f"no checkpoint can hold {location}, which is outside the state. When a step "
+                "computed it again, the same block changed an array of the state. Give the cache "
+                "a block of its own"
+            )
+        encoder = self._create_encoder(is_in_step=True)
+        for check in self._recomputations:
+            for key in check.keys if check.location == location else ():
+                check.keys[key] = compute_number_digest(key.read(), encoder)
+
+    def release_program(self) -> None:
+        """Call after the last step."""
+        self._blocks.start([])
+        self._blocks.stop_if_finished()
 
     def _verify_recomputations(self) -> None:
         encoder = self._create_encoder()
@@ -427,7 +458,7 @@ class OutsideVariables:
         omitted += (item.variable for item in threads if not item.path)
         substitution.values |= {item: CurrentItem() for item in threads if item.path}
         omitted += (item for item in changed if item.holder.package in omitted_packages)
-        for variable, value in _apply_items(substitution.values).items():
+        for variable, value in apply_items(substitution.values).items():
             try:
                 nodes[variable] = _encode_content(variable, value, encoder)
             except UnsavableError as error:
@@ -459,6 +490,11 @@ class OutsideVariables:
                 _encode_recomputation(item, encoder)
                 for item in self._recomputations + substitution.recomputations
             ],
+            "invalidations": list(
+                _encode_invalidations(
+                    self._blocks.list_pending() + substitution.invalidations, encoder
+                )
+            ),
             "imported": [x.label for x in imported if Location(x) not in obstacles],
             "scratch": sorted(self._list_discarded_labels()),
             "discards": self._discard_steps,
@@ -486,7 +522,7 @@ class OutsideVariables:
             if type(owner) is WeakValue or id(owner) in covered_ids:
                 continue
             keys = self._setup_values.list_local_keys(variable)
-            contents = _apply_items({Location(variable, (key,)): CurrentItem() for key in keys})
+            contents = apply_items({Location(variable, (key,)): CurrentItem() for key in keys})
             with contextlib.suppress(UnsavableError):
                 content = contents.get(variable, variable.read())
                 if variable.key:
@@ -614,6 +650,7 @@ class OutsideVariables:
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
         del retained_values
+        self._blocks.start([] if is_import else list(self._decode_invalidations(record)))
         self._workers.restore(record.get("workers", {}))
         self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
@@ -704,6 +741,19 @@ class OutsideVariables:
                 self._recomputations.append(Recomputation(location, *digests))
         return values
 
+    def _decode_invalidations(self, record: dict[str, Any]) -> Iterator[Invalidation]:
+        decoder, code, holders = self._create_decoder(), self._search.code, self._index_holders()
+        for line_number, locations, nodes in record.get("invalidations", ()):
+            with contextlib.suppress(KeyError, ReferenceError):
+                location, *keys = (
+                    Location(_find_variable(holders, label), decoder.decode(path))
+                    for label, path in locations
+                )
+                values = dict(zip(keys, map(decoder.decode, nodes), strict=True))
+                for guard in code.list_guards(get_source_name(location, code)):
+                    if guard.lines[0] == line_number:
+                        yield Invalidation(location, guard, values)
+
     def _keep_current_items(self, variable: Variable, value: Any) -> Any:
         """Resolve each `CurrentItem`, and each `LostValue` if the user accepts outdated values."""
         if isinstance(variable.holder, CacheContent):
@@ -759,9 +809,7 @@ class OutsideVariables:
                 )
         for variable, initial in initial_values.items():
             variable.holder.write(variable.key, initial)
-        stale_keys = {key: create_stale_key(key, key.read()) for key in substitution.values}
-        for variable, value in _apply_items(stale_keys).items():
-            variable.holder.write(variable.key, value)
+        assign_values({key: create_stale_key(key, key.read()) for key in substitution.values})
 
     def _is_assigned_without_key(self, identifier: str) -> bool:
         """Return whether steps assign `identifier` repeatedly, and a replacement would not."""
@@ -941,17 +989,11 @@ def _find_obstacles(variable: Variable, encoder: ValueEncoder) -> dict[Location,
     return obstacles
 
 
-def _apply_items(values: dict[Location, Any]) -> dict[Variable, Any]:
-    """Return the content that each variable has once `values` are assigned."""
-    contents, containers = {}, dict[Variable, dict[Any, Any]]()
-    for (variable, path), value in values.items():
-        if not path:
-            contents[variable] = value
-            continue
-        if variable not in containers:
-            containers[variable] = variable.split_items(variable.read())
-        containers[variable][path[0]] = value
-    return {item: item.join_items(items) for item, items in containers.items()} | contents
+def _encode_invalidations(items: list[Invalidation], encoder: ValueEncoder) -> Iterator[Any]:
+    for location, guard, keys in items:
+        with contextlib.suppress(UnsavableError):
+            locations = [(x.variable.label, encoder.encode(x.path)) for x in (location, *keys)]
+            yield guard.lines[0], locations, list(map(encoder.encode, keys.values()))
 
 
 def _encode_recomputation(check: Recomputation, encoder: ValueEncoder) -> list[Any]:
