@@ -70,7 +70,7 @@ def has_changed_result(job_path: Path, trial_path: Path) -> bool:
     except OSError:
         return False
     job_numbers, trial_numbers = (
-        set(_PRECISE_NUMBER.findall(_TIMER.sub(b"", text))) for text in texts
+        set(_PRECISE_NUMBER.findall(_remove_timers(text))) for text in texts
     )
     return all(len(text) <= MAX_LOG_BYTES for text in texts) and not job_numbers <= trial_numbers
 
@@ -102,6 +102,11 @@ def _has_impossible_timer(job_text: bytes, trial_text: bytes, age_seconds: float
     return False
 
 
+def _remove_timers(text: bytes) -> bytes:
+    """A number's padding depends on its value."""
+    return _TIMER.sub(b"", re.sub(rb"[ \t]+", b" ", text))
+
+
 def _list_records(text: bytes, start_time: float) -> list[bytes]:
     minutes = range(int(start_time) // 60, int(time.time()) // 60 + 1)
     times = {
@@ -109,8 +114,7 @@ def _list_records(text: bytes, start_time: float) -> list[bytes]:
         for minute in minutes
         for convert in (time.localtime, time.gmtime)
     }
-    text = re.sub(rb"[ \t]+", b" ", text)  # A number's padding depends on its value.
-    text = re.sub(rb"(%b)(:[0-9][0-9])?" % b"|".join(times), b"", _TIMER.sub(b"", text))
+    text = re.sub(rb"(%b)(:[0-9][0-9])?" % b"|".join(times), b"", _remove_timers(text))
     return [_START_STEP.sub(b"", line) for line in text.splitlines()]
 
 
