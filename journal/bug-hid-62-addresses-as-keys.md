@@ -7,3 +7,6 @@
   The address of any other object is still a number.
 - **Cost.** None.
 - **Test.** "addresses as keys" in `tests/rank/test_native_objects.py`.
+- **Second fix.** If a number equals the address of an object that a step has created and that the checkpoint holds, the variables are
+  encoded again with a reference in its place. An item of step 0 whose key is an address is named by its index. Tests:
+  `test_address_of_object_from_later_step_is_restored` and "objects that hold their own addresses".

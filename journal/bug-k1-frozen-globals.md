@@ -7,3 +7,5 @@
 - **Still open.** The globals of a function from `numba.extending`, of a `jitclass` method, and of an installed package's function.
 - **Cost.** The rank keeps a copy of each array of up to 1 MB that a jitted function names.
 - **Test.** `test_globals_that_numba_has_compiled_survive_fault` and `test_global_of_other_compiled_function_survives_reclaim`.
+- **Second fix.** The globals of a function from `register_jitable` count as its caller's. numba compiles it once for all callers, so two
+  callers that first run in different steps can still differ.

@@ -14,4 +14,4 @@
 - **Second fix.** An independent tester (a language model) found two correct programs that this stopped. A `cvxopt.spmatrix` was scratch, so
   an unrestorable object whose items steps assign, and that keeps its size, is left to the rehearsal. Test:
   `test_object_of_wheel_that_steps_overwrite_does_not_stop_job`. Boost's buffer lacks the overflow bins, so its view with them is used.
-  That was checked on a cluster, and has no test, since the project does not depend on Boost.
+  That was checked on a cluster. `test_overflow_bins_of_histogram_are_restored` uses a stub, since the project does not depend on Boost.

@@ -26,5 +26,6 @@
   `test_difference_at_the_exit_fails_each_resume_until_it_is_accepted`.
 - **A fine timer** exempted its whole file. If two trials differ only in labelled timers, the numbers with five or more
   decimals are now compared. Test: `test_result_beside_a_fine_timer_is_compared`.
+  That took a timer with a tab or with padding for a result, which would stop a correct model. Test: `test_padded_timer_is_no_changed_result`.
 - **Still open:** state that shows in no compared interval. A value that step m keeps for step n shows only in a process
   that runs from m to n. For any m and n that is the whole run without a restart.

@@ -7,3 +7,6 @@
 - **Cost.** None. Still refused when they first appear: a generator that has advanced, since Python cannot write its frame, and a graph in the state whose walk is deeper than 64 levels, since the stored format is a tree.
 - **Test.** `tests/state/test_cycles.py`, `test_tree_with_parent_links`, `test_images_collected_for_animation`.
 - **Second fix.** Outside the state, a deeper graph is saved as a flat table, as figures are (HID-41), and iterators over sequences are saved (HID-60). Test: "long chain of objects" in `tests/rank/test_native_objects.py`.
+- **Still open.** `add_row` of an astropy `Table` replaces its columns by a library's subclass of `dict`, with subclasses of `ndarray` in
+  it. Its placeholder fails the job at the next row. No fix was attempted. Test, with a stub:
+  `test_table_that_replaces_its_columns_survives_reclaim`.

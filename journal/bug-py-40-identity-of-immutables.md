@@ -5,6 +5,7 @@
 - **Cause.** All three depend on identity, and a restore made each occurrence of a string, tuple, date or NaN a new object.
 - **Fix.** The piece's header names, for each immutable value of the state and of the other variables, its first occurrence or the program's constant that it is. A restore uses that object if it is equal.
 - **Later fix.** The table also has each array's dtype object, of which every unpickled array has its own, and marks interned strings, which include a library's names. The variables' table continues the state's. Interning every string instead would join those that were separate, such as the keys of received dicts.
-- **Open.** A library's other constants, such as a tuple or a sentence. Labelling them would need a walk of every loaded module in each process.
+- **Third fix.** The public strings and tuples of each module that the program's variables name are labelled too.
+- **Open.** A library's internal constants, such as those in its code. Labelling them would need a walk of every loaded module in each process.
 - **Cost.** One integer per string, tuple, array or NumPy scalar in a piece's header.
 - **Tests.** `tests/end_to_end/test_value_identities.py`.

@@ -68,11 +68,17 @@ def test_pickle_of_string_in_and_outside_state_has_the_same_bytes(sandbox):
     assert_survives_reclaim(sandbox)
 
 
-@pytest.mark.xfail(reason="PY-40: a library's tuple has no label")
-def test_pickle_of_a_tuple_of_a_library_has_the_same_bytes(sandbox):
+@pytest.mark.parametrize(
+    "name",
+    [
+        "WRAPPER_UPDATES",
+        pytest.param("__doc__", marks=pytest.mark.xfail(reason="PY-40: this has no label")),
+    ],
+)
+def test_pickle_of_a_tuple_of_a_library_has_the_same_bytes(sandbox, name):
     sandbox.write_program(
         setup='import functools, pickle; state["names"] = []',
-        step='state["names"].append(step and functools.WRAPPER_UPDATES)',
+        step=f'state["names"].append(step and functools.{name})',
         end='(output_directory / f"{comm.rank}").write_bytes(pickle.dumps(state["names"]))',
     )
     assert_survives_reclaim(sandbox)

@@ -232,10 +232,12 @@ def test_globals_that_numba_has_compiled_survive_fault(sandbox, assert_survives)
             id="function_argument",
         ),
         pytest.param(CALLER_DEFINITION % 'numba.njit(inline="always")', id="inlined"),
+        pytest.param(CALLER_DEFINITION % "numba.extending.register_jitable", id="registered"),
         pytest.param(
-            CALLER_DEFINITION % "numba.extending.register_jitable",
-            marks=pytest.mark.xfail(reason="K1: numba.extending has its own cache", strict=True),
-            id="registered",
+            "@numba.experimental.jitclass([])\nclass Source:\n    def __init__(self): pass\n"
+            "    def add_rate(self, u): return u + rate\nadd_rate = Source().add_rate",
+            marks=pytest.mark.xfail(reason="K1: a method is compiled elsewhere", strict=True),
+            id="method",
         ),
     ],
 )

@@ -18,6 +18,19 @@ def number_tasks():
 
 threading.Thread(target=number_tasks, daemon=True).start()
 """
+FLAG_THREAD_SETUP = """
+import threading
+is_requested, numbers = [False], []
+
+def count_requests(count=0):
+    while True:
+        time.sleep(0.001)
+        if is_requested[0]:
+            numbers.append(count := count + 1)
+            is_requested[0] = False
+
+threading.Thread(target=count_requests, daemon=True).start()
+"""
 POLLING_THREAD_SETUP = """
 import queue, threading
 tasks, numbers = queue.Queue(), []
@@ -143,6 +156,18 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
             marks=pytest.mark.xfail(reason="K6: text that names an outside path changes"),
         ),
         pytest.param(
+            FLAG_THREAD_SETUP,
+            "is_requested[0] = True\nwhile is_requested[0]: time.sleep(0.001)",
+            "numbers[-1]",
+            marks=pytest.mark.xfail(reason="HID-10: a thread that polls a flag is like a timer"),
+        ),
+        pytest.param(
+            "import logging\nformatter = logging.Formatter()",
+            "if step == 30: formatter.datefmt = '%Y'",
+            "formatter.datefmt",
+            marks=pytest.mark.xfail(reason="K1: an attribute of a library's object from set-up"),
+        ),
+        pytest.param(
             POLLING_THREAD_SETUP,
             "tasks.put(step); tasks.join()",
             "numbers[-1]",
@@ -161,6 +186,8 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
         "popen",
         "fork",
         "text_in_outside_path",
+        "thread_that_polls_flag",
+        "attribute_of_library_object",
         "polling_thread",
         "simple_queue",
     ],

@@ -188,3 +188,11 @@ def test_array_beside_unsavable_value_in_worker_process_is_exact_or_stops_job(sa
         """,
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
+
+
+@pytest.mark.xfail(reason="HID-10: an unsavable counter may affect the output", strict=True)
+def test_harmless_counter_of_workers_with_one_queue_is_accepted(sandbox):
+    setup = QUEUE_SETUP % "key += 1; value = np.sign(key)"
+    step = "tasks.put(step)\nresults.get()"
+    sandbox.write_program(setup=setup.replace("key=None", "key=0"), step=step)
+    assert_finishes_without_faults(sandbox)

@@ -100,7 +100,7 @@ PROGRAMS = {
         """
         item = Float(step)
         floats[item.key] = item
-        state["u"] += sum(key == id(x) == x.key == x.pair[0] for key, x in floats.items() if x.pair[1])
+        state["u"] += sum(key == id(x) == x.key == x.pair[0] for key, x in floats.items())
         """,
     ),
     "view of a reshaped array": ("", VIEW_STEP % "np.arange(6.0).reshape(3, 2)"),
@@ -154,3 +154,15 @@ def test_flags_and_filters_of_loggers_survive_reclaim(sandbox):
         """,
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+@pytest.mark.xfail(reason="K24: a generator's frame cannot be written", strict=True)
+def test_generator_with_variable_that_first_advances_late(start_process):  # noqa: F811
+    setup = """
+        def generate_sums(total=0):
+            for index in range(99):
+                yield (total := total + index)
+        sums = generate_sums()
+        """
+    step = "state['u'] += step > 3 and next(sums)"
+    assert_replacement_is_exact(start_process, build_source(setup, step))

@@ -146,9 +146,12 @@ def _locate_globals(function: Any, visited: set[Any]) -> dict[str, tuple[dict[st
     for name, (owner, key) in list(items.items()):
         callee = owner.get(key)
         is_inlined = _is_jitted(callee) and callee.targetoptions.get("inline", "never") != "never"
-        if is_inlined and callee.py_func not in visited:
-            visited.add(callee.py_func)
-            items |= {f"{name}:{x}": y for x, y in _locate_globals(callee.py_func, visited).items()}
+        callee = callee.py_func if is_inlined else callee
+        # Compiled code can call a plain function only if `numba.extending` has registered it.
+        is_own = type(callee) is types.FunctionType and is_own_module(callee.__module__)
+        if (is_inlined or is_own) and callee not in visited:
+            visited.add(callee)
+            items |= {f"{name}:{x}": y for x, y in _locate_globals(callee, visited).items()}
     return items
 
 

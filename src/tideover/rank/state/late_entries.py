@@ -43,6 +43,10 @@ class LateEntries:
         member_ids = set(map(id, [*attributes, *_list_members(attributes)]))
         variables = list(walk_own_variables(advance, state))
         _add_constants([("np.nan", np.nan), ("math.nan", math.nan), *variables], origins.constants)
+        for module in (value for _, value in variables if type(value) is types.ModuleType):
+            for key, item in list(vars(module).items()):
+                if type(item) in (bytes, str, tuple) and not key.startswith("_"):
+                    _add_immutables(f"{module.__name__}:{key}", item, origins.constants)
         candidates = [
             (name, value)
             for name, value in variables
