@@ -51,6 +51,15 @@ def test_history_file_may_be_rotated_once_the_restart_has_appended_to_it(tmp_pat
     assert monitor.tails["history"].write_pattern == "rewritten"
 
 
+def test_recreated_history_of_digits_is_checked_at_the_end(tmp_path):
+    monitor = restart_with_text(tmp_path / "history", ["1", "12"], "3")
+    (tmp_path / "history").write_text("34")
+
+    monitor.record_tails(tmp_path, (), ())
+
+    assert monitor.list_ambiguous_paths() == {"history"}
+
+
 def test_recreated_file_of_unknown_use_is_refused_when_it_grows(tmp_path):
     monitor = restart_with_text(tmp_path / "history", ["1"], "2")
     (tmp_path / "history").write_text("2 3")

@@ -266,3 +266,36 @@ def test_access_of_a_child_program_does_not_wait_for_the_monitor():
         "os._exit(bool(os.system('test -r /bin/sh')))"
     )
     assert subprocess.run([sys.executable, "-c", source], check=False).returncode == 0
+
+
+@pytest.mark.xfail(reason="K7: the use of the listing is not followed", strict=True)
+@pytest.mark.parametrize(
+    "use", ["box.names = {}; count = len(box.names)", "count = helper.count_names({})"]
+)
+def test_merge_of_a_listing_in_an_object_or_another_module_stops_the_job(sandbox, use):
+    (sandbox.current_directory / "helper.py").write_text("def count_names(x): return len(x)")
+    step = f"{TILE}comm.Barrier(); box = types.SimpleNamespace()\n"
+    step += use.format("os.listdir(output_directory)") + "\nstate['u'] += count; comm.Barrier()"
+    sandbox.write_program(setup="import helper, types", step=step, step_count=3)
+    expected = sandbox.run_reference()
+    sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "tile_")
+
+
+@pytest.mark.xfail(reason="K7: only a direct message orders two ranks", strict=True)
+def test_setup_search_after_messages_through_a_third_rank_stops_the_job(sandbox):
+    sandbox.write_program(
+        setup="""
+        if comm.rank == 0:
+            (output_directory / "tile_0").write_text("0")
+        else:
+            comm.recv(source=comm.rank - 1)
+        if comm.rank == 2:
+            state["u"] += (output_directory / "tile_0").exists()
+        else:
+            comm.send(None, comm.rank + 1)
+        """,
+        step_count=2,
+    )
+    expected = sandbox.run_reference(3)
+    launcher = sandbox.start_launcher("--spares", 0, "--nodes", 1, "--ranks-per-node", 3)
+    sandbox.assert_output_or_error(launcher, expected, "tile_")

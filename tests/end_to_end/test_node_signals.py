@@ -136,6 +136,17 @@ def test_native_handler_of_the_running_step_does_not_get_the_signal_of_the_node(
     assert_survives_node_signal(sandbox)
 
 
+def test_native_handler_that_the_step_removes_again_does_not_change_the_result(sandbox):
+    sandbox.write_program(
+        setup="import ctypes\nlibc = ctypes.CDLL(None)",
+        step="libc.sigaction(15, None, action := ctypes.create_string_buffer(256))\n"
+        f"libc.signal(15, libc.srand){WAIT_FOR_GATE}libc.sigaction(15, action, None)\n"
+        'state["u"] += libc.rand()',
+        step_count=40,
+    )
+    assert_survives_node_signal(sandbox)
+
+
 def test_ranks_that_end_by_sigterm_to_their_nodes_do_not_fail_the_job(sandbox):
     """Three nodes in turn get the signal in the same step. None of them coordinates."""
     command = "echo $PPID > pid_{comm.rank}; while [ -e gate ]; do sleep 0.1; done"

@@ -210,3 +210,24 @@ def test_thread_that_was_idle_is_awaited_after_a_request(tmp_path, monkeypatch):
     finally:
         shared.is_running = False
         thread.join()
+
+
+@pytest.mark.xfail(reason="K11: a thread that outlasts the timeout is a timer", strict=False)
+def test_polling_thread_with_a_long_period_is_awaited(tmp_path, monkeypatch):
+    monkeypatch.setattr(polling_threads, "_TIMEOUT_SECONDS", 0.1)
+    requests, log = ["data"], (tmp_path / "log").open("wb", 0)
+
+    def poll():
+        while requests:
+            text = requests.pop()
+            time.sleep(3)
+            log.write(text.encode())
+
+    (thread := threading.Thread(target=poll, daemon=True)).start()
+    try:
+        wait_until(lambda: not requests)
+        polling_threads.wait_for_polling_threads(tmp_path)
+        assert (tmp_path / "log").read_text() == "data"
+    finally:
+        thread.join()
+        log.close()

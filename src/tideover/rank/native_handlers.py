@@ -10,11 +10,12 @@ import signal
 import threading
 import time
 
-from tideover.rank.stop_signals import is_signal_pending
+from tideover.rank.stop_signals import is_signal_delivered, is_signal_pending
 
 _ACTION_BYTES = 256  # More than a `struct sigaction` has.
 # The longest time between the signals to two processes of a node.
 DELIVERY_SECONDS = 0.5
+_FILTER_TIMEOUT_SECONDS = 3.0
 
 _libc = ctypes.CDLL(None)
 _get_handler_address = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int)(
@@ -24,6 +25,8 @@ _get_handler_address = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int)(
 
 class NativeHandlers:
     """Create this while SIGTERM has a Python handler."""
+
+    has_filtered_signal = False
 
     def __init__(self) -> None:
         self._known_addresses = {
@@ -51,6 +54,22 @@ class NativeHandlers:
                 terminate_process(signal.SIGTERM, None)
             if now > self._check_deadline:
                 self._check_deadline = 0.0
+
+    def check_node_signal(self) -> None:
+        """Call before a capture. End the rank if the node's signal has bypassed the filter.
+
+        A step has then installed a native handler, and has removed it again.
+        """
+        deadline = time.monotonic() + _FILTER_TIMEOUT_SECONDS
+        while not (self.has_filtered_signal or self._is_node_signalled):
+            is_expected = is_signal_pending(os.getppid(), signal.SIGTERM)
+            if not (is_expected and is_signal_delivered(os.getpid(), signal.SIGTERM)):
+                return
+            if is_signal_pending(os.getpid(), signal.SIGTERM):
+                return
+            if time.monotonic() > deadline:
+                terminate_process(signal.SIGTERM, None)
+            time.sleep(0.01)
 
     def _replace_handler(self) -> None:
         if _get_handler_address(signal.SIGTERM) in self._known_addresses:

@@ -16,7 +16,12 @@ import threading
 import time
 from typing import Any
 
-from tideover.rank.native_handlers import DELIVERY_SECONDS, reset_child_handler, terminate_process
+from tideover.rank.native_handlers import (
+    DELIVERY_SECONDS,
+    NativeHandlers,
+    reset_child_handler,
+    terminate_process,
+)
 from tideover.rank.recent_children import recent_children
 from tideover.rank.stop_signals import ignore_stop_signals, is_signal_pending
 
@@ -91,6 +96,7 @@ def discard_stop_signals() -> None:
 
 
 def _discard_signal(signal_number: int, _frame: object) -> None:
+    NativeHandlers.has_filtered_signal |= signal_number == signal.SIGTERM
     if (
         signal_number == signal.SIGTERM
         and recent_children.has_children()
