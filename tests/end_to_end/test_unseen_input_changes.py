@@ -30,7 +30,7 @@ def test_file_that_appears_stops_the_job(sandbox, step, has_until):
     sandbox.write_program(setup=setup, step=step + WAIT_FOR_GATE, step_count=12)
     if has_until:
         source = (directory / "model.py").read_text()
-        until = "until=lambda state, step: step >= 12"
+        until = "until=lambda state: state['u'][0] > 80"
         (directory / "model.py").write_text(source.replace("step_count=12", until))
     (directory / "inputs").mkdir()
     (directory / "gate").touch()
