@@ -14,3 +14,4 @@ Found in the project's own records. Fixed in part.
 - **Cost.** Each `os.stat` in a step walks a few frames. A piece has 10 bytes per tested outside path.
 - **Still open.** A reduction in another function, and a step's listing of an outside directory or a test in native code. The result is that of `mpiexec` with the same change at some time.
 - **Test.** `tests/rank/test_pipe_inputs.py`, `tests/rank/test_whole_reads.py` and `test_k9_*`.
+- **`--ignore-divergence`** also turned off the check of tests for existence (found by a review of the manual). Test: `test_existence_test_is_checked_with_ignore_divergence`.

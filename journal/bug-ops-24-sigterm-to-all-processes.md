@@ -6,8 +6,7 @@
 - **Fix:** The ranks' parent blocks SIGTERM, so a pending one shows that the whole node got it. The program's handler is then skipped. A rank that has a child, or has reaped one since its last piece, ends and rolls back. At first that counted as the program's crash, so three such notices in a row failed the job, as another tester found. A group's first crash on a warned node no longer counts.
 - **Cost:** Such a notice repeats the steps since the last commit. A SIGTERM that the program sends to itself reaches its handler 0.5 s later.
 - **Second fix:** A handler of native code or of `asyncio` still got the node's signal. After set-up and after each step, a native handler is now put behind the same filter, at one system call per step, and the event loop's dispatch is filtered too.
-- **Third fix:** A native handler cannot be filtered in the step that installs it. If the node has got the signal by that step's end, or 0.5 s later, the rank ends and rolls back.
-- **Still open:** A handler that the step also removes again, which no test at the step's end shows.
+- **Third fix:** A native handler cannot be filtered in the step that installs it. If the node has got the signal by that step's end, or 0.5 s later, the rank ends and rolls back. A handler that the step removes again shows at the next capture: the node has got the signal, but within 3 s the filter has not.
 - **Test:** `tests/end_to_end/test_node_signals.py`
 - **Regression:** A tester found that a forked child then survived `terminate()` under `faulthandler.register(SIGTERM, chain=True)`, so the step hung. A child gets the default action again. Test: `test_child_of_rank_with_native_handler_can_be_terminated`.
 - **Regression,** found in a review: a forked child then lost every native handler. It now keeps any but `faulthandler`'s, and a chained call ends it. Test: `test_forked_child_keeps_the_native_handler`.

@@ -231,3 +231,23 @@ def test_polling_thread_with_a_long_period_is_awaited(tmp_path, monkeypatch):
     finally:
         thread.join()
         log.close()
+
+
+@pytest.mark.xfail(reason="K11: a changed variable may be a request", strict=True)
+def test_watchdog_that_reads_the_progress_is_awaited_only_once(tmp_path, monkeypatch):
+    shared = argparse.Namespace(is_running=True, step=0)
+
+    def watch_progress():
+        while shared.is_running:
+            if shared.step < 0:
+                (tmp_path / "warning").touch()
+            time.sleep(0.05)
+
+    (thread := threading.Thread(target=watch_progress, daemon=True)).start()
+    try:
+        wait_until(lambda: is_wait_skipped(thread, tmp_path, monkeypatch))
+        shared.step = 1
+        assert is_wait_skipped(thread, tmp_path, monkeypatch)
+    finally:
+        shared.is_running = False
+        thread.join()

@@ -479,8 +479,8 @@ def test_merge_of_a_listing_with_both_paths_of_a_file_is_an_error(has_same_disk,
 
 
 def test_glob_that_misses_files_by_the_time_of_setup_is_an_error():
-    setup = "import datetime; start = datetime.datetime.now() - datetime.timedelta(hours={})"
-    prefix = "f'{tempfile.gettempdir()}/frame_{start:%H-%M}'"
+    setup = "import datetime; start = datetime.datetime.now() - datetime.timedelta(days={})"
+    prefix = "f'{tempfile.gettempdir()}/frame_{start:%Y-%m-%d}'"
     original = RankProcess(setup.format(3))
     original.run_steps(f"write({prefix} + '_1')")
     piece, replacement = original.save(), create_replacement(setup.format(0), original)
