@@ -248,6 +248,7 @@ class Stepper:
         self, checkpoint_id: str, state: EncodedState | None = None, digest_stride: int = 1
     ) -> PieceWriter:
         """Describe the state, the output directory and the unfinished line."""
+        self._native_handlers.check_node_signal()
         encoded_state = state or self.encode_state()
         self._check_outside_variables(encoded_state)
         reject_output_path(encoded_state.header, self.specification.job_id, "the state")
