@@ -396,6 +396,25 @@ def test_measured_upload_awaits_the_hold_after_a_long_step():
     assert stored.step == select_entries(world, history.Captured)[-1].step
 
 
+def test_notice_that_leaves_one_safe_node_starts_an_upload_at_once():
+    """CORE-35."""
+    scenario = Scenario(
+        faults=(
+            Fault(1, "save_request"),
+            Fault(9, "capacity_outage", duration=60),
+            Fault(12, "reclaim", "node-1", 20),
+        ),
+        group_count=2,
+        spare_count=0,
+        step_count=400,
+        time_spread=0.05,
+        settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 2.0},
+    )
+    world = World(scenario)
+    run_until(world, lambda: world.now > 13)
+    assert select_entries(world, history.UploadStarted)[-1].time > 12
+
+
 def test_upload_of_the_final_output_is_not_taken_for_that_of_a_checkpoint():
     [world] = run_seeds(group_count=1, spare_count=0, has_output_files=True, seed_count=1)
     record = next(item for item in world.store.records if item.kind == "output")

@@ -166,6 +166,7 @@ class Transfers:
             self._environment.parameters.replica_count, len(self._redundancy.safe_members)
         )
         self.keep_holders(key)
+        is_lazy &= key[0] != self._sole_upload_id  # Every other upload waits for this one.
         if is_lazy and safe_count and self._may_postpone(key, holders, max(2, target_count)):
             return
         targets = self._targets[key] = self._choose_targets(key, digest, target_count)
