@@ -1,6 +1,7 @@
 """SIGTERM to every process of a node, as at a shutdown, does not change a model's result."""
 
 import signal
+import time
 
 import pytest
 
@@ -206,5 +207,29 @@ def test_model_rolls_back_if_its_child_gets_the_signal_first(sandbox, section, u
     gate_path.unlink()
     child.terminate()
     assert wait_until(lambda: not child.is_running())
+    send_signal(processes, signal.SIGTERM)
+    sandbox.assert_output(launcher, expected)
+
+
+@pytest.mark.parametrize("uses_client", [False, True], ids=["images", "client"])
+@pytest.mark.parametrize(
+    "gap_seconds",
+    [0.2, pytest.param(5, marks=pytest.mark.xfail(reason="EXEC-32: the job waits only 1 s"))],
+)
+def test_no_checkpoint_follows_a_child_that_got_the_signal_first(sandbox, uses_client, gap_seconds):
+    gate_path = sandbox.root / "gate"
+    command = f"[ -e {gate_path} ] && echo waiting && exec sleep 600; echo 1 > result"
+    step = f'if (step == 50 && !rank) system("{command}");' + CLIENT_STEP * uses_client
+    flags = ("-w", *(*get_client_flags(), "-include", "tideover.h") * uses_client)
+    build_model(sandbox, "c", 100, 0.02, setup=CLIENT_SETUP * uses_client, step=step, flags=flags)
+    expected = run_reference(sandbox)
+    gate_path.touch()
+    launcher = start_job(sandbox, "--checkpoint-interval", "1ms")
+    assert wait_until(lambda: "waiting" in launcher.stdout_path.read_text())
+    assert wait_until(lambda: "sleep" in (item.name() for item in find_node_processes(sandbox)))
+    processes = find_node_processes(sandbox)
+    gate_path.unlink()
+    next(item for item in processes if item.name() == "sleep").terminate()
+    time.sleep(gap_seconds)
     send_signal(processes, signal.SIGTERM)
     sandbox.assert_output(launcher, expected)

@@ -495,6 +495,43 @@ def test_edit_that_a_wrapper_script_applies_twice_stops_the_job(sandbox):
     assert_error(run_with_resume(sandbox, "--input", "data.in"), "'data.in'")
 
 
+def test_wrapper_script_may_set_a_restart_flag_in_an_input(sandbox):
+    (sandbox.current_directory / "flag.in").write_text("unset")
+    command = "f=F; [ -e started.$PMI_RANK ] && f=T; touch started.$PMI_RANK; echo $f > flag.in"
+    build_wrapped_model(sandbox, command)
+    expected = run_reference(sandbox)
+    del expected["flag.in"]
+    sandbox.assert_output(run_with_resume(sandbox, "--input", "."), expected)
+
+
+@pytest.mark.xfail(reason="EXEC-44: only a trial shows that an edit accumulates", strict=True)
+def test_edit_that_accumulates_is_reported_without_a_trial(sandbox):
+    path = sandbox.current_directory / "started"
+    build_wrapped_model(sandbox, f"sed -i y/abcd/bcde/ data.in; date > {path}.$PMI_RANK")
+    expected = run_reference(sandbox, rank_count=1)
+    del expected["data.in"]
+    launcher = run_with_resume(sandbox, "--nodes", 1, "--input", "data.in")
+    sandbox.assert_output_or_error(launcher, expected, "data.in")
+
+
+@pytest.mark.parametrize("is_kept", [False, True], ids=["lost", "kept"])
+def test_lost_files_of_a_model_in_a_scratch_directory_are_reported(sandbox, is_kept):
+    step = 'if (step % 20 == 0) sprintf(path, "f%d.%d", step, rank), fclose(fopen(path, "w"));'
+    build_gated_model(sandbox, uses_client=True, step=step)
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    directory = f"{sandbox.root}/scratch.$PMI_RANK" if is_kept else "$(mktemp -d)"
+    model_path.write_text(
+        f"#!/bin/sh\nd={directory}; mkdir -p $d; (cd $d && {program_path}) && mv $d/* .\n"
+    )
+    model_path.chmod(0o755)
+    expected = run_reference(sandbox)
+    if is_kept:
+        sandbox.assert_output(run_with_resume(sandbox), expected)
+    else:
+        assert_error(run_with_resume(sandbox), "from before the restart is missing")
+
+
 def test_extension_without_the_edit_of_a_wrapper_script_is_refused(sandbox):
     build_wrapped_model(sandbox, "[ -e done ] || { sed -i s/a/b/ data.in; touch done; }")
     assert run_job(sandbox, "--input", "data.in").returncode == 0

@@ -21,6 +21,7 @@
 extern int tideover_has_control_area;
 /* Whether the model has started a process since its last pause, before which all have ended. */
 extern volatile int tideover_may_have_children;
+void tideover_wait_for_node_signal(void);
 void tideover_forget_children(void);
 void tideover_end_workers(void), tideover_restart_workers(void);
 int tideover_update_pid(void); /* Returns the real id. Only the model's own process may call it. */

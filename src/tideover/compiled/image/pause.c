@@ -76,6 +76,7 @@ void tideover_run_hook(void) {
     int error_number = errno;
     sigset_t all_signals, mask;
     int is_first = !tideover_has_control_area;
+    tideover_wait_for_node_signal();
     if (is_first) create_control_area();
     else tideover_end_workers();
     sigfillset(&all_signals);

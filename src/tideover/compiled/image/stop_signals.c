@@ -173,8 +173,8 @@ static void reset_handlers(void) {
     restore_mask();
 }
 
-/* The signal may reach a child first, and the exit would then count as a success without its work. */
-__attribute__((destructor)) static void wait_for_node_signal(void) {
+/* The signal may reach a child first, and a checkpoint or the exit would then lack its work. */
+__attribute__((destructor)) void tideover_wait_for_node_signal(void) {
     struct timespec duration = {.tv_sec = 1};
     if (getpid() != model_pid || count_child_faults() == forgotten_fault_count) return;
     while (syscall(SYS_nanosleep, &duration, &duration) && errno == EINTR) continue;

@@ -1,5 +1,6 @@
 """A compiled rank's state, which is its files: checks them, saves them and restores them."""
 
+import os
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,6 +18,7 @@ from tideover.rank.compiled.memory_directory import mount_memory_directory
 from tideover.rank.compiled.model_process import ModelProcess
 from tideover.rank.compiled.model_variables import VariableRecord
 from tideover.rank.compiled.open_files import check_open_files
+from tideover.rank.compiled.outside_directory import OutsideDirectory
 from tideover.rank.compiled.restart_files import (
     Location,
     PendingCheck,
@@ -29,6 +31,7 @@ from tideover.rank.compiled.run_directory import RunDirectory, get_trial_directo
 from tideover.rank.compiled.settings import ModelSettings, get_shared_job_directory
 from tideover.rank.compiled.shared_run_directory import SharedRunDirectory
 from tideover.rank.compiled.write_evidence import WriteSampler, create_name_pattern
+from tideover.rank.files.scope import FileScope
 from tideover.rank.loading import restore_output
 from tideover.rank.messages import RankSpecification
 from tideover.rank.piece import PieceReader
@@ -54,6 +57,7 @@ class ModelFiles:
         self._settings = settings
         self._link = link
         self._history = self._create_history_monitor(())
+        self._outside_directory = OutsideDirectory(self.list_directories())
         self.restart_check: PendingCheck = "early"
         self.run_seconds = 0.0
         self.variables: VariableRecord | None = None
@@ -99,6 +103,18 @@ class ModelFiles:
         """Call when a model waits in `MPI_Init`."""
         self._history.record_deletions(self._link.output.path)
 
+    def check_outside_directory(self, pid: int) -> None:
+        """Call when the process `pid` waits in `MPI_Init`."""
+        scope = FileScope([], []).exclude([], [], self._specification.ignored_files)
+        is_fatal = Check.LOST_OUTPUT not in self._specification.ignored_checks
+        for path in self._outside_directory.begin_launch(pid):
+            if is_fatal and not scope.is_exempt(path):
+                raise ProgramError(
+                    f"the model runs outside its working directory, and {os.fsdecode(path)!r} from "
+                    "before the restart is missing. Do not change the directory in a wrapper "
+                    f"script. If the loss is harmless, resume with {Check.LOST_OUTPUT.option}"
+                )
+
     def check_restart(self, model: ModelProcess | None) -> None:
         """Call at a launch's first boundary, or at its exit if there was none."""
         paths = () if model else self.sampler.sample_startup()
@@ -137,6 +153,7 @@ class ModelFiles:
             if not self._settings.restart_marker:
                 self.sampler.sample_checkpoint()
             model.wait_for_child_writes()
+            self._outside_directory.update_record()
             if not self._settings.restart_marker:
                 self.check_open_files(model, step)
         for directory in self._get_roots().values():
@@ -174,6 +191,7 @@ class ModelFiles:
             self.variables,
             tuple(sorted(self.run_directory.list_edited_inputs())),
             self.run_directory.launch_paths,
+            self._outside_directory.record,
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -196,6 +214,7 @@ class ModelFiles:
                 self.run_directory.discard_edited_input(path)
         self.run_directory.record_edited_inputs(index.edited_inputs)
         self.run_directory.launch_paths = index.launch_paths
+        self._outside_directory.record = index.outside_directory
         self.run_directory.copies.record = index.copies
         self.restart_check = "early" if is_import else index.restart_check
         self.run_seconds = index.run_seconds

@@ -187,7 +187,9 @@ class ModelProcess(abc.ABC):
 
     def wait_for_child_writes(self) -> None:
         """Return when no process that the model has started is at work on its files."""
-        if self._children.wait_for_writes(self._process.pid, self.directory):
+        is_signalled = self._children.wait_for_writes(self._process.pid, self.directory)
+        has_reaped = self._children.count_reaped_faults() != self._fault_counts[0]
+        if is_signalled or (has_reaped and not (self._is_trial or self.has_ended)):
             self._wait_for_stop_signal()
             if self._handled_signal:
                 raise ModelFailure(self.describe_end())

@@ -392,5 +392,6 @@ class ModelRunner:
         self._model = self.start_model(directory, restart_directory, is_trial=False)
         if self._model.wait_for_mpi_init():
             self.files.record_deletions()
+            self.files.check_outside_directory(self._model.pid)
         self.files.run_directory.finish_launch()
         return self._model

@@ -327,9 +327,16 @@ class RestartCheck:
                     for path in first.list_logs(second, varying_paths, launch_time, launch_time)
                     if has_changed_result(original / path, restarted / path)
                 }
-            if paths := paths - varying_paths:
+            paths -= varying_paths
+            if paths - (first.run_directory.list_edited_inputs() if first.run_directory else set()):
                 raise _create_error(sorted(paths), start, end_step)
-            self._pass_fence()
+            # A wrapper script may set a restart flag in an input, but its edit must not accumulate.
+            if self._pass_fence({"edited": ""} if paths else {}):
+                start.adopt_files(first, paths)
+                third = self._run_trial(start, end_step, timeout_seconds)
+                if paths := paths & first.list_differences(third) if third else paths:
+                    raise _create_error(sorted(paths), start, end_step)
+                self._pass_fence()
         return first
 
     def _run_trial(

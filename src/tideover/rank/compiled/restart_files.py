@@ -21,6 +21,7 @@ from tideover.output.scanner import read_symbolic_link
 from tideover.rank.compiled.file_tails import FileTail
 from tideover.rank.compiled.hard_links import create_hard_link
 from tideover.rank.compiled.inputs import InputState
+from tideover.rank.compiled.outside_directory import OutsideDirectoryRecord
 from tideover.rank.compiled.restart_copies import CopyRecord
 from tideover.rank.compiled.write_evidence import EvidenceRecord
 from tideover.store.digests import PartDigests, fill_and_hash
@@ -74,6 +75,9 @@ class RestartIndex(msgspec.Struct, frozen=True):
     variables: dict[str, str | None] | None = None  # A `VariableRecord`.
     edited_inputs: tuple[str, ...] = ()  # See `RunDirectory`.
     launch_paths: tuple[bytes, ...] = ()  # Likewise.
+    outside_directory: OutsideDirectoryRecord = msgspec.field(
+        default_factory=OutsideDirectoryRecord
+    )
 
 
 def describe_files(

@@ -109,6 +109,14 @@ class SavedBoundary:
         tree = list_tree(self._runner.files.run_directory.path)
         return list_tree(self._run_root / "run").keys() - tree.keys()
 
+    def adopt_files(self, trial: ModelState, paths: set[str]) -> None:
+        """Have later trials start with the versions of `paths` that `trial` has left."""
+        if trial.run_directory:
+            for path in paths:
+                (target := self._run_root / "run" / path).unlink(missing_ok=True)
+                target.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copy2(trial.run_directory.path / path, target)
+
     def run_trial(self, end_step: int | None, timeout_seconds: float) -> ModelState | str:
         """Run from the copy to the boundary of `end_step`, or to the exit. All ranks call this.
 
