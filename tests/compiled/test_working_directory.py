@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from tests.compiled.test_inexact_restarts import build_client_model
 from tests.sandbox.compiled_models import (
     JOB_TIMEOUT_SECONDS,
     build_model,
@@ -479,6 +480,14 @@ def test_scratch_directory_that_a_lost_node_has_left_can_be_used_again(sandbox):
     sandbox.assert_output(run_with_resume(sandbox, before_resume=directory.mkdir), expected)
 
 
+def wrap_model(sandbox, script):
+    """`script` starts the executable as $program."""
+    model_path = sandbox.root / "model"
+    program_path = model_path.rename(sandbox.root / "program")
+    model_path.write_text(f"#!/bin/sh\nprogram={program_path}\n{script}\n")
+    model_path.chmod(0o755)
+
+
 def build_wrapped_model(sandbox, command):
     """The last step reads the optional `data.in`."""
     (sandbox.current_directory / "data.in").write_text("a")
@@ -498,10 +507,23 @@ def test_edit_that_a_wrapper_script_applies_twice_stops_the_job(sandbox):
 def test_wrapper_script_may_set_a_restart_flag_in_an_input(sandbox):
     (sandbox.current_directory / "flag.in").write_text("unset")
     command = "f=F; [ -e started.$PMI_RANK ] && f=T; touch started.$PMI_RANK; echo $f > flag.in"
-    build_wrapped_model(sandbox, command)
+    build_client_model(sandbox)
+    wrap_model(sandbox, f"{command}; exec $program")
     expected = run_reference(sandbox)
     del expected["flag.in"]
-    sandbox.assert_output(run_with_resume(sandbox, "--input", "."), expected)
+    sandbox.assert_output(run_job(sandbox, "--input", "."), expected)
+
+
+@pytest.mark.parametrize("option", ["", "--line-buffered"], ids=["buffered", "flushed"])
+def test_lines_in_the_buffer_of_a_wrapper_scripts_filter_are_not_lost(sandbox, option):
+    build_gated_model(sandbox, uses_client=True, step='if (step == 20) puts("a"), fflush(stdout);')
+    wrap_model(sandbox, f"$program | grep {option} a >> lines.$PMI_RANK; true")
+    expected = run_reference(sandbox)
+    launcher = run_with_resume(sandbox)
+    if option:
+        sandbox.assert_output(launcher, expected)
+    else:
+        assert_error(launcher, "buffer of a filter")
 
 
 @pytest.mark.xfail(reason="EXEC-44: only a trial shows that an edit accumulates", strict=True)
@@ -518,13 +540,8 @@ def test_edit_that_accumulates_is_reported_without_a_trial(sandbox):
 def test_lost_files_of_a_model_in_a_scratch_directory_are_reported(sandbox, is_kept):
     step = 'if (step % 20 == 0) sprintf(path, "f%d.%d", step, rank), fclose(fopen(path, "w"));'
     build_gated_model(sandbox, uses_client=True, step=step)
-    model_path = sandbox.root / "model"
-    program_path = model_path.rename(sandbox.root / "program")
     directory = f"{sandbox.root}/scratch.$PMI_RANK" if is_kept else "$(mktemp -d)"
-    model_path.write_text(
-        f"#!/bin/sh\nd={directory}; mkdir -p $d; (cd $d && {program_path}) && mv $d/* .\n"
-    )
-    model_path.chmod(0o755)
+    wrap_model(sandbox, f"d={directory}; mkdir -p $d; (cd $d && $program) && mv $d/* .")
     expected = run_reference(sandbox)
     if is_kept:
         sandbox.assert_output(run_with_resume(sandbox), expected)
@@ -548,47 +565,47 @@ def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
     sandbox.assert_output(launcher, expected)
 
 
-def build_model_with_saved_path(sandbox, command):
-    """At its first launch, the wrapper script's `command` saves a directory for the model."""
-    setup = """
+SAVED_PATH_SECTIONS = {
+    "setup": """
     char root[2048];
     fscanf(file = fopen(argv[1], "r"), "%s", root), fclose(file);
     sprintf(path, "mkdir -p %s", root), u += system(path);
-    """
-    step = 'sprintf(path, "%s/history.%d", root, rank), fputs("x", file = fopen(path, "a"));'
-    build_gated_model(sandbox, uses_client=True, setup=setup, step=step + "fclose(file);")
-    model_path = sandbox.root / "model"
-    program_path = model_path.rename(sandbox.root / "program")
-    model_path.write_text(f"#!/bin/sh\n{command.format(program=program_path)}\n")
-    model_path.chmod(0o755)
+    """,
+    "step": """
+    sprintf(path, "%s/history.%d", root, rank), fputs("x", file = fopen(path, "a")), fclose(file);
+    """,
+}
+GENERATING_SCRIPT = "p=path.$PMI_RANK; [ -e $p ] || echo $PWD > $p; $program $p && rm $p"
+EDITING_SCRIPT = 'sed -i "s|@DIRECTORY@|$PWD|" path.in; exec $program path.in'
 
 
-GENERATION = "p=path.$PMI_RANK; [ -e $p ] || echo $PWD > $p; {program} $p && rm $p"
-EDIT = 'sed -i "s|@DIRECTORY@|$PWD|" path.in; exec {program} path.in'
+def test_trial_does_not_write_to_the_saved_path_of_the_working_directory(sandbox):
+    build_client_model(sandbox, **SAVED_PATH_SECTIONS)
+    wrap_model(sandbox, GENERATING_SCRIPT)
+    expected = run_reference(sandbox)
+    sandbox.assert_output(run_job(sandbox), expected)
+
+
+_NOT_EDITED = pytest.mark.xfail(reason="EXEC-48: an output file is not edited", strict=True)
 
 
 @pytest.mark.parametrize(
-    ("command", "run"),
-    [
-        (EDIT, run_with_resume),
-        (GENERATION, run_job),
-        pytest.param(
-            *(GENERATION, run_with_resume),
-            marks=pytest.mark.xfail(reason="EXEC-48: output files are not edited", strict=True),
-        ),
-    ],
-    ids=["edited_input", "generated_file", "generated_file_with_resume"],
+    "script",
+    [EDITING_SCRIPT, pytest.param(GENERATING_SCRIPT, marks=_NOT_EDITED)],
+    ids=["edited_input", "generated_file"],
 )
-def test_wrapper_script_may_save_the_path_of_the_working_directory(sandbox, command, run):
+def test_saved_path_of_the_working_directory_is_valid_after_a_resume(sandbox, script):
     (sandbox.current_directory / "path.in").write_text("@DIRECTORY@\n")
-    build_model_with_saved_path(sandbox, command)
-    launcher = run(sandbox, *("--input", "path.in") * (command == EDIT))
+    build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
+    wrap_model(sandbox, script)
+    launcher = run_with_resume(sandbox, "--input", "path.in")
     assert launcher.returncode == 0, launcher.describe_result()
     assert [sandbox.read_output()[f"history.{rank}"] for rank in range(2)] == [b"x" * 100] * 2
 
 
 def test_write_to_the_directory_of_an_earlier_launch_stops_the_job(sandbox):
-    build_model_with_saved_path(sandbox, GENERATION)
+    build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
+    wrap_model(sandbox, GENERATING_SCRIPT)
     assert_error(run_with_resume(sandbox), "of an earlier launch")
 
 

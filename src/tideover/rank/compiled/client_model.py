@@ -12,6 +12,7 @@ import contextlib
 import os
 import selectors
 import socket
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -19,6 +20,9 @@ from tideover.client import DESCRIPTOR_VARIABLE, MAX_MESSAGE_BYTES, SEARCH_PREFI
 from tideover.errors import ProgramError
 from tideover.rank.compiled.model_process import Boundary, Launch, ModelFailure, ModelProcess
 from tideover.rank.compiled.stdio_buffers import find_unflushed_file
+from tideover.rank.files.scope import FileScope
+
+_FILTER_TIMEOUT_SECONDS = 5.0  # A filter that flushes each line may be in the middle of one.
 
 
 class ClientModel(ModelProcess):
@@ -58,6 +62,24 @@ class ClientModel(ModelProcess):
                     f"data for {name!r} was still in a stream's buffer, so a restart would lose "
                     "it; flush or close C++ streams before tideover_end_checkpoint"
                 )
+        deadline = time.monotonic() + _FILTER_TIMEOUT_SECONDS
+        while not self._is_trial and (name := self._find_unflushed_filter_output()):
+            if time.monotonic() > deadline:
+                raise ProgramError(
+                    f"data for {name!r} stays in the buffer of a filter such as grep, so a restart "
+                    "would lose it; start the filter with `stdbuf -oL`, or pass --ignore-file"
+                )
+            time.sleep(0.01)
+
+    def _find_unflushed_filter_output(self) -> str | None:
+        scope = FileScope([], []).exclude([], [], self._specification.ignored_files)
+        for pid in self._children.list_pids() - {self.pid}:
+            with contextlib.suppress(OSError):  # The process may have ended.
+                is_filter = Path(f"/proc/{pid}/fd/0").is_fifo()
+                name = find_unflushed_file(pid, self.directory) if is_filter else None
+                if name and not scope.is_exempt(os.fsencode(os.path.abspath(name))):
+                    return name
+        return None
 
     def has_flushed(self, path: Path) -> bool:
         return path in self._flushed_paths
