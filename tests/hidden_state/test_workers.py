@@ -196,3 +196,19 @@ def test_harmless_counter_of_workers_with_one_queue_is_accepted(sandbox):
     step = "tasks.put(step)\nresults.get()"
     sandbox.write_program(setup=setup.replace("key=None", "key=0"), step=step)
     assert_finishes_without_faults(sandbox)
+
+
+def test_key_of_setting_in_worker_process_is_not_restored(sandbox):
+    setup = """
+        import multiprocessing
+        connection, worker_connection = multiprocessing.Pipe()
+        def serve_requests(current=None):
+            for precision in iter(worker_connection.recv, None):
+                if precision != current:
+                    np.set_printoptions(current := precision)
+                worker_connection.send(np.get_printoptions()["precision"])
+        multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True).start()
+        """
+    step = 'connection.send(1 + (step > 9))\nstate["u"] += connection.recv()'
+    sandbox.write_program(setup=setup, step=step)
+    assert_survives_reclaim(sandbox, "--takeover", "copy")

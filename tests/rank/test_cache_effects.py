@@ -115,7 +115,22 @@ def restore_replacement(start, source, step=6):
     return replacement
 
 
-def test_repeated_call_that_changes_state_is_refused(start_process):  # noqa: F811
+def test_repeated_call_that_changes_state_is_undone(sandbox):
+    sandbox.write_program(
+        setup="import operator\nloaded = None",
+        step="""
+        global loaded, get_item
+        if (month := (step + 190) // 195) != loaded:
+            loaded, get_item = month, operator.itemgetter(month)
+            np.negative(state["u"], state["u"])
+        state["u"] += get_item([1, 2])
+        """,
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_repeated_call_that_changes_large_state_is_refused(start_process, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("tideover.rank.outside.repeated_blocks.MAX_COPIED_BYTES", 0)
     source = build_unsavable_cache("np.negative(state['u'], state['u'])")
     with pytest.raises(DivergenceError, match="changed an array of the state"):
         restore_replacement(start_process, source).run_until(7)

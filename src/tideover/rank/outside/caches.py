@@ -332,6 +332,9 @@ class StepCode:
             ]
         return self._guards_by_name[name]
 
+    def list_function_guards(self, function_names: Container[str]) -> list[Guard]:
+        return [guard for guard, _ in self._guards if guard.function.name in function_names]
+
     def list_property_guards(self, name: str) -> list[Guard]:
         """Return the bodies of the decorated functions called `name`, as blocks."""
         return [

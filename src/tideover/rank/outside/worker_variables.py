@@ -11,6 +11,7 @@ import mmap
 import numbers
 import os
 import random
+import re
 import sys
 import threading
 import time
@@ -25,6 +26,7 @@ import numpy as np
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.output.worker_activity import Activity, get_activity
 from tideover.rank.failures import UnsavedVariableError
+from tideover.rank.outside.caches import Guard
 from tideover.rank.outside.frame_locals import get_locals, put_locals, walk_frames
 from tideover.rank.outside.frozen_values import list_code_names
 from tideover.rank.outside.graph_origins import GraphOrigins
@@ -49,6 +51,7 @@ from tideover.rank.outside.search import (
     is_attribute,
     weaken_file_owner,
 )
+from tideover.rank.outside.syntax import get_identifier, get_key, is_report
 from tideover.rank.outside.usage import Usage
 from tideover.rank.outside.values import ValueDecoder, ValueEncoder
 from tideover.rank.outside.worker_locals import (
@@ -62,6 +65,8 @@ from tideover.rank.state.memory import find_base
 
 # A rollback to before the first change of a larger array relaunches the ranks.
 MAX_COPIED_BYTES = 1 << 20
+# A block with such a call is no cache, since a second run of it would repeat its output.
+_OUTPUT_FUNCTIONS = re.compile(r"dump|put|save\w*|send|to_(csv|netcdf)|tofile|write\w*")
 _CLOCKS = (time.monotonic, time.time)
 # A call on an object of these packages changes nothing that a variable could be the key of.
 _CACHELESS_PACKAGES = OUTPUT_PACKAGES | {"_thread", "multiprocessing", "threading"}
@@ -97,8 +102,9 @@ class WorkerVariables:
         self._holders: dict[tuple[str, bool], Holder] = {}
         self._operands: list[Content] = []
         self._accumulated: set[str] = set()
-        self._keys: set[str] = set()  # Those that decide on a call of an object that is not saved.
-        self._flags: set[str] = set()  # Those that decide on a call of any library.
+        self._keys: set[str] = set()  # Those that may decide on an effect that is not saved.
+        self._lazy_names: set[str] = set()  # Those that do so only while they are None.
+        self._function_names: set[str] = set()  # Has those that the process may call.
 
     def track(self, output_directory: Path) -> str | None:
         """Record the present values. Return a name for the source of the requests, if any."""
@@ -139,7 +145,7 @@ class WorkerVariables:
 
     def _add_objects(self, modules: list[Any]) -> None:
         """A forked process has all globals of the rank, so only those that its code names count."""
-        search, names = self._search, set[str]()
+        search, names = self._search, self._function_names
         roots = [
             (f"{holder.name}.{key}", key, value)
             for holder in search.holders
@@ -148,7 +154,7 @@ class WorkerVariables:
         ]
         for frame, _ in walk_frames(threading.main_thread()):
             if (code := frame.f_code).co_filename in search.trees:
-                names.update(list_code_names(code))
+                names.update(list_code_names(code), [code.co_name])
                 if all(frame.f_globals is not vars(module) for module in modules):
                     modules.append(_Globals(frame.f_globals))
                 keys = [*code.co_varnames[: code.co_argcount], *code.co_freevars]
@@ -188,8 +194,21 @@ class WorkerVariables:
                 name in search.opaque_identifiers and get_package(value) not in _CACHELESS_PACKAGES
             ):
                 self._keys.update(*(guard.tested for guard in code.list_guards(identifier)))
-        for name in code.list_library_names() - {"np", "numpy"}:
-            self._flags.update(*(guard.tested for guard in code.list_guards(name)))
+        for guard in code.list_function_guards(self._function_names):
+            if isinstance(guard.statement, ast.If) and _may_change_setting(guard):
+                self._note_condition(guard)
+
+    def _note_condition(self, guard: Guard) -> None:
+        keys = guard.tested - self._accumulated
+        for node in ast.walk(guard.statement.test):
+            match node:
+                case ast.Compare(_, [ast.In() | ast.NotIn()], [container]):
+                    keys.add(get_key(container))
+        match guard.statement.test:
+            case ast.Compare(_, [ast.Is() | ast.IsNot()], [ast.Constant(None)]):
+                self._lazy_names |= keys
+            case _:
+                self._keys |= keys
 
     def save(self, has_shared_source: bool) -> bytes:
         """Raise `UnsavedVariableError` if a sum would be lost, and else `RuntimeError`."""
@@ -227,7 +246,10 @@ class WorkerVariables:
         )
         for variable in changed:
             value, identifier = variable.read(), variable.identifier
-            if identifier in self._keys or (identifier in self._flags and type(value) is bool):
+            is_lazy = (
+                identifier in self._lazy_names and variable.holder.get_initial(variable.key) is None
+            )
+            if is_lazy or identifier in self._keys:
                 raise RuntimeError(f"{variable} decides on a call whose effect is not saved")
             with contextlib.suppress(UnsavableError):
                 is_array = isinstance(variable.holder, ArrayContent)
@@ -266,6 +288,15 @@ class WorkerVariables:
         """Each process keeps its own, since a watchdog would expire with an earlier one."""
         intervals = zip(self._start_times, _CLOCKS, strict=True)
         return type(value) is float and any(start <= value <= clock() for start, clock in intervals)
+
+
+def _may_change_setting(guard: Guard) -> bool:
+    """Any call may change a library, and any assignment to an item may change shared memory."""
+    calls = [node for node in guard.nodes if isinstance(node, ast.Call) and not is_report(node)]
+    if any(_OUTPUT_FUNCTIONS.fullmatch(get_identifier(call.func)) for call in calls):
+        return False
+    targets = (node for node in guard.nodes if isinstance(node, ast.Attribute | ast.Subscript))
+    return bool(calls) or any(isinstance(node.ctx, ast.Store) for node in targets)
 
 
 def _is_writable(variable: Variable) -> bool:
