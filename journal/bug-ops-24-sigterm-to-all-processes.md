@@ -10,3 +10,4 @@
 - **Test:** `tests/end_to_end/test_node_signals.py`
 - **Regression:** A tester found that a forked child then survived `terminate()` under `faulthandler.register(SIGTERM, chain=True)`, so the step hung. A child gets the default action again. Test: `test_child_of_rank_with_native_handler_can_be_terminated`.
 - **Regression,** found in a review: a forked child then lost every native handler. It now keeps any but `faulthandler`'s, and a chained call ends it. Test: `test_forked_child_keeps_the_native_handler`.
+- **Regression,** found by an independent tester: a step that ignored SIGTERM for a time rolled back. The check at a capture now ends once the program sets `SIG_IGN`.

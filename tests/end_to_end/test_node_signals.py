@@ -54,6 +54,15 @@ def test_own_handler_does_not_get_the_signal_of_the_node(sandbox):
     assert sandbox.read_summary()["rollback_count"] == 0
 
 
+def test_step_that_ignores_the_signal_for_a_time_does_not_roll_back(sandbox):
+    sandbox.write_program(
+        setup="import signal",
+        step=f"old = signal.signal(15, signal.SIG_IGN){WAIT_FOR_GATE}signal.signal(15, old)",
+    )
+    assert_survives_node_signal(sandbox)
+    assert sandbox.read_summary()["rollback_count"] == 0
+
+
 def test_own_handler_gets_the_signal_of_the_program(sandbox):
     step = 'if step == 3: signal.raise_signal(signal.SIGTERM)\nstate["u"] += len(numbers)'
     sandbox.write_program(setup=HANDLER_SETUP, step=step, step_count=10)

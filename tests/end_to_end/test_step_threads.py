@@ -251,3 +251,22 @@ def test_watchdog_that_reads_the_progress_is_awaited_only_once(tmp_path, monkeyp
     finally:
         shared.is_running = False
         thread.join()
+
+
+def test_thread_that_polls_a_pipe_is_always_awaited(tmp_path, monkeypatch):
+    finished, (reader, writer) = threading.Event(), os.pipe()
+
+    def copy_lines():
+        while not finished.is_set():
+            if data := os.read(reader, 1024):
+                (tmp_path / "log").write_bytes(data)
+            time.sleep(0.05)
+
+    os.close(writer)
+    (thread := threading.Thread(target=copy_lines, daemon=True)).start()
+    try:
+        assert not any(is_wait_skipped(thread, tmp_path, monkeypatch) for _ in range(5))
+    finally:
+        finished.set()
+        thread.join()
+        os.close(reader)

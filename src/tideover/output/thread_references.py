@@ -39,12 +39,17 @@ _CONTAINER_TYPES = (
 )
 _SCALAR_TYPES = (bytes, float, int, np.number, PosixPath, str, types.NoneType)
 _CONSTANT_TYPES = (
-    *_FILE_TYPES,
     logging.Logger,
     psutil.Process,
     type,
     types.CellType,
     types.MethodDescriptorType,
+)
+# With such a name, code can get a request from the kernel, or from a variable that it does not name.
+_INPUT_PREFIXES = (
+    *("access", "exists", "fromfile", "fstat", "getattr", "getmtime", "getsize", "glob", "iglob"),
+    *("is_dir", "is_file", "isdir", "isfile", "iterdir", "listdir", "load", "poll", "pread"),
+    *("read", "recv", "rglob", "scandir", "select", "st_", "vars", "wait", "walk"),
 )
 _READING_METHOD_NAMES = [
     f"__{name}__" for name in ("bool", "call", "contains", "getattr", "getitem", "iter", "len")
@@ -85,7 +90,11 @@ def _describe_value(value: Any) -> object:
     if kind in (types.MethodType, types.BuiltinFunctionType):
         return _describe_value(value.__self__)
     if kind is types.CodeType:
-        is_complete = _list_names(value).isdisjoint(("getattr", "globals", "vars"))
+        is_complete = not any(name.startswith(_INPUT_PREFIXES) for name in _list_names(value))
+    elif kind in _FILE_TYPES:
+        is_complete = False
+        with contextlib.suppress(ValueError):  # It is closed.
+            is_complete = not value.readable()
     elif kind is types.ModuleType:
         is_standard = value.__name__.partition(".")[0] in sys.stdlib_module_names
         is_complete = is_standard or str(vars(value).get("__file__")).endswith(".py")

@@ -57,6 +57,8 @@ def filter_own_handler() -> None:
     def set_filtered_handler(signalnum: int, handler: Any) -> Any:
         if signalnum == signal.SIGTERM and callable(handler) and handler is not _discard_signal:
             handler = functools.partial(filter_signal, handler)
+        elif signalnum == signal.SIGTERM and handler == signal.SIG_IGN:
+            NativeHandlers.has_filtered_signal = True  # The kernel may now discard it.
         return unwrap_handler(set_handler(signalnum, handler))
 
     # An event loop learns of a signal from its wakeup descriptor, and not from the handler.
