@@ -45,7 +45,7 @@ _CONSTANT_TYPES = (
     types.CellType,
     types.MethodDescriptorType,
 )
-# With such a name, code can get a request from the kernel, or from a variable that it does not name.
+# With such a name, code can get a request from the kernel, or from a computed attribute.
 _INPUT_PREFIXES = (
     *("access", "exists", "fromfile", "fstat", "getattr", "getmtime", "getsize", "glob", "iglob"),
     *("is_dir", "is_file", "isdir", "isfile", "iterdir", "listdir", "load", "poll", "pread"),

@@ -13,7 +13,7 @@ from typing import Any
 from tideover.output.sharing.client import Access, OutputClient
 from tideover.rank.audit_hooks import add_audit_handler
 
-_LOOKUP_FUNCTION_NAMES = ("stat", "lstat", "access", "readlink", "chdir")
+_LOOKUP_FUNCTION_NAMES = ("stat", "lstat", "access", "readlink", "chdir", "chmod")
 _SPAWN_EVENTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"))
 _LISTING_EVENTS = frozenset(("os.listdir", "os.scandir"))
 
@@ -30,6 +30,8 @@ def share_output_directory(rank: int, directory: Path, *, is_observed: bool) -> 
     def handle_event(event: str, arguments: tuple[Any, ...]) -> None:
         if event in _SPAWN_EVENTS:
             prepare("survey", directory)
+        elif event == "os.utime" and not isinstance(arguments[0], int):
+            prepare("read", arguments[0])  # The modification time identifies a placeholder.
         elif not is_observed and event in _LISTING_EVENTS:
             prepare("list", "." if arguments[0] is None else arguments[0])
 

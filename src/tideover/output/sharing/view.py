@@ -145,6 +145,9 @@ class OutputView:
     def complete_acquisition(self, path: str, *, is_transferred: bool) -> None:
         """Make the import at `path` the rank's own. `is_transferred`: another rank had the path."""
         with self._lock:
+            status = _get_status(self.root / path) if path in self._unfetched_paths else None
+            if status and status.st_nlink == 1:
+                self._mark_unfetched(path)  # The program may have changed its modification time.
             self._imports.pop(path, None)
             self._unfetched_paths.discard(path)
             self._ceded.pop(path, None)
