@@ -10,3 +10,5 @@
 - **Second fix.** For any other unsavable value, a key that only the repeated block has changed no longer excuses another value (HID-43),
   and neither does a reset if the condition has an inequality. The job stops instead. Test: `test_unsavable_best_result_is_no_cache`. A
   condition that calls a function is not observed.
+- **Failed attempt.** Observing a block with a key although the program resets its value stopped a correct cache, since a restore's `None`
+  cannot be told from the program's. That was undone. Test: `test_cache_with_reset_and_tolerance_is_filled_again`.

@@ -182,3 +182,15 @@ def test_repeated_call_in_block_with_alternative_is_refused(start_process):  # n
     source = build_unsavable_cache("np.negative(state['u'], state['u'])\nelse: pass")
     with pytest.raises(DivergenceError):
         restore_replacement(start_process, source).run_until(7)
+
+
+def test_cache_with_reset_and_tolerance_is_filled_again(start_process):  # noqa: F811
+    step = """
+        global solver, loaded
+        if step % 2 == 0:
+            solver = None
+        if solver is None or abs(step - loaded) > 9:
+            solver, loaded = create_unsavable(step), step
+        state["u"] += solver()
+        """
+    assert_replacement_is_exact(start_process, build_source("solver, loaded = None, 0", step))

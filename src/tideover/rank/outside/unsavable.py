@@ -271,9 +271,7 @@ class Substitution:
         return {}
 
     def _is_reset(self, name: str, guard: Guard) -> bool:
-        """A block such as `if best is None or cost < best.cost` is no cache in any case."""
-        names = {name, *guard.list_triggers(name)}
-        return self._code.is_reset(names, guard) and not guard.has_inequality
+        return self._code.is_reset({name, *guard.list_triggers(name)}, guard)
 
     def _are_repeatable(self, guard: Guard, stale_names: set[str]) -> bool:
         """A stale key also repeats every other block that compares it."""
@@ -294,7 +292,8 @@ class Substitution:
         assigned = [x.read() for key in guard.assigned for x in self._locations.get(key, ())]
         if has_artist([location.read(), assigned], self._known_ids):
             return False  # A new figure would lack what steps have drawn.
-        if not keys and self._is_reset(name, guard):
+        # `if best is None or cost < best.cost` is no cache.
+        if not keys and self._is_reset(name, guard) and not guard.has_inequality:
             return True  # A difference could as well come from the program's own invalidation.
         digest = compute_attribute_digest(location.read(), self._known_ids)
         attributes: dict[Location, int | None] = {location: digest} if instances else {}
