@@ -13,11 +13,11 @@ Found by an independent tester (a language model).
 - **Later fixes.** A prefix of `tempfile` whose length differs between processes matched no root, and then another root of that length (found by an independent tester). Such roots are now paired in order.
 - **A process id before the time** was replaced first, and the time then matched nothing (found by an independent tester). Both are now replaced together; see `test_merge_has_each_scratch_file_once`.
 - **Regression,** found by an independent tester: a renamed file keeps its earlier path, which the state may hold, so a pattern without the value found it twice. That path is now marked on the disk, and `glob` omits it on every rank. So it does the copies that a lost step or a spare's step 0 has left. Any other listing cannot be filtered, since its pattern is unknown; reading both paths after one is an error.
-- **A directory with a fixed name** hid its files from the renaming. They are now renamed too.
+- **A directory with a fixed name** hides its files from the renaming, so a pattern with the process's id misses them. Renaming them was undone: an independent tester found that their second paths broke programs that count, move or archive the files.
 - **Times that no variable shows.** A glob after `job.run` that has the digits of this set-up's time, and misses files that differ only in numbers, is an error. Renaming on that evidence was rejected: `2027` is a year and a time of day.
 - **A lost step's own time** or `mkstemp` gave its file a name that the repetition did not overwrite. Such a file now gets its step as an extended attribute, and a restore removes it.
 - **Further process ids** (found by an independent tester): another rank's after a broadcast time, a padded one and a second one are replaced too.
-- **Still open.** A short number that is no time, such as a hexadecimal process id, since nothing tells it from a batch's number.
+- **Still open.** A short number that is no time, such as a hexadecimal process id, since nothing tells it from a batch's number. A count of a listing includes a renamed file twice, and on another disk its earlier path is a symbolic link, which a move or an archive keeps. Those two were found too late for an attempt.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit. A process walks its variables up to twice more at its start.
 - **Test.** `tests/rank/test_temporary_files.py`.

@@ -433,7 +433,7 @@ def test_time_of_a_step_in_a_file_name_is_not_taken_for_that_of_setup(first_time
 
 STAMP_SETUP = """
 import uuid
-os.makedirs(directory := tempfile.gettempdir() + '/frames', exist_ok=True)
+directory = tempfile.gettempdir() + '/frames'
 prefix = f'{directory}/frame_{uuid.uuid4().hex}'
 """
 FLAT_STAMP_SETUP = STAMP_SETUP.replace(" + '/frames'", "")
@@ -443,6 +443,7 @@ def run_stamped_steps(setup, *, has_same_disk):
     """Return the third process after steps 1 to 5, and the first one's path for step 1."""
     steps = [f"Path(prefix + '_{step}').write_text('{step}')" for step in range(6)]
     process = RankProcess(setup)
+    process.run_steps("os.makedirs(directory, exist_ok=True)")
     first_path = process.evaluate("prefix") + "_1"
     for start in (1, 3):
         process.run_steps(*steps[start : start + 2])
@@ -512,3 +513,39 @@ def test_process_id_in_a_restored_identifier_is_not_replaced():
     piece, pid = original.save(), original.evaluate("os.getpid()")
     create_replacement(setup % pid, original).restore(piece)
     assert os.listdir(tempfile.gettempdir()) == [f"20270109_{pid}_1"]
+
+
+FIXED_DIRECTORY_SETUP = f"{STAMP_SETUP}os.makedirs(directory, exist_ok=True)"
+
+
+def restore_stamped_file(setup):
+    """Return a replacement on another disk, and the path that the original has written."""
+    original = RankProcess(setup)
+    original.run_steps("write(prefix + '_1')")
+    piece, replacement = original.save(), create_replacement(setup, original)
+    replacement.restore(piece)
+    replacement.return_and_run("")
+    return replacement, original.evaluate("prefix") + "_1"
+
+
+@pytest.mark.parametrize("check", ["len(os.listdir(directory)) == 1", "not os.path.islink({!r})"])
+@pytest.mark.parametrize(
+    "setup",
+    [
+        FIXED_DIRECTORY_SETUP,
+        pytest.param(
+            FLAT_STAMP_SETUP,
+            marks=pytest.mark.xfail(reason="OUT-4: a renamed file has two paths", strict=True),
+        ),
+    ],
+    ids=["fixed_directory", "flat"],
+)
+def test_restored_file_has_one_path(setup, check):
+    process, path = restore_stamped_file(setup)
+    assert process.evaluate(check.format(path))
+
+
+@pytest.mark.xfail(reason="OUT-4: files in a directory of set-up are not renamed", strict=True)
+def test_glob_with_the_identifier_finds_the_files_in_a_fixed_directory():
+    process, _ = restore_stamped_file(FIXED_DIRECTORY_SETUP)
+    assert process.evaluate("glob.glob(prefix + '_*')")

@@ -162,7 +162,7 @@ class TemporaryFiles:
 
     def observe_write(self, path: bytes, step: int, *, is_replaced: bool) -> None:
         """Observe a change. With `is_replaced`, the earlier contents no longer matter."""
-        if (root := self._find_root(path)) and not (step > 0 and self._needs_own_root(root, path)):
+        if root := self._find_root(path):
             _link_aliases(root)
             root.names.add(name := path.removeprefix(root.saved.path))
             root.lost_names -= {name} if is_replaced else set()
@@ -181,15 +181,6 @@ class TemporaryFiles:
             self._roots[path] = _Root(saved)
             for earlier_path in saved.earlier_paths:
                 self.merges.add_earlier_path(earlier_path, path, is_marked=True)
-
-    def _needs_own_root(self, root: _Root, path: bytes) -> bool:
-        """Only a root is renamed. A directory without a number keeps its path."""
-        name, identifiers = path.removeprefix(root.saved.path), self._list_identifiers()
-        is_fixed = root.saved.is_shared and not _NUMBER.search(
-            root.saved.path.removeprefix(self.directory)
-        )
-        is_new = name not in root.names and self._scope.is_temporary(path)
-        return is_fixed and is_new and any(item in name for item in identifiers)
 
     def _list_identifiers(self) -> list[bytes]:
         return [b"%d" % self._pid, *self.identifiers.values()]
@@ -517,8 +508,7 @@ class TemporaryFiles:
             ]
             for name in (prefix + name for name in file_names):
                 is_present = root_path != own_path and os.path.lexists(own_path + name)
-                is_own = name in root.names or own_path + name in self._roots
-                if not (is_own or is_present or read_current_path(root_path + name)):
+                if not (name in root.names or is_present):
                     return root_path + name
         return b""
 
