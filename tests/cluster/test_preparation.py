@@ -38,12 +38,18 @@ def test_changed_program_and_layout_are_listed(settings, tmp_path):
         prepare_job(create_settings(group_count=3))
 
 
+def assert_only_new_job(store, job):
+    identity_key, job_key = store.list_keys("")
+    assert identity_key.startswith(f"claims/{job.job_id}/identities/")
+    assert job_key == "job.json"
+
+
 def test_fresh_starts_another_job(settings):
     store, tail = prepare_job(settings)
     store.put("output/result", b"old")
     store, new_tail = prepare_job(create_settings(group_count=3, is_fresh=True))
     assert new_tail.job.job_id != tail.job.job_id
-    assert store.list_keys("") == ["job.json"]
+    assert_only_new_job(store, new_tail.job)
 
 
 @pytest.mark.parametrize("is_fresh", [False, True])
@@ -129,8 +135,9 @@ def test_interrupted_deletion_can_be_repeated(settings, monkeypatch, deleted_cou
     monkeypatch.setattr(Path, "unlink", unlink_or_interrupt)
     with pytest.raises(KeyboardInterrupt):
         preparation.discard_job(store)
-    prepare_job(replace(settings, is_fresh=True))
-    assert store.list_keys("") == ["job.json"]
+    _, new_tail = prepare_job(replace(settings, is_fresh=True))
+    assert new_tail.job.job_id != tail.job.job_id
+    assert_only_new_job(store, new_tail.job)
 
 
 def test_abandoned_run_is_closed_and_its_node_ids_are_not_reused(settings):
