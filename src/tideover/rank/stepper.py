@@ -179,7 +179,7 @@ class Stepper:
             is_strict=Check.VARIABLES not in self.specification.ignored_checks,
         )
         self._late_imports = LateImports(
-            self.variables, self._endpoint, self._process, self.output.path
+            self.variables, self._endpoint, self._process, self.output.path, self._state
         )
         return self.variables
 
@@ -312,11 +312,7 @@ class Stepper:
         if self.replay_imports(piece):  # They may have printed, and written files.
             self._undo_output(piece)
         self.restore_values(piece)
-        is_imported = (
-            piece.header.step == self.specification.imported_step
-            and parse_epoch(piece.header.label.checkpoint_id)[:2] == NO_BALLOT
-        )
-        if is_imported and (source_result := piece.header.until_result) is not None:
+        if self._is_imported(piece) and (source_result := piece.header.until_result) is not None:
             result = self._end_condition.decide_at_import(piece.header.step, source_result)
             self._undo_output(piece)
             self.restore_values(piece)
@@ -326,6 +322,12 @@ class Stepper:
         self._words[STEP] = self.step = piece.header.step
         self.marker.restore_partial_line(piece.header.partial_line)
         self._interruptions.note_boundary()
+
+    def _is_imported(self, piece: PieceReader) -> bool:
+        return (
+            piece.header.step == self.specification.imported_step
+            and parse_epoch(piece.header.label.checkpoint_id)[:2] == NO_BALLOT
+        )
 
     def _undo_output(self, piece: PieceReader) -> None:
         self.files.restore(piece.header.files, piece.header.step)
@@ -372,7 +374,7 @@ class Stepper:
             self.variables.restore(
                 piece.variables,
                 load_state,
-                is_import=is_import,
+                is_import=is_import or self._is_imported(piece),
                 identities=piece.header.variable_identities,
             )
         self._origins.constants.restored_values.clear()

@@ -124,9 +124,10 @@ def register_job(
             + ("" if IMAGE_KEY in identity else f" {advice}")
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    if tail and is_correctable and identity != proposed.identity:
+    if is_correctable:  # A correction need not change the identity.
         store.delete_prefix(get_digest_prefix(job.job_id))
         store.delete_prefix(get_search_prefix(job.job_id))
+    if tail and is_correctable and identity != proposed.identity:
         log.append(tail.with_identity(proposed.identity))
         # Another node's record may have taken the slot.
         return register_job(store, proposed, settings)

@@ -56,7 +56,16 @@ def add_origin(
             f"--restart-from {name}: that job's checkpoints are incomplete, so an import needs "
             f"--ignore-divergence. It failed with: {failure.message}"
         )
-    source.read_checkpoint(step, lambda checkpoint: checkpoint.read_entry(0))
+
+    def check_checkpoint(checkpoint: CheckpointReader) -> None:
+        if checkpoint.commit.step == 0 and settings.program.model is None:
+            raise ConfigurationError(
+                f"--restart-from {name}: its checkpoint is that of step 0, which every job runs "
+                "itself; omit --restart-from"
+            )
+        checkpoint.read_entry(0)
+
+    source.read_checkpoint(step, check_checkpoint)
     return replace(proposed, origin=Origin(name, job.job_id, job.seed, step))
 
 

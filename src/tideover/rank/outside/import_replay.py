@@ -24,6 +24,7 @@ from tideover.output.scanner import list_tree
 from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.failures import UnsavedVariableError, describe_failure
 from tideover.rank.global_generators import restore_global_generators, save_global_generators
+from tideover.rank.outside.dependencies import compute_import_digest
 from tideover.rank.outside.factorizations import record_factorizations
 from tideover.rank.outside.late_imports import IMPORT_OBSERVER
 from tideover.rank.outside.search import is_own_module
@@ -51,6 +52,7 @@ class ImportRecord(msgspec.Struct):
     communicator_contexts: list[int] = []
     module_names: list[str] = []
     source_digest: int = 0
+    input_digest: int = 0
     created_paths: list[bytes] = []
     object_digests: dict[str, int] = {}
 
@@ -64,9 +66,10 @@ class LateImports:
         endpoint: MpiEndpoint,
         process: ProcessAttributes,
         output_directory: Path,
+        state: object,
     ) -> None:
         self._variables, self._endpoint, self._process = variables, endpoint, process
-        self._output_directory = output_directory
+        self._output_directory, self._state = output_directory, state
         self._records: list[ImportRecord] = []
         self._is_importing = self._is_blocking = False
         IMPORT_OBSERVER.set_callback(self._observe_import)
@@ -116,7 +119,9 @@ class LateImports:
                     ) from None
             names = self._variables.add_late_modules(record.module_names, step_objects)
             source_digest = _compute_source_digest(names)
-            if source_digest != record.source_digest:
+            input_digest = compute_import_digest(names, self._state, self._output_directory)
+            has_other_inputs = is_restart and record.input_digest not in (0, input_digest)
+            if has_other_inputs or source_digest != record.source_digest:
                 late_variables.keep_new_values()
             elif name := late_variables.find_different_object(record.object_digests):
                 raise UnsavedVariableError(
@@ -125,6 +130,7 @@ class LateImports:
                     "before job.run, or keep the object's data in the state"
                 )
             record.source_digest = source_digest
+            record.input_digest = input_digest if is_restart else record.input_digest
             record.object_digests = late_variables.object_digests
             self._records.append(record)
 
@@ -208,6 +214,9 @@ class LateImports:
                 paths = list_tree(self._output_directory).keys() - existing_paths
                 record.created_paths = sorted(map(os.fsencode, paths))
                 record.source_digest = _compute_source_digest(record.module_names)
+                record.input_digest = compute_import_digest(
+                    record.module_names, self._state, self._output_directory
+                )
                 record.object_digests = late_variables.object_digests
                 self._records.append(record)
 

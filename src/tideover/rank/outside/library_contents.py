@@ -11,6 +11,7 @@ from xml.etree.ElementTree import Element
 
 import numpy as np
 
+from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside import numba_contents as numba
 from tideover.rank.outside.pandas_views import are_same_tables, put_table
@@ -115,6 +116,40 @@ def _put_xarray(value: Any, content: Any) -> None:
     else:
         value._variable = variables.get("", value._variable)
         value._coords.update(item for item in variables.items() if item[0] != "")
+
+
+def select_imported_xarray(initial: Any, saved: Any, name: str) -> Any:
+    """Return the content `saved`, or `initial` if that reads lazily from another file.
+
+    Raises:
+        ProgramError: The files differ, and steps have assigned variables.
+    """
+    if not (_is_xarray_content(initial) and _is_xarray_content(saved)):
+        return saved
+    is_lazy = any(type(data) is not np.ndarray for data in list_xarray_data(initial[0]).values())
+    new_paths = _list_source_paths(initial[0]) - _list_source_paths(saved[0])
+    if not (is_lazy and new_paths):
+        return saved
+    variables, initial_variables = map(list_xarray_variables, (saved[0], initial[0]))
+    if any(
+        key not in initial_variables or (initial_variables[key].encoding and not item.encoding)
+        for key, item in variables.items()
+    ):
+        raise ProgramError(
+            f"--restart-from: {name} now reads {min(new_paths)}, but the checkpoint has variables "
+            "that are not that file's. Open the source's file, or use another name for this one"
+        )
+    return initial
+
+
+def _is_xarray_content(content: Any) -> bool:
+    kind = type(content[0] if type(content) is tuple and len(content) == 2 else None)
+    return kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset")
+
+
+def _list_source_paths(value: Any) -> set[str]:
+    owners = (value, *list_xarray_variables(value).values())
+    return {str(owner.encoding["source"]) for owner in owners if "source" in owner.encoding}
 
 
 def _get_variable(variable: Any) -> tuple[Any, ...]:

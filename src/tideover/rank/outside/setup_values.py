@@ -25,8 +25,9 @@ _CLOCK_FUNCTIONS = frozenset(
     "Wtime monotonic monotonic_ns now perf_counter perf_counter_ns process_time strftime time "  # noqa: SIM905
     "time_ns today utcnow".split()
 )
-_PROCESS_FUNCTIONS = frozenset(
-    "Pool ProcessPoolExecutor check_output getpid getppid token_bytes token_hex uuid1 uuid4".split()  # noqa: SIM905
+_CHILD_FUNCTIONS = frozenset(("Pool", "ProcessPoolExecutor", "check_output"))
+_PROCESS_FUNCTIONS = _CHILD_FUNCTIONS | frozenset(
+    "getpid getppid token_bytes token_hex uuid1 uuid4".split()  # noqa: SIM905
 )
 _UUID_FUNCTIONS = frozenset(("uuid1", "uuid4"))
 _CREDENTIAL_NAME = re.compile("auth|credential|key|passw|secret|signature|token", re.IGNORECASE)
@@ -154,6 +155,12 @@ class SetupValues:
                     yield variable
             elif holder.identifier in self._identifiers or _get_key(holder) in self._identifiers:
                 yield variable
+
+    def is_result_of_child(self, variable: Variable) -> bool:
+        """Return whether only a child process affects `variable`, so that a new job computes it."""
+        others = self._find_reached(_CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS - _CHILD_FUNCTIONS)
+        item_names = self._list_items(variable)[1] if variable.has_items else []
+        return others.isdisjoint([variable.identifier, _get_key(variable.holder), *item_names])
 
     def list_local_keys(self, variable: Variable) -> list[Any]:
         """Return the keys of the items of a container that each process keeps."""

@@ -29,6 +29,7 @@ from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.libraries.native_memory import NativeMemory
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
 from tideover.rank.outside.constants import describe_constants, merge_constants
+from tideover.rank.outside.dependencies import compute_dependency_digest
 from tideover.rank.outside.extension_objects import create_extension_contents
 from tideover.rank.outside.factorizations import record_factorizations
 from tideover.rank.outside.frozen_values import create_frozen_contents
@@ -50,6 +51,7 @@ from tideover.rank.outside.holders import (
     resolve_value,
 )
 from tideover.rank.outside.late_variables import LateVariables, encode_context
+from tideover.rank.outside.library_contents import select_imported_xarray
 from tideover.rank.outside.native_references import create_reference_holders, list_targets
 from tideover.rank.outside.own_instances import compute_attribute_digest
 from tideover.rank.outside.package_search import add_package_variables, get_package
@@ -487,6 +489,11 @@ class OutsideVariables:
         fields = {
             "values": {variable.label: node for variable, node in nodes.items()},
             "setup": [variable.label for variable in setup_nodes],
+            "dependencies": {
+                x.label: compute_dependency_digest(x.holder.owner, self._output_directory)
+                for x in nodes
+                if isinstance(x.holder, CacheContent)
+            },
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -656,11 +663,21 @@ class OutsideVariables:
                 variable.holder.record_initial(variable.key, weaken)
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
+        if is_import:
+            self._reset_outdated_caches(record.get("dependencies", {}))
         del retained_values
         self._blocks.start([] if is_import else list(self._decode_invalidations(record)))
         self._workers.restore(record.get("workers", {}))
         self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
+
+    def _reset_outdated_caches(self, digests: dict[str, int]) -> None:
+        """Keep only step 0's entries of a function whose code or constants are not the source's."""
+        for holder in self._holders:
+            digest = isinstance(holder, CacheContent) and digests.get(Variable(holder, WHOLE).label)
+            if digest and digest != compute_dependency_digest(holder.owner, self._output_directory):
+                entries = holder.get_initial(WHOLE)
+                holder.write(WHOLE, [] if WeakValue in map(type, entries) else entries)
 
     def _list_discarded_labels(self) -> set[str]:
         """Return the labels of the arrays that steps pass to `job.discard` in turns."""
@@ -740,7 +757,11 @@ class OutsideVariables:
                 if is_import and (constants := record.get("constants", {}).get(label)) is not None:
                     value = merge_constants(variable, value, constants)
                 if is_import and label in record.get("setup", ()):
+                    if self._setup_values.is_result_of_child(variable):
+                        continue
                     value = keep_current_text(variable, value)
+                if is_import and not variable.key:
+                    value = select_imported_xarray(holder.get_initial(WHOLE), value, str(variable))
                 values.append((variable, self._keep_current_items(variable, value)))
         for parts in () if is_import else record.get("recomputations", ()):
             with self._report_missing_objects():

@@ -1,0 +1,15 @@
+# TOOL-20: `--restart-from` kept values that the source had derived from its constants (open in part)
+
+- **Found by:** An independent tester (a language model). `6543837`, which saved none of these values, gave the right results.
+- **Symptom:** An extension with another constant or forcing file exited with 0, but used the source's `functools.cache` entries, lazily read
+  xarray variables, variables of a module that a step imports, and numbers from a child process of set-up. An import of step 0 ran that
+  step twice on the variables outside the state.
+- **Cause:** An import restored them as a resume does. So did a process that rolled back to the imported checkpoint, for every constant.
+- **Fix:** A cached function and a late import have a digest of the code and values that they reach by name, and are computed again only
+  if it differs. A lazy dataset with another path is the new program's, and so is a child's result. An import of step 0 is refused.
+- **Failed attempt:** To compute every late import again changed the result of an unchanged program whose module reads the state.
+- **Still open:** A file that changes under the same path behind such a cache; a hand-written cache or `cached_property`; a constant
+  in a large array or a library's object that steps change. Nothing tells the last two from other state, and no fix was tried for any.
+- **Cost:** Each checkpoint hashes up to 4,096 values per cached function. Where a digest or path differs, the steps' changes to the
+  cached value are lost.
+- **Tests:** `tests/stored/test_changed_constants.py`, of which three are expected to fail

@@ -1,0 +1,126 @@
+"""Lets `--restart-from` notice that a cached function or a late import now has other inputs."""
+
+import contextlib
+import os
+import re
+import sys
+import types
+from collections.abc import Iterable
+from itertools import islice
+from pathlib import Path, PurePath
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from tideover.rank.outside.cached_results import get_cache_entries, is_cached_function
+from tideover.rank.outside.search import is_own_module
+from tideover.rank.state.value_digests import compute_array_digest, compute_value_digest
+
+MAX_OBJECT_COUNT = 4096
+MAX_ITEM_COUNT = 256
+SAMPLE_BYTES = 1 << 20
+
+_SCALAR_TYPES = (int, float, complex, str, np.number)
+
+
+def compute_dependency_digest(wrapper: Any, output_directory: Path) -> int:
+    """Hash the code of the cached function `wrapper`, and the values that it reaches by name."""
+    keys = get_cache_entries(wrapper)[: 2 * MAX_ITEM_COUNT : 2]
+    return _hash_values(_list_dependencies([wrapper, *keys], set(), None), output_directory)
+
+
+def compute_import_digest(module_names: list[str], state: Any, output_directory: Path) -> int:
+    """Hash the scalars of other modules, outside `state`, that these modules' sources name."""
+    names: set[str] = set()
+    for name in module_names:
+        if (path := vars(sys.modules[name]).get("__file__") or "").endswith(".py"):
+            names.update(re.findall(r"\w+", Path(path).read_bytes().decode(errors="replace")))
+    modules = [
+        module
+        for name, module in sorted(sys.modules.items())
+        if name.rpartition(".")[2] in names and name not in module_names
+        if name == "sys" or is_own_module(name)
+    ]
+    values = _list_dependencies(modules, names - {"__file__"}, state)
+    return _hash_values([x for x in values if type(x) is not np.ndarray], output_directory)
+
+
+def _list_dependencies(roots: list[Any], names: set[str], excluded: Any) -> list[Any]:
+    # An object can precede the code that names its attributes, so the first pass collects names.
+    _list_reached_values(list(roots), names, excluded)
+    return _list_reached_values(list(roots), names, excluded)
+
+
+def _hash_values(values: list[Any], output_directory: Path) -> int:
+    hasher = xxhash.xxh3_64()
+    for value in values:
+        kind = type(value)
+        if kind is types.CodeType:
+            hasher.update(value.co_code + " ".join(value.co_names).encode())
+        elif kind is np.ndarray and value.dtype.kind in "biufc":
+            hasher.update(compute_array_digest(value, 1 + value.nbytes // SAMPLE_BYTES).to_bytes(8))
+        elif issubclass(kind, str | PurePath):
+            text = os.fspath(value).replace(str(output_directory), "")
+            hasher.update(text.encode(errors="surrogatepass"))
+        elif kind in (bool, int, float, complex) or issubclass(kind, np.number):
+            hasher.update(compute_value_digest(value).to_bytes(8))
+    return hasher.intdigest()
+
+
+def _list_reached_values(values: list[Any], names: set[str], excluded: Any) -> list[Any]:
+    """Extend `values` by what they reach, and `names` by those in the reached code."""
+    visited_ids = {id(excluded), id(sys.modules), id(sys.path)}
+    for value in islice(values, MAX_OBJECT_COUNT):  # The list grows.
+        if id(value) not in visited_ids and len(values) < MAX_OBJECT_COUNT:
+            visited_ids.add(id(value))
+            values += islice(_list_references(value, names), MAX_ITEM_COUNT)
+    return values
+
+
+def _list_references(value: Any, names: set[str]) -> Iterable[Any]:
+    """This runs no code of the program."""
+    kind = type(value)
+    if issubclass(kind, _SCALAR_TYPES):
+        return ()
+    if is_cached_function(value) or kind in (staticmethod, classmethod):
+        return [value.__wrapped__]
+    if kind is property:
+        return [value.fget]
+    if kind is types.MethodType:
+        return value.__func__, value.__self__
+    if kind is types.FunctionType:
+        return _list_function_references(value, names)
+    if kind is types.CodeType:
+        return list(value.co_consts)
+    if issubclass(kind, tuple):
+        return tuple.__iter__(value)
+    if issubclass(kind, list):
+        return list.__iter__(value)
+    if issubclass(kind, dict):
+        return _select_items(value, names) or dict.values(value)
+    with contextlib.suppress(AttributeError, TypeError):
+        if issubclass(kind, type):
+            is_own = is_own_module(vars(value).get("__module__", "builtins"))
+            return [*_select_items(dict(vars(value)), names), *value.__bases__] if is_own else ()
+        return [*_select_items(object.__getattribute__(value, "__dict__"), names), kind]
+    return ()
+
+
+def _list_function_references(function: types.FunctionType, names: set[str]) -> list[Any]:
+    if not is_own_module(function.__globals__.get("__name__", "builtins")):
+        return []
+    codes, own_names = [function.__code__], set[str]()
+    for code in codes:  # The list grows.
+        codes += (item for item in code.co_consts if type(item) is types.CodeType)
+        own_names.update(code.co_names)
+        names.update(code.co_names, (item for item in code.co_consts if type(item) is str))
+    references = [function.__code__, function.__defaults__, function.__kwdefaults__]
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            references.append(cell.cell_contents)
+    return references + _select_items(function.__globals__, own_names)
+
+
+def _select_items(items: dict[Any, Any], names: set[str]) -> list[Any]:
+    return [dict.get(items, name) for name in sorted(names) if dict.__contains__(items, name)]

@@ -1,0 +1,94 @@
+"""`--restart-from` with a constant FACTOR that is 1 in the source, and 2 in the new job."""
+
+import numpy as np
+import pytest
+import xarray
+
+from tests.sandbox.jobs import require_success
+
+PROGRAM = """\
+import functools, os, subprocess, sys
+import numpy as np
+import tideover
+
+job = tideover.init()
+FACTOR = {factor}
+{setup}
+
+def advance(state, step):
+    if step >= 2:
+        {step}
+        state["values"].append(float(value))
+
+state = dict(values=[])
+job.run(advance, state, step_count=2 + 2 * FACTOR)
+np.save(job.output_directory / "values.npy", state["values"])
+"""
+OPTIONS = ("--nodes=1", "--spares=0")
+CASES = {
+    "cache": ("@functools.cache\ndef get(): return FACTOR", "value = get()"),
+    "dataset": (
+        'import xarray; forcing = xarray.open_dataset(f"{FACTOR}.nc")',
+        'value = forcing["a"].values[0]',
+    ),
+    "late_module": ("", "import late; value = late.VALUE"),
+    "child": ('text = float(subprocess.check_output(["echo", str(FACTOR)]))', "value = text"),
+    "changed_result_of_an_unchanged_cache": (
+        "@functools.cache\ndef get(): return np.full(1, 1)",
+        "get()[0] += 1; value = get()[0] // 2",
+    ),
+}
+OPEN_CASES = {
+    "dict": ("cache = {}", 'value = cache.setdefault("a", FACTOR)'),
+    "same_path": (
+        '@functools.cache\ndef get(): return np.load("factor.npy")',
+        "value = get()",
+    ),
+    "large_array": ("array = np.full(5000, FACTOR)", "array[1] += 1; value = array[0]"),
+}
+IS_OPEN = pytest.mark.xfail(reason="TOOL-20", raises=AssertionError, strict=True)
+
+
+def run_extension(sandbox, setup, step, *options):
+    directory = sandbox.current_directory
+    (directory / "late.py").write_text("from __main__ import FACTOR\nVALUE = 1.0 * FACTOR\n")
+    for factor, option in ((1, "--job=source"), (2, "--restart-from=source")):
+        xarray.Dataset({"a": ("x", [factor])}).to_netcdf(directory / f"{factor}.nc")
+        np.save(directory / "factor.npy", factor)
+        (directory / "model.py").write_text(PROGRAM.format(factor=factor, setup=setup, step=step))
+        require_success(sandbox.start_launcher(*OPTIONS, option, *options), "the job finishes")
+    return np.load(sandbox.store / "job" / "output" / "values.npy").tolist()
+
+
+@pytest.mark.parametrize("name", [*CASES, *(pytest.param(x, marks=IS_OPEN) for x in OPEN_CASES)])
+def test_new_steps_use_the_new_constant(sandbox, name):
+    assert run_extension(sandbox, *(CASES | OPEN_CASES)[name]) == [1, 1, 2, 2]
+
+
+def test_rollback_to_the_imported_checkpoint_keeps_the_new_constant(sandbox):
+    setup = """
+from mpi4py import MPI
+comm, parameters = MPI.COMM_WORLD, dict(factor=FACTOR, time=0)
+def crash_once(step):
+    comm.Barrier()
+    if step == 4 and comm.rank and not os.system("mkdir ~/crashed"):
+        os.kill(os.getpid(), 9)
+    comm.Barrier()
+"""
+    step = 'crash_once(step); parameters["time"] += 1; value = comm.bcast(parameters["factor"])'
+    assert run_extension(sandbox, setup, step, "--nodes=2") == [1, 1, 2, 2]
+
+
+def test_late_module_keeps_what_it_has_taken_from_the_state(sandbox):
+    source = 'from __main__ import state\nCOUNT = len(state["values"])\n'
+    (sandbox.current_directory / "initial.py").write_text(source)
+    assert run_extension(sandbox, "", "import initial; value = initial.COUNT") == [0, 0, 0, 0]
+
+
+def test_checkpoint_of_step_0_is_refused(sandbox):
+    sandbox.write_program(step_count=0)
+    require_success(sandbox.start_launcher(*OPTIONS, "--job=source"), "the source finishes")
+    sandbox.write_program(step_count=2)
+    launcher = sandbox.start_launcher(*OPTIONS, "--restart-from=source")
+    assert launcher.wait_for_exit() == 1
+    assert "omit --restart-from" in launcher.stderr_path.read_text()
