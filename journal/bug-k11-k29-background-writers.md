@@ -10,6 +10,6 @@ Found in the project's own records.
 - **Watchdogs.** One with a stop event still had that cost. A thread is no longer awaited while its position and the values that its code names equal those with which it was found idle. Ignoring events was rejected, since one can hold a request. A thread that reads an array or a changing variable still delays each checkpoint.
 - **Regression,** found by an independent tester: a thread that drained a pipe counted as idle, and lost lines. One that reads or tests a file is always awaited now.
 - **Loggers** with a file in the output directory now count as output, and source that cannot be parsed as having a condition.
-- **Not tried.** A timeout of over 10 s, for longer periods: every checkpoint within a notice would wait as long.
+- **Not tried.** A timeout of over 10 s, for longer periods: every checkpoint within a notice would wait as long. An idle worker process with threads that runs in the output directory stops the job; an independent tester found that too late for an attempt.
 - **Cost.** A daemon that polls with `sleep` and writes output, or an endless process that a step starts, now stops the job. At first a monitor thread of step 0 and a heartbeat did too (found by an independent tester). Still missed: a polling daemon that writes only through native code or an open file with a period of over 3 s, like a heartbeat, and a left process that sleeps over 30 s before it writes to a path that only its memory holds.
 - **Test.** `tests/output/test_background_writers.py`, where `test_endless_daemon_is_an_error_unless_it_is_a_timer` replaces a test that asserted the bug; `tests/node/test_remaining_processes.py`; `test_k11_*`.
