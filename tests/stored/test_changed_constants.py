@@ -7,7 +7,7 @@ import xarray
 from tests.sandbox.jobs import require_success
 
 PROGRAM = """\
-import functools, os, subprocess, sys
+import functools, os, subprocess, sys, time
 import numpy as np
 import tideover
 
@@ -72,10 +72,11 @@ comm, parameters = MPI.COMM_WORLD, dict(factor=FACTOR, time=0)
 def crash_once(step):
     comm.Barrier()
     if step == 4 and comm.rank and not os.system("mkdir ~/crashed"):
+        time.sleep(2)  # A crash before the bootstrap logs are saved relaunches both ranks.
         os.kill(os.getpid(), 9)
     comm.Barrier()
 """
-    step = 'crash_once(step); parameters["time"] += 1; value = comm.bcast(parameters["factor"])'
+    step = 'parameters["time"] += 1; crash_once(step); value = comm.bcast(parameters["factor"])'
     assert run_extension(sandbox, setup, step, "--nodes=2") == [1, 1, 2, 2]
 
 
