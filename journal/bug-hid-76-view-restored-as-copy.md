@@ -7,3 +7,5 @@
 - **Fix.** It is also saved relative to any array of the state that covers it.
 - **Cost.** For an array with gaps, one pass over a mask of its size for each view.
 - **Test.** The cases "view of" and "record of an array" in `tests/rank/test_step_objects.py`.
+- **Still open.** A step's view of an array of dtype `object` is still restored as a copy. No fix was attempted. Test:
+  `test_view_of_array_of_objects_is_restored`.

@@ -167,6 +167,7 @@ def test_blocks_that_threads_allocate_in_another_order_survive_reclaim(sandbox, 
         "STATE",
         "BUFFER",
         pytest.param("OPAQUE", marks=pytest.mark.xfail(reason="K1: an opaque object", strict=True)),
+        pytest.param("STATIC", marks=pytest.mark.xfail(reason="K1: it has a class", strict=True)),
     ],
 )
 def test_memory_of_wheel_survives_reclaim(sandbox, variant):
@@ -174,7 +175,8 @@ def test_memory_of_wheel_survives_reclaim(sandbox, variant):
     build_library(sandbox, WHEEL_SOURCE, directory / "physics.so", f"-D{variant}")
     sandbox.environment["PYTHONPATH"] = str(directory)
     sandbox.write_program(
-        setup=f"import physics\ncounter = physics{'.Counter()' * (variant != 'FUNCTIONS')}",
+        setup="import physics\ncounter = physics"
+        + ".Counter()" * (variant not in ("FUNCTIONS", "STATIC")),
         step="counter.count_call()",
         end=WRITE_RESULT % "counter.count_call()",
     )

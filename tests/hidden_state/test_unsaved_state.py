@@ -18,6 +18,14 @@ def number_tasks():
 
 threading.Thread(target=number_tasks, daemon=True).start()
 """
+POOL_SETUP = """
+import itertools, multiprocessing
+
+def count_task(numbers=itertools.count()):
+    return next(numbers)
+
+pool = multiprocessing.get_context("fork").Pool(1)
+"""
 FLAG_THREAD_SETUP = """
 import threading
 is_requested, numbers = [False], []
@@ -155,6 +163,25 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
             "len(stamps)",
             marks=pytest.mark.xfail(reason="K6: text that names an outside path changes"),
         ),
+        *(
+            pytest.param(
+                f"stamps, values = set(), {container}",
+                "step and stamps.update(values)",
+                "len(stamps)",
+                marks=pytest.mark.xfail(reason="K6: each process keeps its own text"),
+            )
+            for container in (
+                "['']\nvalues.append(str(time.time_ns()))",
+                "{}\nvalues[str(time.time_ns())] = 0",
+                "[f'{time.time_ns()}_{os.getpid()}']",
+            )
+        ),
+        pytest.param(
+            POOL_SETUP,
+            "pool.apply(count_task)",
+            "pool.apply(count_task)",
+            marks=pytest.mark.xfail(reason="HID-10: a pool's processes are not saved"),
+        ),
         pytest.param(
             FLAG_THREAD_SETUP,
             "is_requested[0] = True\nwhile is_requested[0]: time.sleep(0.001)",
@@ -186,6 +213,10 @@ def test_read_only_array_of_objects_keeps_its_flag(sandbox):
         "popen",
         "fork",
         "text_in_outside_path",
+        "text_in_mixed_list",
+        "text_as_key",
+        "text_with_process_id",
+        "pool",
         "thread_that_polls_flag",
         "attribute_of_library_object",
         "polling_thread",

@@ -166,3 +166,9 @@ def test_generator_with_variable_that_first_advances_late(start_process):  # noq
         """
     step = "state['u'] += step > 3 and next(sums)"
     assert_replacement_is_exact(start_process, build_source(setup, step))
+
+
+@pytest.mark.xfail(reason="HID-76: a view of objects has no offset in a buffer", strict=True)
+def test_view_of_array_of_objects_is_restored(start_process):  # noqa: F811
+    source = build_source("", VIEW_STEP % "np.ones((3, 2), object)")
+    assert_replacement_is_exact(start_process, source)
