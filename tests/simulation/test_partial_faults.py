@@ -475,7 +475,7 @@ def test_hold_replaces_the_upload_of_a_grown_commit_if_only_one_fits(monkeypatch
     assert world.store.records[-1].newest_store_commit.step == held_step
 
 
-def run_notice_after_growth(monkeypatch):
+def run_notice_after_growth(monkeypatch, growth_factor):
     scenario = Scenario(
         faults=(
             Fault(1, "save_request"),
@@ -492,20 +492,20 @@ def run_notice_after_growth(monkeypatch):
     )
     world = World(scenario)
     run_until(world, lambda: world.now > 10)
-    monkeypatch.setattr("tests.simulation.ranks.GROUP_BYTES", 14 * GROUP_BYTES)
-    world.scenario = replace(scenario, store_bundle_seconds=14 * 0.25)
+    monkeypatch.setattr("tests.simulation.ranks.GROUP_BYTES", growth_factor * GROUP_BYTES)
+    world.scenario = replace(scenario, store_bundle_seconds=growth_factor * 0.25)
     run_until(world, lambda: not world.get_live_hosts())
     return world
 
 
 @pytest.mark.xfail(reason="CORE-36: the older commit's upload is finished instead", strict=True)
 def test_hold_that_fits_is_stored_after_the_state_has_grown(monkeypatch):
-    world = run_notice_after_growth(monkeypatch)
+    world = run_notice_after_growth(monkeypatch, 18)
     held_step = select_entries(world, history.Captured)[-1].step
     assert world.store.records[-1].newest_store_commit.step == held_step
 
 
 def test_started_upload_of_a_grown_commit_is_not_cancelled(monkeypatch):
-    world = run_notice_after_growth(monkeypatch)
+    world = run_notice_after_growth(monkeypatch, 14)
     uploads = [item for item in select_entries(world, history.UploadStarted) if item.time > 22]
     assert all((uploads[0].checkpoint_id, group) in world.store.bundles for group in range(4))
