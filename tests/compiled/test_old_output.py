@@ -35,12 +35,28 @@ def build_testing_model(sandbox, suffix, text):
         ("c", 'remove("history"), u += access("history", F_OK);'),
         ("f90", f'{FORTRAN_OPEN}, status="old"); close (10, status="delete")'),
         ("f90", f'{FORTRAN_OPEN}, status="replace"); close (10)'),
+        ("f90", f'{FORTRAN_OPEN}); read (10, *, iostat=status) u; close (10, status="delete")'),
+        ("f90", f'{FORTRAN_OPEN}); inquire (10, size=step); close (10, status="delete")'),
+        ("c", 'if (!access("history", F_OK)) rename("history", "backup");'),
+        ("c", 'stat("history", &status), u += ftruncate(open("history", O_RDWR | O_CREAT, 0), 0);'),
         pytest.param(
             *("f90", ""),
             marks=pytest.mark.xfail(reason="EXEC-4: this OPEN may also append", strict=True),
         ),
     ],
-    ids=["access", "stat", "shell", "removed_first", "delete", "replace", "overwrite"],
+    ids=[
+        "access",
+        "stat",
+        "shell",
+        "removed_first",
+        "delete",
+        "replace",
+        "read",
+        "size",
+        "backup",
+        "ftruncate",
+        "overwrite",
+    ],
 )
 def test_model_may_test_for_old_output_and_replace_it(sandbox, suffix, text):
     build_testing_model(sandbox, suffix, text)
@@ -54,12 +70,10 @@ def test_model_may_test_for_old_output_and_replace_it(sandbox, suffix, text):
     [
         ("c", "u++"),
         ("c", 'u += fgetc(file = fopen("history", "r")), fclose(file), remove("history")'),
-        ("c", 'rename("history", "backup")'),
         ("c", 'u += link("history", "backup"), remove("history")'),
         ("c", 'u += system("gzip history")'),
-        ("f90", f'{FORTRAN_OPEN}); read (10, *, iostat=status) u; close (10, status="delete")'),
     ],
-    ids=["append", "read", "rename", "link", "gzip", "fortran_read"],
+    ids=["append", "read", "link", "gzip"],
 )
 def test_model_that_needs_the_content_of_a_tested_file_is_stopped(sandbox, suffix, text):
     if suffix == "c":
@@ -74,3 +88,10 @@ def test_old_output_stays_removed_after_a_resume(sandbox):
     build_gated_model(sandbox, uses_client=False, step=step)
     expected = run_reference(sandbox)
     sandbox.assert_output(run_with_resume(sandbox), expected)
+
+
+def test_missed_input_that_is_read_after_a_collective_is_reported(sandbox):
+    (sandbox.current_directory / "history").write_text("2.5\n")
+    step = "if (rank == 0) read (10, *, iostat=status) u"
+    build_model(sandbox, "f90", setup=f"if (rank == 0) {FORTRAN_OPEN})", step=step)
+    assert_error(run_job(sandbox), "tests for 'history'")

@@ -90,6 +90,8 @@ class LaunchInputs:
             if use == "listing":
                 self._check_listing(*os.path.split(name), directory, names)
             elif use in ("missed read", "empty read") and _has_content(self._directory / name):
+                if use == "empty read":  # Fortran's OPEN may have created it in an earlier step.
+                    self.replaced_names.discard(os.fsencode(name))
                 self._check_missed_name(name, f"reads or tests for {name!r}")
             elif use == "placeholder":
                 raise self._create_error(name, f"tests for {name!r}")

@@ -57,8 +57,9 @@ class AccessTracker:
     def observe(self, request: FileRequest) -> bool:
         """Observe a waiting call. Return whether `take_paths` has anything."""
         for path in request.paths if request.thread_id != self._driver_pid else ():
-            if request.action == "open" and (
-                name := self.placeholders.observe_open(
+            is_source = request.action in ("open", "replace") and path == request.paths[-1]
+            if is_source and (
+                name := self.placeholders.observe_call(
                     request, _translate_path(path, request.thread_id)
                 )
             ):
