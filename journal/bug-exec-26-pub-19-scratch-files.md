@@ -10,3 +10,6 @@
 A directory with a fixed name that a lost step had left stopped the job. Its first file now marks it with the job and
   rank in an extended attribute, and the repeated `mkdir` removes a directory with that mark. One without it may be
   another program's, and still stops the job. Test: `test_scratch_directory_with_files_of_a_lost_node_is_created_again`.
+
+The file monitor now sets the mark right after the `mkdir`, so it covers an empty directory too. Test:
+`test_empty_scratch_directory_of_a_lost_node_is_created_again`.

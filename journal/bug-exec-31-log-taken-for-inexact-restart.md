@@ -14,3 +14,6 @@
 - **Cost:** After a fault such a log differs from that of an uninterrupted run, and the job warns of it. A coarse timer
   with an unknown label still needs `--ignore-file`.
 - **Tests:** `test_log_that_differs_in_no_result_is_accepted`, `test_only_start_lines_and_timers_may_differ`
+
+**Failed attempt:** To count any difference of a value without "wall" or "cpu" as a result found the small model time. It also
+refused four of the test's correct logs, such as `elapsed 3 s`.

@@ -12,3 +12,6 @@
 - **Rejected:** Keeping every copy. A model that keeps only its newest file would get one more at each restart.
 - **Cost:** Without the restart check, that model does get them.
 - **Tests:** `test_permanent_restart_file_*`
+
+**Failed attempt:** To treat every such copy as ambiguous passed the open case's test. But a plain model that keeps only its
+newest file then needed a run from the beginning after any restart, so each long run of it would stop at its end.

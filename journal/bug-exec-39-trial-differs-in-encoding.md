@@ -16,3 +16,14 @@
 
 The counter cannot be accepted. A running sum that a model writes to its restart file and does not read back gives the
   same two files, and that restart is inexact.
+
+## Attempts at identical bytes
+
+Both were tried with h5py alone, on a file with two growing datasets.
+
+- **A flush in a forked process** kept the bytes of an uninterrupted run. But a process that reopens the file, as each
+  restart does, again gave bytes that depend on the step.
+- **A copy of all objects into a new file** gave the same bytes for every schedule, but not those of an uninterrupted run's file.
+  It would change the files that are exact today.
+
+Only the library's memory has the state that decides the layout, so only process images can keep it.

@@ -26,3 +26,17 @@
 - **Cost:** A model that tests for old output only to delete it is stopped if the launch directory has that file.
 - **Tests:** `test_missed_file_that_is_tested_for_and_then_created_is_reported`,
   `test_missed_file_of_fortran_inquire_is_reported`
+
+## A test for old output
+
+- **Symptom:** That cost stopped ordinary models that `6543837` ran.
+- **Fix:** The test finds a sparse placeholder, so the model takes the branch that it takes under `mpiexec`. The job stops
+  only if the model opens it read-only or keeps it. An image records the names that the model has replaced.
+- **Regressions,** found by an independent tester (a language model): a file that Fortran's `OPEN` had created counted as replaced,
+  which hid a later read. An opened placeholder was empty, so its size was wrong. A rename stopped the job. The read counts again,
+  and a placeholder gets its content at a rename or an open for writing.
+- **Rejected:** To undo the check. A model that reads a file if it exists and otherwise generates it would again be wrong.
+- **Open:** Fortran's default `OPEN` has the same flags for an overwrite and an append, so it still stops the job. A
+  shared directory has no placeholders.
+- **Cost:** As under `mpiexec`, the result of such a test depends on the node's launch directory.
+- **Tests:** `tests/compiled/test_old_output.py`

@@ -14,4 +14,18 @@
 - **Cost:** A correct long run that is restarted at its last step needs a resume with `--ignore-check restart`. A short
   one runs twice. If it writes outside its working directory, it only gets a warning.
 - **Tests:** `test_output_of_a_launch_at_the_last_step_is_checked`,
-  `test_extended_run_may_be_restarted_at_its_last_step` (expected to fail)
+  `test_extended_run_may_be_restarted_at_its_last_step`
+
+## A long run repeats its last steps
+
+- **Symptom:** One notice in the last marker interval stopped a correct run of over 10 minutes.
+- **Fix:** Before such a launch, the driver has the coordinator revoke the final commit. The job continues from the store's
+  previous checkpoint. The log's revoked commits limit that to two times, for an exit that always crashes.
+- **Rejected:** To revoke only after the exit has written a file. Its wrong printed lines would hide the repeated ones.
+- **Cost:** Up to one store interval is computed again, also after a `stop` during the exit. The revoked pieces stay in the store.
+- **Open:** The stop for a file that only a restarted process has overwritten. A model that always replaces the file and
+  one that replaces it only at its process's first write make the same calls, unless one process runs through both writes. To
+  undo the check would lose the second model's records with exit code 0, which is worse than a resume.
+- **Tests:** `test_long_run_repeats_its_last_steps_after_an_interruption_at_its_end`,
+  `test_exit_that_always_crashes_fails_a_long_run`,
+  `test_run_that_cannot_be_repeated_may_overwrite_a_file_after_a_restart` (expected to fail)

@@ -9,7 +9,16 @@
   tester showed.
 - **Later fixes:** A third tester showed two wrong results. The restart check again compares an input that both launches have
   edited, so an edit that accumulates stops the job. `--restart-from` stops if the wrapper does not edit the new copy.
-- **Open:** An input that the wrapper removes only once returns at a restart. No fix was tried: a wrapper that reads and removes it at
-  each launch needs it again.
 - **Cost:** One more fence at each launch in a shared directory.
 - **Test:** `test_input_that_a_wrapper_script_edits_is_no_output`
+
+## Removals and restart flags
+
+- **An input that the wrapper removes only once** returned at a restart. Each launch still gets it, since a wrapper may read it,
+  and the driver removes an unchanged copy in `MPI_Init`. Test: `test_input_that_a_wrapper_script_removes_once_stays_absent`.
+- **Regression,** found by a fourth tester: the comparison stopped a wrapper that sets a restart flag. A third trial now starts
+  with the first one's edit, and the job stops only if that changes again. Test:
+  `test_wrapper_script_may_set_a_restart_flag_in_an_input`.
+- **Open:** Without trials, an edit that accumulates goes unnoticed. A comparison before and after one launch cannot tell it from
+  a flag or a start step, and a second launch would repeat the outside writes. No fix was tried. Test:
+  `test_edit_that_accumulates_is_reported_without_a_trial` (expected to fail).

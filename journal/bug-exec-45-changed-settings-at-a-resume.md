@@ -12,3 +12,6 @@
 - **Open:** A variable whose name is computed, or is only in a shared library (K10).
 - **Cost:** Each driver scans the executable once. A resume with images needs its `< FILE` again.
 - **Tests:** `tests/compiled/test_changed_resumes.py`
+
+A `--final-step` that was too low, but a marker's step, could not be raised, since its commit was final. The resume now revokes that
+commit, as in [EXEC-40](bug-exec-40-launch-at-the-last-step.md). Test: `test_resume_may_raise_the_final_step`.

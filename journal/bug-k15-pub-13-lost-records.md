@@ -26,3 +26,6 @@
 - **Open:** A start-up that removes some files of a name pattern, if steps remove others of it or an earlier start-up
   has kept one. An overwrite in a shared directory before a launch's first boundary.
 - **Tests:** `test_k15_overwritten_history_file_with_one_record_is_reported`, `tests/compiled/test_ambiguous_files.py`
+
+**Failed attempt:** Without the name patterns, a model that removes its previous file of a series in each step needed a run
+from the beginning after a restart, so a long run of it would stop at its end.

@@ -13,3 +13,5 @@
 
 With a `--step-timeout` below that wait, the rollback came first and no cause was named. Rank 0 now prints it at such a
   rollback.
+
+`test_markers_need_not_be_simultaneous` (expected to fail) shows both refusals.

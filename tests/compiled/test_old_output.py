@@ -7,6 +7,7 @@ from tests.sandbox.compiled_models import build_model, run_job, run_reference
 
 C_WRITE = 'fputs("new", file = fopen("history", "a")), fclose(file);'
 FORTRAN_OPEN = 'open (10, file="history"'
+READ_SIZE = "inquire (10, size=status); u = u + status"
 
 
 def build_testing_model(sandbox, suffix, text):
@@ -18,7 +19,8 @@ def build_testing_model(sandbox, suffix, text):
     if (rank == 0) then
       inquire (file="history", exist=is_present)
       if (is_present) then
-        u = u + 1; {text}
+        u = u + 1
+        {text}
       end if
       {FORTRAN_OPEN}); write (10, *) u; close (10)
     end if
@@ -36,7 +38,7 @@ def build_testing_model(sandbox, suffix, text):
         ("f90", f'{FORTRAN_OPEN}, status="old"); close (10, status="delete")'),
         ("f90", f'{FORTRAN_OPEN}, status="replace"); close (10)'),
         ("f90", f'{FORTRAN_OPEN}); read (10, *, iostat=status) u; close (10, status="delete")'),
-        ("f90", f'{FORTRAN_OPEN}); inquire (10, size=step); close (10, status="delete")'),
+        ("f90", f'{FORTRAN_OPEN}); {READ_SIZE}; close (10, status="delete")'),
         ("c", 'if (!access("history", F_OK)) rename("history", "backup");'),
         ("c", 'stat("history", &status), u += ftruncate(open("history", O_RDWR | O_CREAT, 0), 0);'),
         pytest.param(

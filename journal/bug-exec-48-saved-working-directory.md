@@ -1,0 +1,13 @@
+# EXEC-48: a trial restart wrote into the job's directory
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** A wrapper script put `$PWD` into a namelist once. History files got records twice, with no fault and exit code 0.
+  After a restart, the model wrote to its former directory.
+- **Cause:** The copies of that file held the first launch's path.
+- **Fix:** If a file holds the job's path, that path leads to the trial's directory while the trial runs. A restart updates the path
+  in an edited input. A write to an output file under the first launch's path stops the job before the next checkpoint.
+- **Open:** Any other file keeps the old path, since an edit would change the output. Such a job fails at a restart in another directory.
+- **Cost:** Each trial reads the first MiB of each file.
+- **Tests:** `test_trial_does_not_write_to_the_saved_path_of_the_working_directory`,
+  `test_saved_path_of_the_working_directory_is_valid_after_a_resume`,
+  `test_write_to_the_directory_of_an_earlier_launch_stops_the_job`
