@@ -19,7 +19,8 @@
 
 - **Found by:** An independent tester (a language model). A checkpoint between the two signals lacked the command's file.
 - **Fix:** In all modes, a checkpoint and the exit wait 1 s for the signal if the model has reaped a child shortly before.
-- **Cost:** That second. With images it applies to any child since the last checkpoint.
+- **Cost:** That second. With images it applies to any child since the last checkpoint. With `--checkpoint-interval 1s`, a tester's
+  model with a command in each step ran about seven times slower.
 - **Open:** A longer gap. No wait covers every gap, and under `mpiexec` a model also continues after its command is killed.
 - **Tests:** `test_no_checkpoint_follows_a_child_that_got_the_signal_first`,
   `test_model_rolls_back_if_its_child_gets_the_signal_first`

@@ -14,8 +14,9 @@
 
 ## Removals and restart flags
 
-- **An input that the wrapper removes only once** returned at a restart. Each launch still gets it, since a wrapper may read it,
-  and the driver removes an unchanged copy in `MPI_Init`. Test: `test_input_that_a_wrapper_script_removes_once_stays_absent`.
+- **Open:** An input that the wrapper removes only once returns at a restart. To remove an unchanged copy in `MPI_Init` was undone: a
+  tester's wrapper removed the warm start's namelist at a cold start, and the restarted model then ran on its defaults. Test:
+  `test_input_that_a_wrapper_script_removes_once_stays_absent` (expected to fail).
 - **Regression,** found by a fourth tester: the comparison stopped a wrapper that sets a restart flag. A third trial now starts
   with the first one's edit, and the job stops only if that changes again. Test:
   `test_wrapper_script_may_set_a_restart_flag_in_an_input`.

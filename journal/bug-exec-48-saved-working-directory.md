@@ -6,6 +6,8 @@
 - **Cause:** The copies of that file held the first launch's path.
 - **Fix:** If a file holds the job's path, that path leads to the trial's directory while the trial runs. A restart updates the path
   in an edited input. A write to an output file under the first launch's path stops the job before the next checkpoint.
+- **Later fixes,** after a second tester: the driver's own link counted as an outside write, which turned the last check off. The
+  search missed the real path, and now uses the directory's name. Only `$PWD` is updated in an input.
 - **Open:** Any other file keeps the old path, since an edit would change the output. Such a job fails at a restart in another directory.
 - **Cost:** Each trial reads the first MiB of each file.
 - **Tests:** `test_trial_does_not_write_to_the_saved_path_of_the_working_directory`,

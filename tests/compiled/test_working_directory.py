@@ -558,11 +558,12 @@ def test_extension_without_the_edit_of_a_wrapper_script_is_refused(sandbox):
     assert_error(run_job(sandbox, *options, "--ignore-file", "data.in"), "must follow step 100")
 
 
+@pytest.mark.xfail(reason="EXEC-44: each launch gets a removed input again", strict=True)
 def test_input_that_a_wrapper_script_removes_once_stays_absent(sandbox):
     build_wrapped_model(sandbox, "[ -e done ] || { rm -f data.in; touch done; }")
     expected = run_reference(sandbox)
     launcher = run_with_resume(sandbox, "--input", "data.in")
-    sandbox.assert_output(launcher, expected)
+    sandbox.assert_output_or_error(launcher, expected, "data.in")
 
 
 SAVED_PATH_SECTIONS = {
@@ -584,6 +585,34 @@ def test_trial_does_not_write_to_the_saved_path_of_the_working_directory(sandbox
     wrap_model(sandbox, GENERATING_SCRIPT)
     expected = run_reference(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
+
+
+def test_exit_is_checked_although_a_file_holds_the_path_of_the_working_directory(sandbox):
+    step = f'sum += u; if (!rank && step == 290 && !mkdir("{sandbox.root}/tmp/c", 0755)) _exit(1);'
+    step += "if (step > 260) usleep(100000);"
+    build_client_model(sandbox, setup="double sum = 0;", step=step, end="u = sum / step;")
+    wrap_model(sandbox, "[ -e path.$PMI_RANK ] || pwd > path.$PMI_RANK; exec $program")
+    launcher = run_job(sandbox, "--checkpoint-interval", "1ms")
+    assert "cannot check" not in launcher.stderr_path.read_text()
+    assert_error(launcher, "differ at the exit")
+
+
+@pytest.mark.xfail(reason="EXEC-50: only the current directory's own names count", strict=True)
+@pytest.mark.parametrize("name", ["out/f%d.%d", "work"], ids=["subdirectory", "work_file"])
+def test_scratch_directory_stops_the_job_only_for_lost_output(sandbox, name):
+    step = f'if (step == 20) sprintf(path, "{name}", step, rank), fclose(fopen(path, "w"));'
+    build_gated_model(sandbox, uses_client=True, step=step)
+    wrap_model(sandbox, "d=$(mktemp -d); mkdir $d/out; (cd $d && $program) && cp -r $d/out .")
+    launcher = run_with_resume(sandbox)
+    assert launcher.returncode == (name != "work")
+
+
+@pytest.mark.xfail(reason="EXEC-51: the buffer belongs to a pipe", strict=True)
+def test_lines_in_the_buffer_of_an_inner_filter_are_not_lost(sandbox):
+    build_gated_model(sandbox, uses_client=True, step='if (step == 20) puts("a"), fflush(stdout);')
+    wrap_model(sandbox, "$program | grep a | cat >> lines.$PMI_RANK")
+    expected = run_reference(sandbox)
+    sandbox.assert_output_or_error(run_with_resume(sandbox), expected, "filter")
 
 
 _NOT_EDITED = pytest.mark.xfail(reason="EXEC-48: an output file is not edited", strict=True)

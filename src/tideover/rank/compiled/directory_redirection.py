@@ -1,6 +1,7 @@
 """Supports a file, such as a namelist, that holds the absolute path of the working directory."""
 
 import contextlib
+import os
 import shutil
 import stat
 from collections.abc import Iterator
@@ -14,7 +15,7 @@ _MAX_SEARCHED_BYTES = 1 << 20  # At the start of each file.
 @contextlib.contextmanager
 def redirect_directory(job_path: Path, trial_path: Path) -> Iterator[None]:
     """Make `job_path` a link to `trial_path` if necessary. The job's process must be waiting."""
-    if not _has_reference(trial_path, bytes(job_path)):
+    if not _has_reference(trial_path, os.fsencode(job_path.name)):  # Also that of the real path.
         yield
         return
     moved_path = job_path.rename(trial_path.with_name("job"))

@@ -30,13 +30,11 @@ class InputState(msgspec.Struct, frozen=True, array_like=True):
         modified_ns: None for the time of the original.
         link_target: The target of a symbolic link to another input, or to a missing file.
         first_path: If the input is a further hard link, its result of `find_hard_links`.
-        is_consumed: The first launch removed it before `MPI_Init`, so no step may find it.
     """
 
     modified_ns: int | None = None
     link_target: str | None = None
     first_path: str | None = None
-    is_consumed: bool = False
 
 
 def record_hard_links(

@@ -8,8 +8,6 @@ import subprocess
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from tideover.errors import ProgramError
 from tideover.output.directory import OutputSnapshot
 from tideover.output.scanner import list_tree
@@ -70,8 +68,6 @@ class RunDirectory:
         parent = get_trial_directory(specification)
         self.copies = RestartCopies(parent / (f"{path.name}-copies" if path else "copies"))
         self._present_names: set[str] = set()
-        self._supplied_signatures: dict[str, tuple[int, ...]] = {}  # From before the hook.
-        self._is_first_launch = False
         self.input_states: dict[str, InputState] | None = None
         self.launch_paths: tuple[bytes, ...] = ()
 
@@ -97,12 +93,6 @@ class RunDirectory:
         if restart_step is not None and (self._settings.restart_hook or self._settings.is_script):
             self._copy_restart_files(restart_step)
         self._add_inputs(saved_tree.keys(), restart_step or 0)
-        self._is_first_launch = restart_step is None
-        self._supplied_signatures = {
-            path: get_signature(status)
-            for path, status in list_tree(root).items()
-            if path not in saved_tree and not stat.S_ISDIR(status.st_mode)
-        }
         if restart_step is not None and self._settings.restart_hook:
             self._run_hook(restart_step, environment)
         self._record_present_inputs()
@@ -131,7 +121,6 @@ class RunDirectory:
                     f"--ignore-file {shlex.quote(min(paths))}"
                 )
             self._discarded_edits.clear()
-            self._remove_consumed_inputs()
         self._record_present_inputs()
         self.copies.put_back_files(self.path)
 
@@ -261,19 +250,6 @@ class RunDirectory:
             states[name] = self._supply.add_input(root, name, states[name], may_link=may_link)
             if (root / name).is_symlink() and not states[name].link_target:
                 self._linked_inputs.add((root / name).readlink())
-
-    def _remove_consumed_inputs(self) -> None:
-        """A wrapper script may need an input at each launch, but remove it only at the first."""
-        states, tree = self.input_states or {}, list_tree(self.path)
-        for name in self._supplied_signatures.keys() & states.keys():
-            if name not in tree:
-                if self._is_first_launch:
-                    states[name] = replace(states[name], is_consumed=True)
-            elif states[name].is_consumed and (
-                get_signature(tree[name]) == self._supplied_signatures[name]
-                and not self._is_exempt(os.fsencode(os.path.abspath(name)))
-            ):
-                (self.path / name).unlink()
 
     def _record_present_inputs(self) -> None:
         self._present_names = {

@@ -97,7 +97,8 @@ class FileScope:
 
     def is_excluded(self, path: bytes) -> bool:
         """Return whether `path` is the kernel's, the runtime's, the interpreter's or exempt."""
-        return self.is_exempt(path) or path.startswith(self._excluded_prefixes)
+        is_run_directory = path + b"/" in self._run_prefixes
+        return is_run_directory or self.is_exempt(path) or path.startswith(self._excluded_prefixes)
 
     def is_exempt(self, path: bytes) -> bool:
         """Return whether `--ignore-file` names `path`."""
