@@ -7,7 +7,7 @@ import xarray
 from tests.sandbox.jobs import require_success
 
 PROGRAM = """\
-import functools, os, subprocess, sys, time
+import functools, os
 import numpy as np
 import tideover
 
@@ -32,7 +32,10 @@ CASES = {
         'value = forcing["a"].values[0]',
     ),
     "late_module": ("", "import late; value = late.VALUE"),
-    "child": ('text = float(subprocess.check_output(["echo", str(FACTOR)]))', "value = text"),
+    "child": (
+        'import subprocess; number = float(subprocess.check_output(["echo", str(FACTOR)]))',
+        "value = number",
+    ),
     "changed_result_of_an_unchanged_cache": (
         "@functools.cache\ndef get(): return np.full(1, 1)",
         "get()[0] += 1; value = get()[0] // 2",
@@ -72,7 +75,6 @@ comm, parameters = MPI.COMM_WORLD, dict(factor=FACTOR, time=0)
 def crash_once(step):
     comm.Barrier()
     if step == 4 and comm.rank and not os.system("mkdir ~/crashed"):
-        time.sleep(2)  # A crash before the bootstrap logs are saved relaunches both ranks.
         os.kill(os.getpid(), 9)
     comm.Barrier()
 """
