@@ -8,8 +8,12 @@
 - **Fix:** A cached function and a late import have a digest of the code and values that they reach by name, and are computed again only
   if it differs. A lazy dataset with another path is the new program's, and so is a child's result. An import of step 0 is refused.
 - **Failed attempt:** To compute every late import again changed the result of an unchanged program whose module reads the state.
-- **Still open:** A file that changes under the same path behind such a cache; a hand-written cache or `cached_property`; a constant
-  in a large array or a library's object that steps change. Nothing tells the last two from other state, and no fix was tried for any.
+- **Regression:** A second tester showed that the fix reset cached generators and accumulators, and a changed dataset whose file had moved.
+  Only file names are compared now, and a cache is kept if it reaches the state or returns a container, a generator or an instance.
+- **Still open:** Such a kept cache, or one that takes its constant from `sys.argv` or a computed key, has the source's values. Conversely,
+  a cached array that steps change is reset if its function names a value that differs, and a child's random number is drawn again.
+  Also open: a file that changes under the same name behind a cache; a hand-written cache or `cached_property`; a constant
+  in a large array or a library's object that steps change. Nothing tells the last two from other state, and no fix was tried for these three.
 - **Cost:** Each checkpoint hashes up to 4,096 values per cached function. Where a digest or path differs, the steps' changes to the
   cached value are lost.
-- **Tests:** `tests/stored/test_changed_constants.py`, of which three are expected to fail
+- **Tests:** `tests/stored/test_changed_constants.py`, of which five are expected to fail

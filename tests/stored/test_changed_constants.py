@@ -47,6 +47,7 @@ OPEN_CASES = {
         '@functools.cache\ndef get(): return np.load("factor.npy")',
         "value = get()",
     ),
+    "cached_dict": ("@functools.cache\ndef get(): return dict(a=FACTOR)", 'value = get()["a"]'),
     "large_array": ("array = np.full(5000, FACTOR)", "array[1] += 1; value = array[0]"),
 }
 IS_OPEN = pytest.mark.xfail(reason="TOOL-20", raises=AssertionError, strict=True)
@@ -95,3 +96,27 @@ def test_checkpoint_of_step_0_is_refused(sandbox):
     launcher = sandbox.start_launcher(*OPTIONS, "--restart-from=source")
     assert launcher.wait_for_exit() == 1
     assert "omit --restart-from" in launcher.stderr_path.read_text()
+
+
+UNCHANGED_CASES = {
+    "moved_dataset": (
+        "import shutil, xarray; os.makedirs(str(FACTOR), exist_ok=True)\n"
+        'data = xarray.open_dataset(shutil.copy("1.nc", str(FACTOR)))',
+        'data["a"].values[0] += 1; value = data["a"].values[0]',
+    ),
+    "accumulator": (
+        "@functools.cache\ndef get(): print(FACTOR); return dict(total=1)",
+        'get()["total"] += 1; value = get()["total"]',
+    ),
+    "array": (
+        "@functools.cache\ndef get(): print(FACTOR); return np.ones(1)",
+        "get()[0] += 1; value = get()[0]",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "name", ["moved_dataset", "accumulator", pytest.param("array", marks=IS_OPEN)]
+)
+def test_new_steps_continue_what_the_source_has_changed(sandbox, name):
+    assert run_extension(sandbox, *UNCHANGED_CASES[name]) == [2, 3, 4, 5]

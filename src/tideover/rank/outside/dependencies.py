@@ -5,9 +5,11 @@ import os
 import re
 import sys
 import types
+from collections import deque
 from collections.abc import Iterable
 from itertools import islice
 from pathlib import Path, PurePath
+from random import Random
 from typing import Any
 
 import numpy as np
@@ -22,12 +24,32 @@ MAX_ITEM_COUNT = 256
 SAMPLE_BYTES = 1 << 20
 
 _SCALAR_TYPES = (int, float, complex, str, np.number)
+_STATEFUL_TYPES = (deque, dict, list, set, Random, np.random.Generator, np.random.RandomState)
 
 
-def compute_dependency_digest(wrapper: Any, output_directory: Path) -> int:
-    """Hash the code of the cached function `wrapper`, and the values that it reaches by name."""
-    keys = get_cache_entries(wrapper)[: 2 * MAX_ITEM_COUNT : 2]
-    return _hash_values(_list_dependencies([wrapper, *keys], set(), None), output_directory)
+def compute_dependency_digest(wrapper: Any, state: Any, output_directory: Path) -> int:
+    """Hash the code of the cached function `wrapper`, and the values that it reaches by name.
+
+    Return 0 if its results may be state: it reaches `state`, or one has a type that steps change.
+    """
+    entries = get_cache_entries(wrapper)[: 2 * MAX_ITEM_COUNT]
+    if any(map(_is_stateful, entries[1::2])):
+        return 0
+    names = {x for x in _list_reached_values(entries[::2], set(), None) if type(x) is str}
+    # `sys.argv` has the number of steps, which every extension changes.
+    values = _list_dependencies([wrapper, *entries[::2]], names, sys.argv)
+    return 0 if id(state) in map(id, values) else _hash_values(values, output_directory)
+
+
+def _is_stateful(result: Any) -> bool:
+    kind = type(result)
+    if issubclass(kind, tuple):
+        return any(map(_is_stateful, islice(tuple.__iter__(result), MAX_ITEM_COUNT)))
+    return (
+        issubclass(kind, _STATEFUL_TYPES)
+        or hasattr(kind, "__next__")
+        or is_own_module(kind.__module__)
+    )
 
 
 def compute_import_digest(module_names: list[str], state: Any, output_directory: Path) -> int:
@@ -98,7 +120,8 @@ def _list_references(value: Any, names: set[str]) -> Iterable[Any]:
     if issubclass(kind, list):
         return list.__iter__(value)
     if issubclass(kind, dict):
-        return _select_items(value, names) or dict.values(value)
+        has_text_keys = type(next(dict.__iter__(value), None)) is str
+        return _select_items(value, names) if has_text_keys else dict.values(value)
     with contextlib.suppress(AttributeError, TypeError):
         if issubclass(kind, type):
             is_own = is_own_module(vars(value).get("__module__", "builtins"))

@@ -119,7 +119,7 @@ def _put_xarray(value: Any, content: Any) -> None:
 
 
 def select_imported_xarray(initial: Any, saved: Any, name: str) -> Any:
-    """Return the content `saved`, or `initial` if that reads lazily from another file.
+    """Return the content `saved`, or `initial` if that reads lazily from a file of another name.
 
     Raises:
         ProgramError: The files differ, and steps have assigned variables.
@@ -127,16 +127,17 @@ def select_imported_xarray(initial: Any, saved: Any, name: str) -> Any:
     if not (_is_xarray_content(initial) and _is_xarray_content(saved)):
         return saved
     is_lazy = any(type(data) is not np.ndarray for data in list_xarray_data(initial[0]).values())
-    new_paths = _list_source_paths(initial[0]) - _list_source_paths(saved[0])
-    if not (is_lazy and new_paths):
+    new_names = _list_source_names(initial[0]) - _list_source_names(saved[0])
+    if not (is_lazy and new_names):
         return saved
     variables, initial_variables = map(list_xarray_variables, (saved[0], initial[0]))
-    if any(
-        key not in initial_variables or (initial_variables[key].encoding and not item.encoding)
-        for key, item in variables.items()
+    initial_data = list_xarray_data(initial[0])
+    if variables.keys() - initial_variables.keys() or any(
+        not variables[key].encoding and data is not initial_data.get(key)
+        for key, data in list_xarray_data(saved[0]).items()
     ):
         raise ProgramError(
-            f"--restart-from: {name} now reads {min(new_paths)}, but the checkpoint has variables "
+            f"--restart-from: {name} now reads {min(new_names)}, but the checkpoint has variables "
             "that are not that file's. Open the source's file, or use another name for this one"
         )
     return initial
@@ -147,9 +148,10 @@ def _is_xarray_content(content: Any) -> bool:
     return kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset")
 
 
-def _list_source_paths(value: Any) -> set[str]:
+def _list_source_names(value: Any) -> set[str]:
     owners = (value, *list_xarray_variables(value).values())
-    return {str(owner.encoding["source"]) for owner in owners if "source" in owner.encoding}
+    paths = (str(owner.encoding["source"]) for owner in owners if "source" in owner.encoding)
+    return {path.rpartition("/")[2] for path in paths}
 
 
 def _get_variable(variable: Any) -> tuple[Any, ...]:

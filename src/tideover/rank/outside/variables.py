@@ -490,7 +490,9 @@ class OutsideVariables:
             "values": {variable.label: node for variable, node in nodes.items()},
             "setup": [variable.label for variable in setup_nodes],
             "dependencies": {
-                x.label: compute_dependency_digest(x.holder.owner, self._output_directory)
+                x.label: compute_dependency_digest(
+                    x.holder.owner, self._state, self._output_directory
+                )
                 for x in nodes
                 if isinstance(x.holder, CacheContent)
             },
@@ -675,7 +677,9 @@ class OutsideVariables:
         """Keep only step 0's entries of a function whose code or constants are not the source's."""
         for holder in self._holders:
             digest = isinstance(holder, CacheContent) and digests.get(Variable(holder, WHOLE).label)
-            if digest and digest != compute_dependency_digest(holder.owner, self._output_directory):
+            if digest and digest != compute_dependency_digest(
+                holder.owner, self._state, self._output_directory
+            ):
                 entries = holder.get_initial(WHOLE)
                 holder.write(WHOLE, [] if WeakValue in map(type, entries) else entries)
 
