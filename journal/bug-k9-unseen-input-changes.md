@@ -12,6 +12,6 @@ Found in the project's own records. Fixed in part.
 - **A growing file.** `np.fromfile(path).sum()` makes the same system calls as `np.fromfile(path)[step]`, whose file is promised to be allowed to grow. So the source decides: a file may not grow if the reading function reduces its records or uses the last one.
 - **Rejected.** Serving the file's first length would starve a program that needs the appended records. Refusing every file that was read to its end breaks the promise for `loadtxt`.
 - **Cost.** Each `os.stat` in a step walks a few frames. A piece has 10 bytes per tested outside path.
-- **Still open.** A reduction in another function, and a step's listing of an outside directory or a test in native code. The result is that of `mpiexec` with the same change at some time.
-- **Test.** `tests/rank/test_pipe_inputs.py`, `tests/rank/test_whole_reads.py` and `test_k9_*`.
+- **Still open.** A reduction in another function, a step's listing of an outside directory, a test in native code, and a tested file that appears while the job is stopped or in a run that `until` ends. The result is that of `mpiexec` with the same change at some time.
+- **Test.** `tests/rank/test_pipe_inputs.py`, `tests/rank/test_whole_reads.py` and `test_k9_*`. The open cases are in `tests/end_to_end/test_unseen_input_changes.py`.
 - **`--ignore-divergence`** also turned off the check of tests for existence (found by a review of the manual). Test: `test_existence_test_is_checked_with_ignore_divergence`.

@@ -20,4 +20,4 @@ Found by an independent tester (a language model).
 - **Still open.** A short number that is no time, such as a hexadecimal process id, since nothing tells it from a batch's number. A count of a listing includes a renamed file twice, and on another disk its earlier path is a symbolic link, which a move or an archive keeps. Those two were found too late for an attempt.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit. A process walks its variables up to twice more at its start.
-- **Test.** `tests/rank/test_temporary_files.py`.
+- **Test.** `tests/rank/test_temporary_files.py`. The duplicates show in `test_glob_without_the_identifier_finds_each_file_once` and `test_merge_on_another_rank_has_each_scratch_file_once`.

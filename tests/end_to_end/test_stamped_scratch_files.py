@@ -14,6 +14,7 @@ from tests.sandbox.fault_runs import assert_survives_reclaim
     ids=["pid_before_time", "pattern_without_time"],
 )
 def test_merge_has_each_scratch_file_once(sandbox, prefix, pattern):
+    """The program removes its files, since the reference run has the same TMPDIR."""
     sandbox.write_program(
         setup=f"""
         import glob, tempfile

@@ -265,6 +265,7 @@ def test_thread_that_polls_a_pipe_is_always_awaited(tmp_path, monkeypatch):
     os.close(writer)
     (thread := threading.Thread(target=copy_lines, daemon=True)).start()
     try:
+        assert wait_until(lambda: polls_for_requests(thread, tmp_path))
         assert not any(is_wait_skipped(thread, tmp_path, monkeypatch) for _ in range(5))
     finally:
         finished.set()
