@@ -30,7 +30,11 @@
 - **Cost.** A thread and a socket for each worker, and its work arrays in each piece. A rank waits up to 30 s for its workers after step 0.
 - **Still open.** Nothing of a worker is saved if one changed value is unsavable or decides on a library's call, since a cache's key would
   be restored without its value, or if workers share a queue, since their values after step 0 depend on the timing. The job says so, and
-  stops if a counter or a list has grown. Stopping for a changed array too is the regression above.
+  stops for a changed counter or sum.
 - **Regression of that.** An independent tester (a language model) found that `if dt != current: configure(dt)` got its key back without the
   setting, with exit code 0. The default is reversed: a variable that decides on any call, or on an assignment to an item, omits its worker,
   unless it is a sum or the block writes output. Test: `test_key_of_setting_in_worker_process_is_not_restored`.
+- **Further regressions.** Another tester found that an omitted worker lost an array's sum, which had stopped the job before, and that a key
+  was still restored if its block wrote a file, was a `while` loop or tested a counter. These now omit the worker, as a figure does. The
+  analysis of resets is back, with its errors in both directions, but only for an omitted worker. Test:
+  `test_sum_in_omitted_worker_process_stops_job`.

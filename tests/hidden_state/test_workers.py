@@ -178,7 +178,7 @@ def test_work_array_that_is_filled_by_constant_indices_is_accepted(sandbox):
 
 @pytest.mark.xfail(reason="HID-10: one unsavable value omits all variables", strict=True)
 def test_array_beside_unsavable_value_in_worker_process_is_exact_or_stops_job(sandbox):
-    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "next(numbers)")
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", "work[work < 0] = next(numbers)")
     sandbox.write_program(
         setup="numbers = iter(set(range(999)))" + setup,
         step=PROCESS_STEP,
@@ -212,3 +212,33 @@ def test_key_of_setting_in_worker_process_is_not_restored(sandbox):
     step = 'connection.send(1 + (step > 9))\nstate["u"] += connection.recv()'
     sandbox.write_program(setup=setup, step=step)
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "if field[0] != current: current = field[0]; np.save(io.BytesIO(), current)",
+        "if count == 10: np.set_printoptions(3)",
+        "while current < count: np.set_printoptions(current := count)",
+        "figure.text(0, 0, count)",
+    ],
+    ids=["key_with_output", "count_as_key", "inner_loop", "figure"],
+)
+def test_sum_in_omitted_worker_process_stops_job(sandbox, statement):
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", statement)
+    sandbox.write_program(
+        setup="import io, matplotlib.figure\nfigure = matplotlib.figure.Figure()"
+        + setup.replace("serve_requests():", "serve_requests(current=0):"),
+        step=PROCESS_STEP,
+    )
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "steps change `serve_requests.<locals>" in launcher.stderr_path.read_text()
+
+
+@pytest.mark.xfail(reason="HID-10: constant indices look like boundary values", strict=True)
+def test_work_array_of_omitted_worker_process_is_accepted(sandbox):
+    reset = "; ".join(["next(numbers)", *(f"work[{index}] = 0" for index in range(4))])
+    setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset)
+    sandbox.write_program(setup="numbers = iter(set(range(999)))" + setup, step=PROCESS_STEP)
+    assert_finishes_without_faults(sandbox)

@@ -117,10 +117,10 @@ def _list_loops(
 def list_carried_locals(code: types.CodeType, loops: list[ast.For | ast.While]) -> list[str]:
     """Return the local variables of `code` that one of `loops` may read before it assigns them."""
     local_names = {*code.co_varnames, *code.co_cellvars}
-    return sorted(set().union(*map(_find_carried_names, loops)) & local_names)
+    return sorted(set().union(*map(find_carried_names, loops)) & local_names)
 
 
-def _find_carried_names(loop: ast.For | ast.While) -> set[str]:
+def find_carried_names(loop: ast.For | ast.While) -> set[str]:
     """Return the names that `loop` may read before it assigns them."""
     carried, assigned = set[str](), set[str]()
     header = loop.target if isinstance(loop, ast.For) else loop.test

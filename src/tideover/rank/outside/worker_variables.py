@@ -45,6 +45,7 @@ from tideover.rank.outside.holders import (
 from tideover.rank.outside.package_search import get_package
 from tideover.rank.outside.pending_operands import create_operand_contents
 from tideover.rank.outside.placeholders import UnsavableError
+from tideover.rank.outside.plots import is_artist
 from tideover.rank.outside.search import (
     OUTPUT_PACKAGES,
     Search,
@@ -60,12 +61,13 @@ from tideover.rank.outside.worker_locals import (
     list_running_loops,
     waits_for_input,
 )
+from tideover.rank.outside.worker_sums import find_accumulators
 from tideover.rank.state.codec import encode_state, read_state
 from tideover.rank.state.memory import find_base
 
 # A rollback to before the first change of a larger array relaunches the ranks.
 MAX_COPIED_BYTES = 1 << 20
-# A block with such a call is no cache, since a second run of it would repeat its output.
+# A counter that decides on such a call is the period of an output, and no key.
 _OUTPUT_FUNCTIONS = re.compile(r"dump|put|save\w*|send|to_(csv|netcdf)|tofile|write\w*")
 _CLOCKS = (time.monotonic, time.time)
 # A call on an object of these packages changes nothing that a variable could be the key of.
@@ -102,6 +104,8 @@ class WorkerVariables:
         self._holders: dict[tuple[str, bool], Holder] = {}
         self._operands: list[Content] = []
         self._accumulated: set[str] = set()
+        self._sums: set[str] = set()  # Those that no statement resets with each update.
+        self._has_figure = False
         self._keys: set[str] = set()  # Those that may decide on an effect that is not saved.
         self._lazy_names: set[str] = set()  # Those that do so only while they are None.
         self._function_names: set[str] = set()  # Has those that the process may call.
@@ -129,12 +133,15 @@ class WorkerVariables:
     def _add_locals(self, code: types.CodeType, loops: list[ast.For | ast.While]) -> None:
         counters = {name for loop in loops for name in list_counters(loop)}
         names = counters.union(list_carried_locals(code, loops))
-        usage = Usage(
-            ast.Module([node], [])
+        functions = [
+            node
             for node in ast.walk(self._search.trees[code.co_filename])
             if isinstance(node, ast.FunctionDef) and node.name == code.co_name
-        )
+        ]
+        usage = Usage(ast.Module([node], []) for node in functions)
         harmless_names = {name for name in names if not usage.may_affect_results(name)}
+        for function in functions:
+            self._sums |= find_accumulators(function, loops[0]) - harmless_names
         self._search.holders.append(_Locals(code, names - (counters & harmless_names), counters))
         operands = create_operand_contents(code, threading.main_thread())
         self._operands += (item for item in operands if item.identifier not in harmless_names)
@@ -189,17 +196,23 @@ class WorkerVariables:
         search, code = self._search, self._search.code
         for name, identifier in search.identifiers.items():
             value = resolve_value(search.objects[name])
+            self._has_figure |= is_artist(value)
             is_input = isinstance(value, io.IOBase) and not value.closed and value.readable()
             if is_input or (
                 name in search.opaque_identifiers and get_package(value) not in _CACHELESS_PACKAGES
             ):
                 self._keys.update(*(guard.tested for guard in code.list_guards(identifier)))
         for guard in code.list_function_guards(self._function_names):
-            if isinstance(guard.statement, ast.If) and _may_change_setting(guard):
+            is_request_loop = isinstance(guard.statement, ast.While) and waits_for_input(
+                guard.statement
+            )
+            if not is_request_loop and _may_change_setting(guard):
                 self._note_condition(guard)
 
     def _note_condition(self, guard: Guard) -> None:
-        keys = guard.tested - self._accumulated
+        names = (get_identifier(node.func) for node in guard.nodes if isinstance(node, ast.Call))
+        has_output = any(map(_OUTPUT_FUNCTIONS.fullmatch, names))
+        keys = guard.tested - self._accumulated if has_output else set(guard.tested)
         for node in ast.walk(guard.statement.test):
             match node:
                 case ast.Compare(_, [ast.In() | ast.NotIn()], [container]):
@@ -224,9 +237,8 @@ class WorkerVariables:
             raise
 
     def _is_sum(self, variable: Variable) -> bool:
-        """A changed array does not count, since it cannot be told from a work array."""
         holder, name = variable.holder, variable.identifier
-        if isinstance(holder, _Locals) and name in holder.counters:
+        if name in self._sums or (isinstance(holder, _Locals) and name in holder.counters):
             return True
         has_grown = type(holder.owner) is list and len(holder.owner) > len(
             holder.get_initial(WHOLE)
@@ -240,6 +252,8 @@ class WorkerVariables:
     def _encode(self, changed: list[Variable], has_shared_source: bool) -> bytes:
         if has_shared_source and changed:
             raise RuntimeError("the requests come from a queue that other workers read too")
+        if self._has_figure and changed:
+            raise RuntimeError("no checkpoint can hold its figure")
         search, nodes = self._search, {}
         encoder = ValueEncoder(
             search.objects, list, self._output_directory, search.packages, None, GraphOrigins()
@@ -293,8 +307,6 @@ class WorkerVariables:
 def _may_change_setting(guard: Guard) -> bool:
     """Any call may change a library, and any assignment to an item may change shared memory."""
     calls = [node for node in guard.nodes if isinstance(node, ast.Call) and not is_report(node)]
-    if any(_OUTPUT_FUNCTIONS.fullmatch(get_identifier(call.func)) for call in calls):
-        return False
     targets = (node for node in guard.nodes if isinstance(node, ast.Attribute | ast.Subscript))
     return bool(calls) or any(isinstance(node.ctx, ast.Store) for node in targets)
 
