@@ -16,10 +16,11 @@
   the output directory. Both blocks are repeated again, so such a log can have the line twice.
 - **Third fix.** After a restore, a trace function evaluates the block's condition with the checkpoint's key too. If only the restore makes
   the block run, its log records are dropped, and a change of the state's arrays stops the job. That costs two hashes of the state, and
-  slower calls until the block has run. Tests: `test_repeated_call_that_changes_large_state_is_refused`, `test_repeated_block_logs_no_line`.
+  slower calls until the block has run. Tests: `test_repeated_call_that_changes_state_is_refused`, `test_repeated_block_logs_no_line`.
 - **Still open.** A block is not observed if its condition calls a function, which must not run twice; if it has an `else` or a `return`,
   since it may then do the other branch's work; if the program resets the cache itself; or if no step reaches it within 60 s. Nor is a
   `cached_property` or a dict of results. Test: `test_repeated_call_in_block_with_alternative_is_refused`.
-- **Regression of the third fix.** A tester found that it stopped a block that uses a work array of the state. The change is now undone from
-  a copy, which is right for any array. The stop remains beyond 256 MiB, for memory that NumPy does not own, and while another thread is at
-  work. Test: `test_repeated_call_that_changes_state_is_undone`.
+- **Cost of the third fix.** Testers found correct programs that it stops: the block fills a work array of the state, or the program resets
+  the cache through `setattr`. That stays, since a wrong result is worse.
+- **Failed attempt.** To undo the block's changes from a copy. A lazy getter in the block had also cleared its flag, so the step read
+  outdated values, with exit code 0.

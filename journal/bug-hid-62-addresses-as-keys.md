@@ -7,6 +7,6 @@
   The address of any other object is still a number.
 - **Cost.** None.
 - **Test.** "addresses as keys" in `tests/rank/test_native_objects.py`.
-- **Second fix.** If a number equals the address of an object that a step has created and that the checkpoint holds, the variables are
-  encoded again with a reference in its place. An item of step 0 whose key is an address is named by its index. Tests:
-  `test_address_of_object_from_later_step_is_restored` and "objects that hold their own addresses".
+- **Failed attempt.** To translate the addresses of objects that steps create too. A tester found programs that use `id(self)` as a mere
+  label, with copies in an array or on another rank, which a restore cannot translate. They had been exact and became wrong, so that was
+  undone. `test_address_of_object_from_later_step_is_restored` is expected to fail.

@@ -115,22 +115,14 @@ def restore_replacement(start, source, step=6):
     return replacement
 
 
-def test_repeated_call_that_changes_state_is_undone(sandbox):
-    sandbox.write_program(
-        setup="import operator\nloaded = None",
-        step="""
-        global loaded, get_item
-        if (month := (step + 190) // 195) != loaded:
-            loaded, get_item = month, operator.itemgetter(month)
-            np.negative(state["u"], state["u"])
-        state["u"] += get_item([1, 2])
-        """,
-    )
-    assert_survives_reclaim(sandbox, "--takeover", "copy")
+@pytest.mark.xfail(reason="HID-43: a work array looks like any other", strict=True)
+def test_repeated_call_that_fills_work_array_of_state_is_accepted(start_process):  # noqa: F811
+    effect = "np.cos(state['u'], state['work'])\nstate['work'].fill(0)"
+    source = "state['work'] = np.zeros(4)" + build_unsavable_cache(effect)
+    assert_replacement_is_exact(start_process, source)
 
 
-def test_repeated_call_that_changes_large_state_is_refused(start_process, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("tideover.rank.outside.repeated_blocks.MAX_COPIED_BYTES", 0)
+def test_repeated_call_that_changes_state_is_refused(start_process):  # noqa: F811
     source = build_unsavable_cache("np.negative(state['u'], state['u'])")
     with pytest.raises(DivergenceError, match="changed an array of the state"):
         restore_replacement(start_process, source).run_until(7)

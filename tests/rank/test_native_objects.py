@@ -219,6 +219,7 @@ def test_change_is_refused(start_process, name):  # noqa: F811
         process.save()
 
 
+@pytest.mark.xfail(reason="HID-62: only known objects' addresses are recognised", strict=True)
 def test_address_of_object_from_later_step_is_restored(start_process):  # noqa: F811
     step = """
         if step:

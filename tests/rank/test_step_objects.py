@@ -90,19 +90,6 @@ PROGRAMS = {
         "import logging\nadapter = logging.LoggerAdapter(logging.root, {'phase': 0})",
         "adapter.extra['phase'] += 1\nstate['u'] += adapter.extra['phase']",
     ),
-    "objects that hold their own addresses": (
-        """
-        class Float:
-            def __init__(self, step):
-                self.key, self.pair = id(self), (id(self), step)
-        floats = {}
-        """,
-        """
-        item = Float(step)
-        floats[item.key] = item
-        state["u"] += sum(key == id(x) == x.key == x.pair[0] for key, x in floats.items())
-        """,
-    ),
     "view of a reshaped array": ("", VIEW_STEP % "np.arange(6.0).reshape(3, 2)"),
     "view of an interior": ("", VIEW_STEP % "np.arange(20.0).reshape(5, 4)[-2:0:-1, 1:-1]"),
     "view of permuted axes": ("", VIEW_STEP % "np.ones((2, 3, 4)).transpose(1, 2, 0) + 1"),

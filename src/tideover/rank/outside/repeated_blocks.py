@@ -1,7 +1,7 @@
 """Observes a restored program when it fills a cache only because the restore has emptied it.
 
 A trace function evaluates the block's condition with the checkpoint's values too. Another outcome
-shows that an uninterrupted run skips the block, so its changes of the state and its log are undone.
+shows that an uninterrupted run skips the block, which then must not change the state or log a line.
 """
 
 import ast
@@ -14,30 +14,19 @@ import types
 from collections.abc import Iterator
 from typing import Any, Protocol
 
-import numpy as np
-
-from tideover.errors import ProgramError
-from tideover.output.worker_activity import get_activity
 from tideover.rank.outside.caches import Guard
 from tideover.rank.outside.unsavable import Invalidation, Location, assign_values
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import is_writeable
-from tideover.rank.state.value_digests import compute_array_digest
 
 # Tracing slows each call, so a block that no step reaches within this time is not observed.
 MAX_TRACE_SECONDS = 60.0
 # Nor is one after the trace function itself has taken this long, as in a hot loop.
 MAX_OVERHEAD_SECONDS = 2.0
-# A change of an array beyond this total cannot be undone, and stops the job.
-MAX_COPIED_BYTES = 256 << 20
 _PURE_FUNCTIONS = ("abs", "float", "getattr", "hasattr", "int", "len", "max", "min")
 _JUMPS = (ast.Break, ast.Continue, ast.Return, ast.Yield, ast.YieldFrom)
 
 
 class _Observer(Protocol):
     def compute_array_digests(self) -> list[int]: ...
-
-    def list_state_arrays(self) -> list[Array]: ...
 
     def note_repetition(self, location: Location, has_changed_state: bool) -> None: ...
 
@@ -123,11 +112,7 @@ class RepeatedBlocks:
         )
         digest = None if has_alternative else self._observer.compute_array_digests()
         self._depth += 1
-        with contextlib.ExitStack() as stack:
-            if not has_alternative:
-                stack.enter_context(_drop_log_records())
-                with contextlib.suppress(ProgramError):  # A value is unsupported within this step.
-                    stack.enter_context(_undo_changes(self._observer.list_state_arrays()))
+        with contextlib.nullcontext() if has_alternative else _drop_log_records():
             yield
         self._depth -= 1
         has_changed = not has_alternative and digest != self._observer.compute_array_digests()
@@ -144,28 +129,6 @@ def _evaluate_condition(guard: Guard, frame: types.FrameType) -> bool | None:
     with contextlib.suppress(Exception):  # The program's own code runs here.
         return bool(eval(ast.unparse(test), frame.f_globals, dict(frame.f_locals)))
     return None
-
-
-@contextlib.contextmanager
-def _undo_changes(arrays: list[Array]) -> Iterator[None]:
-    """Omit the arrays that another thread or process may be writing."""
-    threads = set(threading.enumerate()) - {threading.current_thread()}
-    is_alone = all(
-        get_activity(thread).is_idle
-        or str(getattr(vars(thread).get("_target"), "__module__", "")).startswith("tideover.")
-        for thread in threads
-    )
-    copies, byte_count = [], 0
-    for array in sorted({id(x): x for x in arrays if is_alone}.values(), key=lambda x: x.nbytes):
-        byte_count += array.nbytes
-        is_private = array.flags.owndata and is_writeable(array) and not array.dtype.hasobject
-        if is_private and byte_count <= MAX_COPIED_BYTES:
-            copies.append((array, np.array(array)))
-    yield
-    for array, copy in copies:
-        has_changed = compute_array_digest(array) != compute_array_digest(copy)
-        if has_changed and array.shape == copy.shape and is_writeable(array):
-            np.copyto(array, copy)
 
 
 @contextlib.contextmanager

@@ -94,7 +94,6 @@ _DATA_ATTRIBUTES = {
     "scipy.LinearNDInterpolator": ("values",),
     "scipy.NearestNDInterpolator": ("values",),
 }
-_ADDRESSES = range(1 << 46, 1 << 48, 8)  # The results of `id`, which differ between processes.
 _CELL_TYPES = (deque, dict, list, set, np.ndarray, np.random.Generator)
 _PLAIN_NAMESPACE_TYPES = (types.SimpleNamespace, argparse.Namespace, Status)
 
@@ -469,9 +468,7 @@ def list_members(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     if issubclass(kind, dict):
         for index, (key, item) in enumerate(dict.items(value)):
             if type(item) not in SCALAR_TYPES:
-                is_address = type(key) is int and key in _ADDRESSES
-                is_named = type(key) in SCALAR_TYPES and not is_address
-                yield f"{name}[{key!r}]" if is_named else f"{name}[#{index}]", item
+                yield f"{name}[{key!r}]" if type(key) in SCALAR_TYPES else f"{name}[#{index}]", item
     elif issubclass(kind, list | tuple | deque):
         for index, item in enumerate(value):
             if type(item) not in SCALAR_TYPES and not isinstance(item, np.generic):

@@ -105,7 +105,6 @@ class ValueEncoder:
     Attributes:
         graph: Has the figures and trees among the values.
         has_waited: A thread or a process was awaited, so that values may have changed since.
-        objects_by_address: Objects that steps have created, and whose `id` the program keeps.
     """
 
     def __init__(
@@ -125,8 +124,6 @@ class ValueEncoder:
         self._output_directory = str(output_directory)
         self._nodes: dict[int, tuple[Any, Any]] = {}
         self.has_waited = False
-        self.objects_by_address: dict[int, Any] = {}
-        self._large_integers: set[int] = set()
         self._pending_ids: set[int] = set()
         self._cycle_ids: list[int] = []  # Of the values that were reached from their own items.
 
@@ -157,10 +154,6 @@ class ValueEncoder:
             return ("address", value)
         if kind is int and value >= _MIN_ADDRESS and value in self:  # A result of `id`.
             return ("id", self._find_reference_by_id(value))
-        if kind is int and value >= _MIN_ADDRESS:
-            if value in self.objects_by_address:
-                return ("id", self.encode(self.objects_by_address[value]))
-            self._large_integers.add(value)
         if kind in SCALAR_TYPES or isinstance(value, np.number | np.bool_):
             return value
         if value is UNBOUND:
@@ -201,10 +194,6 @@ class ValueEncoder:
             raise
         finally:
             self._pending_ids.remove(id(value))
-
-    def find_addressed_objects(self) -> dict[int, Any]:
-        """Return the encoded objects whose addresses were encoded as numbers."""
-        return {key: self._nodes[key][0] for key in self._large_integers if key in self._nodes}
 
     def can_encode_copy(self, value: Any) -> bool:
         """Return whether a checkpoint could hold an object like `value` that a step creates."""

@@ -426,14 +426,9 @@ class OutsideVariables:
             if variable.label not in labels and id(variable.holder.owner) not in covered_ids
         ]
 
-    def save(
-        self,
-        state_arrays: Iterable[ArrayEntry] | None = None,
-        objects_by_address: dict[int, Any] | None = None,
-    ) -> EncodedState:
+    def save(self, state_arrays: Iterable[ArrayEntry] | None = None) -> EncodedState:
         """Return a piece's section. Raise `UnsavedVariableError` if a result would be lost."""
         encoder = self._create_encoder()
-        encoder.objects_by_address = objects_by_address or {}
         if handles := self._get_handles():
             handles.start_piece()
         if self.are_unchanged:
@@ -453,8 +448,6 @@ class OutsideVariables:
                 obstacles |= _find_obstacles(variable, encoder) or {Location(variable): error.value}
         if encoder.has_waited:
             return self.save(state_arrays)
-        if not objects_by_address and (addressed := encoder.find_addressed_objects()):
-            return self.save(state_arrays, addressed)
         # Each process keeps its own timers and workers, which it must be able to end.
         threads = [item for item in obstacles if is_waiting_thread(item.read())]
         obstacles = {key: item for key, item in obstacles.items() if key not in threads}

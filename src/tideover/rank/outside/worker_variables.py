@@ -210,9 +210,9 @@ class WorkerVariables:
                 self._note_condition(guard)
 
     def _note_condition(self, guard: Guard) -> None:
-        names = (get_identifier(node.func) for node in guard.nodes if isinstance(node, ast.Call))
-        has_output = any(map(_OUTPUT_FUNCTIONS.fullmatch, names))
-        keys = guard.tested - self._accumulated if has_output else set(guard.tested)
+        names = [get_identifier(node.func) for node in guard.nodes if isinstance(node, ast.Call)]
+        is_period = not names or any(map(_OUTPUT_FUNCTIONS.fullmatch, names))
+        keys = guard.tested - self._accumulated if is_period else set(guard.tested)
         for node in ast.walk(guard.statement.test):
             match node:
                 case ast.Compare(_, [ast.In() | ast.NotIn()], [container]):
