@@ -26,6 +26,8 @@
 - **Open:** The stop for a file that only a restarted process has overwritten. A model that always replaces the file and
   one that replaces it only at its process's first write make the same calls, unless one process runs through both writes. To
   undo the check would lose the second model's records with exit code 0, which is worse than a resume.
+- **Open:** A short run is still restarted at its last step, and without a trial its output can be wrong. To revoke its commit
+  too was not tried. `test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit` is expected to fail.
 - **Tests:** `test_long_run_repeats_its_last_steps_after_an_interruption_at_its_end`,
   `test_exit_that_always_crashes_fails_a_long_run`,
   `test_run_that_cannot_be_repeated_may_overwrite_a_file_after_a_restart` (expected to fail)

@@ -256,3 +256,12 @@ def test_marker_model_may_update_the_last_record_of_an_open_file(sandbox):
     expected = run_reference(sandbox)
     options = (*MARKER_OPTIONS, "--checkpoint-interval", "5m")
     sandbox.assert_output(run_with_resume(sandbox, *options), expected)
+
+
+@pytest.mark.xfail(reason="EXEC-40: a short run is restarted at its last step", strict=True)
+def test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit(sandbox):
+    gate_path = sandbox.root / "tmp" / "gate"
+    build_client_model(sandbox, end=f'if (!rank && !rmdir("{gate_path}")) _exit(1); u += total;')
+    expected = run_reference(sandbox)
+    gate_path.mkdir()
+    sandbox.assert_output(run_job(sandbox), expected)
