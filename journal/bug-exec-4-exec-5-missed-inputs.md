@@ -30,13 +30,9 @@
 ## A test for old output
 
 - **Symptom:** That cost stopped ordinary models that `6543837` ran.
-- **Fix:** The test finds a sparse placeholder, so the model takes the branch that it takes under `mpiexec`. The job stops
-  only if the model opens it read-only or keeps it. An image records the names that the model has replaced.
-- **Regressions,** found by an independent tester (a language model): a file that Fortran's `OPEN` had created counted as replaced,
-  which hid a later read. An opened placeholder was empty, so its size was wrong. A rename stopped the job. The read counts again,
-  and a placeholder gets its content at a rename or an open for writing.
+- **Failed attempt:** The test found a sparse placeholder, so the model took the branch that it takes under `mpiexec`, and the job
+  stopped only if the model read or kept it. Independent testers (language models) showed three wrong results with exit code 0 for
+  forgotten inputs, the third after the first two were repaired. It was undone.
 - **Rejected:** To undo the check. A model that reads a file if it exists and otherwise generates it would again be wrong.
-- **Open:** Fortran's default `OPEN` has the same flags for an overwrite and an append, so it still stops the job. A
-  shared directory has no placeholders.
-- **Cost:** As under `mpiexec`, the result of such a test depends on the node's launch directory.
-- **Tests:** `tests/compiled/test_old_output.py`
+- **Open:** The stop.
+- **Test:** `test_model_may_test_for_old_output_and_replace_it` (expected to fail)

@@ -189,7 +189,7 @@ def test_long_run_repeats_its_last_steps_after_an_interruption_at_its_end(sandbo
     sandbox.assert_output(launcher, expected)
     text = launcher.stdout_path.read_text()
     assert (text.count("has total"), text.count("no total")) == (2, 0)
-    assert sandbox.run_tideover("check").returncode != 1
+    assert sandbox.run_tideover("check").returncode == 0
 
 
 def test_exit_that_always_crashes_fails_a_long_run(sandbox):

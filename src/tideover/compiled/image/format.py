@@ -177,7 +177,6 @@ class ImageIndex(msgspec.Struct, frozen=True):
         input_names: The inputs that are present and unchanged. The output section omits them.
         input_states: Those of `input_names`. Format 1 has none.
         run_seconds: How long the model has run.
-        replaced_names: Those of `LaunchInputs`.
     """
 
     process: ProcessImage | None
@@ -185,7 +184,6 @@ class ImageIndex(msgspec.Struct, frozen=True):
     is_final: bool = False
     run_seconds: float = 0.0
     input_states: dict[str, InputState] = {}
-    replaced_names: tuple[bytes, ...] = ()
 
 
 def encode_index(index: ImageIndex) -> bytes:

@@ -10,18 +10,12 @@ from tideover.errors import ProgramError
 from tideover.rank.compiled.inputs import InputSupply, is_generated_name
 from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.files.accesses import Access
-from tideover.rank.files.placeholders import PlaceholderSettings
 from tideover.rank.messages import RankSpecification
 from tideover.system_calls import create_memory_file
 
 
 class LaunchInputs:
-    """Stops a model that misses an input, since it might go on with its defaults.
-
-    Attributes:
-        replaced_names: The files of the launch directory whose names the model has written or
-            removed. Under mpiexec their earlier content would be gone.
-    """
+    """Stops a model that misses an input, since it might go on with its defaults."""
 
     def __init__(
         self,
@@ -40,12 +34,6 @@ class LaunchInputs:
         self._own_paths = {os.path.realpath(executable), *specification.log_paths}
         self._is_exempt = is_exempt
         self._stdin_path = os.devnull if specification.rank else settings.stdin_path
-        self.replaced_names: set[bytes] = set()
-
-    def create_placeholder_settings(self, directory: Path) -> PlaceholderSettings:
-        """`directory` is the model's."""
-        names = self.replaced_names.union(map(os.fsencode, self._input_names))
-        return PlaceholderSettings(bytes(directory.resolve()), bytes(self._directory), names)
 
     def open_stdin(self) -> BinaryIO:
         """A pipe cannot be read again. One byte takes its place, and the offset shows a read."""
@@ -90,14 +78,7 @@ class LaunchInputs:
             if use == "listing":
                 self._check_listing(*os.path.split(name), directory, names)
             elif use in ("missed read", "empty read") and _has_content(self._directory / name):
-                if use == "empty read":  # Fortran's OPEN may have created it in an earlier step.
-                    self.replaced_names.discard(os.fsencode(name))
                 self._check_missed_name(name, f"reads or tests for {name!r}")
-            elif use == "placeholder":
-                raise self._create_error(name, f"tests for {name!r}")
-        self.replaced_names.update(
-            os.fsencode(name) for name in changed_names if os.path.isfile(self._directory / name)
-        )
         return missed_names
 
     def _check_listing(
@@ -119,19 +100,15 @@ class LaunchInputs:
     def _check_missed_name(self, name: str, action: str) -> None:
         path = self._directory / name
         # The model may have removed its copy of an input.
-        is_own = name in self._input_names or os.fsencode(name) in self.replaced_names
-        if not is_own and os.path.exists(path) and not self._is_exempt(bytes(path)):
-            raise self._create_error(name, action)
-
-    def _create_error(self, name: str, action: str) -> ProgramError:
-        path = self._directory / name
+        if name in self._input_names or not os.path.exists(path) or self._is_exempt(bytes(path)):
+            return
         if name.startswith("../"):
             advice = "Give it an absolute path"
         elif self._is_input:
             advice = "A file that is newer than the job needs a new job"
         else:
             advice = "Add `--input .`" if "/" in name or path.is_dir() else "Add --input"
-        return ProgramError(
+        raise ProgramError(
             f"the model {action} and does not find {path}, since its working directory has only "
             f"the files of --input. {advice}, or move the file away if the model must not use it. "
             "--ignore-file exempts it"

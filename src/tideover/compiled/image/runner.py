@@ -115,7 +115,6 @@ class ImageRunner:
         )
         watch.end_step(0)  # A model has no set-up that a second process repeats beside it.
         watch.begin_launch()
-        self._configure_placeholders()
 
     def advance(self) -> None:
         """Run the model to a boundary, or to its exit."""
@@ -170,8 +169,7 @@ class ImageRunner:
             inputs, output = self._directory.snapshot()
             image = capture.image if capture else None
             run_seconds = self._timeout.run_seconds
-            names = tuple(sorted(self._inputs.replaced_names))
-            index = ImageIndex(image, tuple(inputs), self.is_final, run_seconds, inputs, names)
+            index = ImageIndex(image, tuple(inputs), self.is_final, run_seconds, inputs)
             yield PieceWriter(
                 PieceLabel(specification.job_id, checkpoint_id, specification.rank),
                 self.step,
@@ -201,8 +199,6 @@ class ImageRunner:
         self._watch.raise_violation()
         self._watch.take_accesses()
         self._foreign_files.reset()
-        self._inputs.replaced_names = set(index.replaced_names)
-        self._configure_placeholders()
         self._words[STEP] = self.step = piece.header.step
         self.is_final = index.is_final
         self._timeout.run_seconds = index.run_seconds
@@ -291,21 +287,13 @@ class ImageRunner:
         self._marker.end_step(self.step)
         self._words[STEP] = self.step = self.step + 1
 
-    def _configure_placeholders(self) -> None:
-        if not self._is_shared:  # Another rank's use of a placeholder would go unnoticed.
-            settings = self._inputs.create_placeholder_settings(self._directory.path)
-            self._watch.configure_placeholders(settings)
-
     def _check_accesses(self) -> list[str]:
         """Return the paths that the model has looked for in vain since the last call."""
         accesses = self._watch.take_accesses()
         if not accesses or self.model is None:
             return []
         accesses = resolve_links(accesses, self.model.directory)
-        replaced_count = len(self._inputs.replaced_names)
         missed_names = self._inputs.find_missed_names(accesses, self.model.directory)
-        if len(self._inputs.replaced_names) != replaced_count:
-            self._configure_placeholders()
         if self._has_other_directories:
             self._foreign_files.add_accesses(accesses, missed_names, self.step)
         return missed_names

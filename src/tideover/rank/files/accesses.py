@@ -3,24 +3,20 @@
 import contextlib
 import os
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
 import psutil
 
-from tideover.rank.files.placeholders import Placeholders
 from tideover.rank.files.system_call_filter import ACCESS_FLAGS, FileRequest
 
-Use = Literal[
-    "lookup", "missed read", "empty read", "listing", "tool listing", "change", "placeholder"
-]
+Use = Literal["lookup", "missed read", "empty read", "listing", "tool listing", "change"]
 Access = tuple[bytes, Use]
 """A relative path, which may start with "..", and its use.
 
 The last component of a listing is the pattern of the names that matter to its process. A tool
-is a child process whose pattern is unknown, such as an interpreter that looks for its modules. A
-placeholder is one that the model has kept.
+is a child process whose pattern is unknown, such as an interpreter that looks for its modules.
 """
 
 # file_names.c opens a file with these flags when the model has tried to read it while it was empty.
@@ -43,10 +39,7 @@ class AccessTracker:
     The calls of `driver_pid` do not count.
     """
 
-    def __init__(
-        self, directories: Iterable[bytes], driver_pid: int, is_exempt: Callable[[bytes], bool]
-    ) -> None:
-        self.placeholders = Placeholders(is_exempt)
+    def __init__(self, directories: Iterable[bytes], driver_pid: int) -> None:
         patterns = (re.escape(path + b"/").replace(rb"/\*/", b"/[^/]+/") for path in directories)
         self._prefix = re.compile(b"|".join(patterns))
         self._driver_pid = driver_pid
@@ -57,13 +50,6 @@ class AccessTracker:
     def observe(self, request: FileRequest) -> bool:
         """Observe a waiting call. Return whether `take_paths` has anything."""
         for path in request.paths if request.thread_id != self._driver_pid else ():
-            is_source = request.action in ("open", "replace") and path == request.paths[-1]
-            if is_source and (
-                name := self.placeholders.observe_call(
-                    request, _translate_path(path, request.thread_id)
-                )
-            ):
-                self._accesses.add((name, "missed read"))
             normalised_path = os.path.normpath(path) + b"/" * (request.action == "list")
             if match := self._prefix.match(normalised_path) or self._prefix.match(path):
                 name = os.path.normpath(match.string[match.end() :].lstrip(b"/"))
@@ -79,19 +65,12 @@ class AccessTracker:
         """Return the accesses since the last call."""
         accesses, self._accesses = self._accesses, set()
         self._queries.clear()
-        accesses.update((name, "placeholder") for name in self.placeholders.take_kept_names())
         return list(accesses)
 
     def _observe_use(self, name: bytes, use: Use, request: FileRequest) -> None:
-        is_unchanged = (name, "change") not in self._accesses
-        if is_unchanged and request.action == "stat":
+        if request.action == "stat":
             self._queries.add((request.thread_id, name, request.flags))
-            self.placeholders.create_file(name, lambda: self._is_explicit_test(request))
-        elif (
-            is_unchanged
-            and request.flags & os.O_CREAT
-            and self._follows_existence_test(name, request)
-        ):
+        elif request.flags & os.O_CREAT and self._follows_existence_test(name, request):
             self._accesses.add((name, "missed read"))
         is_read_write = request.action == "open" and request.flags & os.O_RDWR
         if is_read_write and request.flags & (os.O_TRUNC | os.O_EXCL):
@@ -110,19 +89,10 @@ class AccessTracker:
         is_tested = any((thread_id, name, item) in self._queries for item in query_flags)
         if not (is_tested and flags & (os.O_CLOEXEC | os.O_WRONLY | os.O_APPEND)):
             return False
-        return self._is_model_or_shell(thread_id) and _is_missing(request.paths[0], thread_id)
-
-    def _is_explicit_test(self, request: FileRequest) -> bool:
-        """libgfortran calls access(2) for INQUIRE, and stat(2) for each OPEN too."""
-        return self._is_model_or_shell(request.thread_id) and (
-            request.flags == ACCESS_FLAGS
-            or b"/libgfortran" not in Path(f"/proc/{request.thread_id}/maps").read_bytes()
-        )
-
-    def _is_model_or_shell(self, thread_id: int) -> bool:
         with contextlib.suppress(psutil.Error):
             process = psutil.Process(thread_id)
-            return process.ppid() == self._driver_pid or process.name() in _SHELL_NAMES
+            is_own_test = process.ppid() == self._driver_pid or process.name() in _SHELL_NAMES
+            return is_own_test and _is_missing(request.paths[0], thread_id)
         return False
 
     def _observe_listing(self, name: bytes, thread_id: int) -> None:
@@ -151,11 +121,7 @@ def _classify_use(request: FileRequest, path: bytes) -> Use:
 
 
 def _is_missing(path: bytes, thread_id: int) -> bool:
-    return not os.path.lexists(_translate_path(path, thread_id))
-
-
-def _translate_path(path: bytes, thread_id: int) -> bytes:
-    return path.replace(b"/proc/self/", b"/proc/%d/" % thread_id, 1)
+    return not os.path.lexists(path.replace(b"/proc/self/", b"/proc/%d/" % thread_id, 1))
 
 
 def _list_search_patterns(thread_id: int) -> set[bytes] | None:

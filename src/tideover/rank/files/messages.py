@@ -54,7 +54,6 @@ class Command(msgspec.Struct, frozen=True):
     `temporary_descriptors` and `lost_open_paths`.
     "take_searches" gets the patterns of the `ListingTracker`, in MessagePack, as the `record`, and
     "take_misses" and "take_accesses" the paths of the `MissTracker` and the `AccessTracker`.
-    "configure_placeholders" has the `PlaceholderSettings` as its `record`.
     "get_scratch_paths" gets those of the `OutsideWriteCheck`, and "set_scratch_paths" replaces
     them by `patterns`. "finish_steps" gets the ledger's `new_versions` as the `record`,
     and "list_written_hashes" and "list_presence_changes" their results. "start_steps" gets the real
@@ -67,7 +66,6 @@ class Command(msgspec.Struct, frozen=True):
         "take_searches",
         "take_misses",
         "take_accesses",
-        "configure_placeholders",
         "list_open_logs",
         "get_scratch_paths",
         "set_scratch_paths",

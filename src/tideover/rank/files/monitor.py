@@ -34,7 +34,6 @@ from tideover.rank.files.original_inputs import OriginalInputs
 from tideover.rank.files.output_requests import OutputRequests
 from tideover.rank.files.outside_logs import OutsideLogs, get_substitute_directory
 from tideover.rank.files.outside_writes import OutsideWriteCheck
-from tideover.rank.files.placeholders import PlaceholderSettings
 from tideover.rank.files.record import FileRecord
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.system_call_filter import (
@@ -151,9 +150,7 @@ class _Session:
         self._listings = ListingTracker(directory) if directory else None
         self._misses = MissTracker(directory) if directory else None
         directories = registration.tracked_directories
-        self._accesses = (
-            AccessTracker(directories, registration.pid, scope.is_exempt) if directories else None
-        )
+        self._accesses = AccessTracker(directories, registration.pid) if directories else None
         self._former_paths = FormerPaths(directories, registration.pid) if directories else None
         self._outside_writes = (
             OutsideWriteCheck(
@@ -228,10 +225,6 @@ class _Session:
         elif command.name == "take_accesses" and self._accesses:
             self._words[messages.HAS_ACCESSES] = False
             self._send(messages.Reply(record=msgspec.msgpack.encode(self._accesses.take_paths())))
-        elif command.name == "configure_placeholders" and self._accesses:
-            settings = msgspec.msgpack.decode(command.record, type=PlaceholderSettings)
-            self._accesses.placeholders.settings = settings
-            self._send(messages.Reply())
         else:
             self._tasks.put(partial(self._answer_command, command))
 

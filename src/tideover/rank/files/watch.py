@@ -27,7 +27,6 @@ from tideover.rank.files.log_rotation import suppress_repeated_rotations
 from tideover.rank.files.lookups import LookupRecorder
 from tideover.rank.files.messages import HAS_PENDING_CHECKS, IS_RECORD_CURRENT, STEP, Command
 from tideover.rank.files.open_logs import OpenLogs, reopen_logs, seek_to_end
-from tideover.rank.files.placeholders import PlaceholderSettings
 from tideover.rank.files.presence import PresenceChange
 from tideover.rank.files.renamed_files import GlobFilter
 from tideover.rank.files.setup_directories import accept_existing_directories
@@ -251,10 +250,6 @@ class FileWatch:
         if not self._words[messages.HAS_ACCESSES]:
             return []
         return msgspec.msgpack.decode(self._call(Command("take_accesses")), type=list[Access])
-
-    def configure_placeholders(self, settings: PlaceholderSettings) -> None:
-        """Call between two steps."""
-        self._call(Command("configure_placeholders", record=msgspec.msgpack.encode(settings)))
 
     def get_scratch_paths(self) -> list[bytes]:
         """Return the real paths that a model has created with `mkstemp` or `mkdtemp`."""
