@@ -9,6 +9,8 @@
 - **Later fixes,** after a second tester: the driver's own link counted as an outside write, which turned the last check off. The
   search missed the real path, and now uses the directory's name. Only `$PWD` is updated in an input.
 - **Open:** Any other file keeps the old path, since an edit would change the output. Such a job fails at a restart in another directory.
+- **Open,** found by a third tester: a real path that differs from `$PWD` is not updated, and output can be lost with exit code 0. No
+  fix was tried. `test_saved_real_path_is_valid_after_a_resume` is expected to fail.
 - **Cost:** Each trial reads the first MiB of each file.
 - **Tests:** `test_trial_does_not_write_to_the_saved_path_of_the_working_directory`,
   `test_saved_path_of_the_working_directory_is_valid_after_a_resume`,

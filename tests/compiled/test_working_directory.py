@@ -632,6 +632,18 @@ def test_saved_path_of_the_working_directory_is_valid_after_a_resume(sandbox, sc
     assert [sandbox.read_output()[f"history.{rank}"] for rank in range(2)] == [b"x" * 100] * 2
 
 
+@pytest.mark.xfail(reason="EXEC-48: only $PWD is updated in an input", strict=True)
+def test_saved_real_path_is_valid_after_a_resume(sandbox):
+    (sandbox.current_directory / "path.in").write_text("@DIRECTORY@\n")
+    (sandbox.root / "shared").mkdir()
+    (link_path := sandbox.root / "link").symlink_to("shared")
+    build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
+    wrap_model(sandbox, EDITING_SCRIPT.replace("$PWD", "$(pwd -P)"))
+    launcher = run_with_resume(sandbox, "--input", "path.in", "--shared-directory", link_path)
+    assert launcher.returncode == 0, launcher.describe_result()
+    assert sandbox.read_output()["history.0"] == b"x" * 100
+
+
 def test_write_to_the_directory_of_an_earlier_launch_stops_the_job(sandbox):
     build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
     wrap_model(sandbox, GENERATING_SCRIPT)
