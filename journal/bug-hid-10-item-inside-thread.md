@@ -14,14 +14,14 @@
   `for` loop whose counter is unused.
 - **Fourth fix.** The locals are also saved of a thread that polls a queue, or waits without a timeout on a barrier, an event, a condition
   or a pipe. Nothing can write a worker process's frames, so one whose loop accumulates a value that it does not just print stops the job,
-  once it has read input after step 0. Still open: a thread that polls a plain variable, which cannot be told from a timer, and what a worker
+  once it has read input after step 0. Still open: a thread that polls a plain variable, which cannot be told from a timer. Open until the fifth fix: what a worker
   process keeps in a callee or by plain assignment, which cannot be told from a cache. Test: `tests/hidden_state/test_workers.py`.
   A tester found that this stopped a worker that updates shared memory or a work array. Only a number, list or array that the worker
   itself initialises and does not reset with each update now counts. A first version, for which any reset sufficed, missed a monthly
-  mean (`test_periodic_sum_in_worker_process_stops_job_with_its_name`). Test: `test_worker_process_that_updates_shared_memory_finishes`.
+  mean. Test: `test_worker_process_that_updates_shared_memory_finishes`.
   A further tester showed that a reset in a `try`, a `for` or both branches must count, and that a boundary value must not
-  (`test_work_array_that_nested_block_overwrites_is_accepted`, `test_sum_with_boundary_value_stops_job_with_its_name`). Still open: a batch
-  that a later request of the same step empties stops the job, since the source does not show that it is empty between steps.
+  (`test_work_array_that_nested_block_overwrites_is_accepted`). Until the fifth fix, a batch
+  that a later request of the same step empties stopped the job, since the source does not show that it is empty between steps.
 - **Fifth fix.** That analysis of resets stopped correct programs, and is deleted, with its tests of stops. A thread in each process that
   `multiprocessing` starts for the program's own function now saves what has changed since step 0: the carried locals, the globals that
   the worker's code names, and what these reach. A work array is saved like a sum, so nothing has to tell them apart. An operand that the
@@ -38,3 +38,5 @@
   was still restored if its block wrote a file, was a `while` loop or tested a counter. These now omit the worker, as a figure does. The
   analysis of resets is back, with its errors in both directions, but only for an omitted worker. Test:
   `test_sum_in_omitted_worker_process_stops_job`.
+- **Also open.** A counter that decides on a block with output is restored, so a setting that the same block changes is lost. Test:
+  `test_setting_beside_periodic_output_is_exact_or_stops_job`.

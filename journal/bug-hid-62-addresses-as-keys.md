@@ -8,5 +8,6 @@
 - **Cost.** None.
 - **Test.** "addresses as keys" in `tests/rank/test_native_objects.py`.
 - **Failed attempt.** To translate the addresses of objects that steps create too. A tester found programs that use `id(self)` as a mere
-  label, with copies in an array or on another rank, which a restore cannot translate. They had been exact and became wrong, so that was
-  undone. `test_address_of_object_from_later_step_is_restored` is expected to fail.
+  label, with copies in an array or on another rank, which a restore cannot translate. They became wrong or were stopped, so that was
+  undone. Two of them also differ in most runs without the attempt, probably since a new process reuses addresses.
+  `test_address_of_object_from_later_step_is_restored` is expected to fail.

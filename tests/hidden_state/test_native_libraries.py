@@ -270,3 +270,14 @@ def test_threadprivate_sum_survives_reclaim(sandbox):
         end=WRITE_RESULT % "library.add_value(0)",
     )
     assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
+
+
+@pytest.mark.xfail(reason="K1: numba compiles the callee only once", strict=True)
+def test_registered_function_with_two_callers_survives_reclaim(sandbox):
+    definition = CALLER_DEFINITION % "numba.extending.register_jitable"
+    sandbox.write_program(
+        setup=f"import numba\nrate = 0\n{definition}\nread_rate = numba.njit(lambda: get_rate())",
+        step="global rate\nrate = step\nstep == 30 and read_rate()",
+        end=WRITE_RESULT % "add_rate(0)",
+    )
+    assert_survives_reclaim(sandbox, "--takeover", "copy")

@@ -242,3 +242,14 @@ def test_work_array_of_omitted_worker_process_is_accepted(sandbox):
     setup = (PROCESS_SETUP % "work").replace("work[:] = 0", reset)
     sandbox.write_program(setup="numbers = iter(set(range(999)))" + setup, step=PROCESS_STEP)
     assert_finishes_without_faults(sandbox)
+
+
+@pytest.mark.xfail(reason="HID-10: the counter looks like the period of an output", strict=True)
+def test_setting_beside_periodic_output_is_exact_or_stops_job(sandbox):
+    statement = "if count == 10: np.set_printoptions(3); io.StringIO().write('')"
+    setup = (PROCESS_SETUP % "np.get_printoptions()['precision']").replace(
+        "work += field", statement
+    )
+    end = "connection.send(0)\nnp.save(output_directory / str(comm.rank), connection.recv())"
+    sandbox.write_program(setup="import io" + setup, step=PROCESS_STEP, end=end)
+    assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
