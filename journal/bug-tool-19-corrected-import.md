@@ -6,4 +6,4 @@
 - **Fix:** Both are deleted at each start of such a job, since a corrected parameter file leaves its identity unchanged.
 - **Still open:** `logs` shows the wrong program's lines of the repeated steps. No fix was tried.
 - **Cost:** None.
-- **Test:** `tests/stored/test_corrected_import.py`
+- **Test:** `tests/stored/test_corrected_import.py`, whose test of `logs` is expected to fail

@@ -14,6 +14,9 @@
   a cached array that steps change is reset if its function names a value that differs, and a child's random number is drawn again.
   Also open: a file that changes under the same name behind a cache; a hand-written cache or `cached_property`; a constant
   in a large array or a library's object that steps change. Nothing tells the last two from other state, and no fix was tried for these three.
+  A late module's copy of an array of the state gets the checkpoint's values, as before this fix. Its cause was not traced, for lack of time.
+- **Why the fix stays:** It introduced the reset array and the redrawn number. The old bug was worse: an extension with the next forcing
+  file or another constant is the ordinary use of the option, while these need an accumulator in a cache or a seed from a child process.
 - **Cost:** Each checkpoint hashes up to 4,096 values per cached function. Where a digest or path differs, the steps' changes to the
   cached value are lost.
-- **Tests:** `tests/stored/test_changed_constants.py`, of which five are expected to fail
+- **Tests:** `tests/stored/test_changed_constants.py`, of which seven are expected to fail

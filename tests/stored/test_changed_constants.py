@@ -81,6 +81,7 @@ def crash_once(step):
 """
     step = 'parameters["time"] += 1; crash_once(step); value = comm.bcast(parameters["factor"])'
     assert run_extension(sandbox, setup, step, "--nodes=2") == [1, 1, 2, 2]
+    assert (sandbox.root / "home" / "crashed").exists()
 
 
 def test_late_module_keeps_what_it_has_taken_from_the_state(sandbox):
@@ -120,3 +121,21 @@ UNCHANGED_CASES = {
 )
 def test_new_steps_continue_what_the_source_has_changed(sandbox, name):
     assert run_extension(sandbox, *UNCHANGED_CASES[name]) == [2, 3, 4, 5]
+
+
+@IS_OPEN
+def test_random_number_of_a_child_is_not_drawn_again(sandbox):
+    setup = 'import subprocess; number = int(subprocess.check_output(["date", "+%N"]))'
+    assert len(set(run_extension(sandbox, setup, "value = number"))) == 1
+
+
+@IS_OPEN
+def test_late_module_keeps_its_copy_of_an_array_of_the_state(sandbox):
+    (sandbox.current_directory / "config.py").write_text("")
+    (sandbox.current_directory / "initial.py").write_text("import config\nu = config.u.copy()\n")
+    step = 'config.u = state["u"]\nif step >= 3: import initial; state["u"] += initial.u'
+    sandbox.write_program("import config", step, step_count=6)
+    require_success(sandbox.start_launcher(*OPTIONS, "--job=source"), "the source finishes")
+    sandbox.write_program("import config", step, step_count=8)
+    expected = sandbox.run_reference(rank_count=1)
+    sandbox.assert_output(sandbox.start_launcher(*OPTIONS, "--restart-from=source"), expected)

@@ -1,5 +1,7 @@
 """A job from `--restart-from` whose program is corrected before it has saved a step (TOOL-19)."""
 
+import pytest
+
 from tests.sandbox.harness import require_precondition
 from tests.sandbox.jobs import require_success
 
@@ -24,3 +26,15 @@ def test_corrected_program_is_not_checked_against_the_wrong_one(sandbox):
     require_precondition(sandbox.start_launcher(*options).wait_for_exit() == 1, "the job fails")
     sandbox.write_program("import glob", step_count=10)
     sandbox.assert_output(sandbox.start_launcher(*options), expected)
+
+
+@pytest.mark.xfail(reason="TOOL-19: they count as repeats", raises=AssertionError, strict=False)
+def test_logs_show_the_lines_of_the_corrected_program(sandbox):
+    options = ("--nodes=1", "--spares=0")
+    sandbox.write_program(step_count=5)
+    require_success(sandbox.start_launcher(*options, "--job=source"), "the source finishes")
+    for step, exit_code in (('print("wrong"); assert step < 6', 1), ('print("right", step)', 0)):
+        sandbox.write_program(step=step, step_count=8)
+        launcher = sandbox.start_launcher(*options, "--restart-from=source")
+        require_precondition(launcher.wait_for_exit() == exit_code, f"exit code {exit_code}")
+    assert "right 5" in sandbox.run_tideover("logs").stdout_path.read_text()
