@@ -549,3 +549,11 @@ def test_restored_file_has_one_path(setup, check):
 def test_glob_with_the_identifier_finds_the_files_in_a_fixed_directory():
     process, _ = restore_stamped_file(FIXED_DIRECTORY_SETUP)
     assert process.evaluate("glob.glob(prefix + '_*')")
+
+
+@pytest.mark.xfail(reason="OUT-4: a restore keeps the files of step 0", strict=True)
+def test_removed_file_of_the_first_step_is_absent_after_a_restore():
+    original = RankProcess(FLAT_STAMP_SETUP, "write(prefix)")
+    original.run_steps("os.remove(prefix)")
+    RankProcess(FLAT_STAMP_SETUP, "write(prefix)", original).restore(original.save())
+    assert not os.listdir(tempfile.gettempdir())
