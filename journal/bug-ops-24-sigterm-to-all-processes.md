@@ -11,3 +11,4 @@
 - **Regression:** A tester found that a forked child then survived `terminate()` under `faulthandler.register(SIGTERM, chain=True)`, so the step hung. A child gets the default action again. Test: `test_child_of_rank_with_native_handler_can_be_terminated`.
 - **Regression,** found in a review: a forked child then lost every native handler. It now keeps any but `faulthandler`'s, and a chained call ends it. Test: `test_forked_child_keeps_the_native_handler`.
 - **Regression,** found by an independent tester: a step that ignored SIGTERM for a time rolled back. The check at a capture now ends once the program sets `SIG_IGN`.
+- **Race,** found by CI under load: if a checkpoint preceded the step that removes its handler, the digest of the changed state was stored before the next capture. The exact repetition then differed from it, and the job failed. The check now precedes each digest too. The case `1ms` of `test_native_handler_that_the_step_removes_again_does_not_change_the_result` failed in 10 of 10 runs without that.

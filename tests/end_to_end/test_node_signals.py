@@ -21,11 +21,11 @@ assert signal.getsignal(signal.SIGTERM) is signal.signal(signal.SIGTERM, handler
 """
 
 
-def assert_survives_node_signal(sandbox):
+def assert_survives_node_signal(sandbox, *options):
     """The program prints `gated` in step 10, and stays there while the file `gate` exists."""
     expected = sandbox.run_reference()
     (gate_path := sandbox.current_directory / "gate").touch()
-    launcher = sandbox.start_launcher()
+    launcher = sandbox.start_launcher(*options)
     is_waiting = wait_until(lambda: "gated" in launcher.stderr_path.read_text())
     require_precondition(is_waiting, "the program waits")
     node = next(item for item in require_step(sandbox, 5)["nodes"] if 0 in item["ranks"])
@@ -145,7 +145,11 @@ def test_native_handler_of_the_running_step_does_not_get_the_signal_of_the_node(
     assert_survives_node_signal(sandbox)
 
 
-def test_native_handler_that_the_step_removes_again_does_not_change_the_result(sandbox):
+@pytest.mark.parametrize("options", [(), ("--checkpoint-interval", "1ms")], ids=["auto", "1ms"])
+def test_native_handler_that_the_step_removes_again_does_not_change_the_result(sandbox, options):
+    """After a checkpoint at step 10, a digest of the changed state is due before any capture."""
+    if options:
+        sandbox.step_seconds = 0.2
     sandbox.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)",
         step="libc.sigaction(15, None, action := ctypes.create_string_buffer(256))\n"
@@ -153,7 +157,7 @@ def test_native_handler_that_the_step_removes_again_does_not_change_the_result(s
         'state["u"] += libc.rand()',
         step_count=40,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(sandbox, *options)
 
 
 def test_ranks_that_end_by_sigterm_to_their_nodes_do_not_fail_the_job(sandbox):

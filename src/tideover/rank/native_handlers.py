@@ -56,9 +56,10 @@ class NativeHandlers:
                 self._check_deadline = 0.0
 
     def check_node_signal(self) -> None:
-        """Call before a capture. End the rank if the node's signal has bypassed the filter.
+        """End the rank if the node's signal has bypassed the filter.
 
-        A step has then installed a native handler, and has removed it again.
+        A step has then installed a native handler, and has removed it again. Call this before a
+        capture, and before a digest that a restore is compared with.
         """
         deadline = time.monotonic() + _FILTER_TIMEOUT_SECONDS
         while not (self.has_filtered_signal or self._is_node_signalled):

@@ -234,6 +234,7 @@ class Stepper:
 
     def compute_key_digests(self, stride: int = 1) -> dict[str, int]:
         """Hash the values of the state's keys as they are now."""
+        self._native_handlers.check_node_signal()
         return compute_key_digests(self._state, stride)
 
     def encode_state(self, placements: Placements | None = None) -> EncodedState:
