@@ -7,10 +7,11 @@
 - **Fix:** If a file holds the job's path, that path leads to the trial's directory while the trial runs. A restart updates the path
   in an edited input. A write to an output file under the first launch's path stops the job before the next checkpoint.
 - **Later fixes,** after a second tester: the driver's own link counted as an outside write, which turned the last check off. The
-  search missed the real path, and now uses the directory's name. Only `$PWD` is updated in an input.
+  search missed the real path, and now uses the directory's name. A third tester lost output with `pwd -P` behind a symbolic link, so a
+  restart now updates the real path in an input too (`test_saved_real_path_is_valid_after_a_resume`).
 - **Open:** Any other file keeps the old path, since an edit would change the output. Such a job fails at a restart in another directory.
-- **Open,** found by a third tester: a real path that differs from `$PWD` is not updated, and output can be lost with exit code 0. No
-  fix was tried. `test_saved_real_path_is_valid_after_a_resume` is expected to fail.
+- **Open,** found by a third tester: with `--shared-directory` such a job can instead lose output with exit code 0, since every copy of the
+  directory counts as the job's own. No fix was tried. `test_write_to_the_shared_directory_of_an_earlier_launch_stops_the_job` is expected to fail.
 - **Cost:** Each trial reads the first MiB of each file.
 - **Tests:** `test_trial_does_not_write_to_the_saved_path_of_the_working_directory`,
   `test_saved_path_of_the_working_directory_is_valid_after_a_resume`,

@@ -632,7 +632,6 @@ def test_saved_path_of_the_working_directory_is_valid_after_a_resume(sandbox, sc
     assert [sandbox.read_output()[f"history.{rank}"] for rank in range(2)] == [b"x" * 100] * 2
 
 
-@pytest.mark.xfail(reason="EXEC-48: only $PWD is updated in an input", strict=True)
 def test_saved_real_path_is_valid_after_a_resume(sandbox):
     (sandbox.current_directory / "path.in").write_text("@DIRECTORY@\n")
     (sandbox.root / "shared").mkdir()
@@ -648,6 +647,14 @@ def test_write_to_the_directory_of_an_earlier_launch_stops_the_job(sandbox):
     build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
     wrap_model(sandbox, GENERATING_SCRIPT)
     assert_error(run_with_resume(sandbox), "of an earlier launch")
+
+
+@pytest.mark.xfail(reason="EXEC-48: writes to a former shared copy are not seen", strict=True)
+def test_write_to_the_shared_directory_of_an_earlier_launch_stops_the_job(sandbox):
+    build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
+    wrap_model(sandbox, GENERATING_SCRIPT)
+    launcher = run_with_resume(sandbox, "--shared-directory", sandbox.root / "shared")
+    assert_error(launcher, "of an earlier launch")
 
 
 @pytest.mark.xfail(reason="EXEC-49: a wrapper's children inherit the ignored signal", strict=True)

@@ -86,6 +86,8 @@ class RunDirectory:
         edited_paths = self.list_edited_inputs()
         first_root, former_root = self.launch_paths or (bytes(root),) * 2
         for path in edited_paths:
+            if (real_root := os.path.realpath(former_root)) != former_root:  # As from `pwd -P`.
+                replace_reference(root / path, real_root, os.path.realpath(bytes(root)))
             replace_reference(root / path, former_root, bytes(root))
         self.launch_paths = first_root, bytes(root)
         self.record_edited_inputs(edited_paths)
