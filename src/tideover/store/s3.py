@@ -15,6 +15,7 @@ from obstore import exceptions
 
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import Bytes, RejectedRequestError, Store, StoreFullError
+from tideover.store.denied_writes import retry_denied_write
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -155,7 +156,7 @@ class S3Store(Store):
             self._request("create", key, limits) as client,
             suppress(exceptions.AlreadyExistsError),
         ):
-            return _retry_timeout(lambda: client.put(path, data, mode="create"))
+            return _retry_timeout(lambda: put_object(client, path, data, mode="create"))
         return None
 
     def _get_write_limits(self, byte_count: int) -> RequestLimits:
@@ -263,6 +264,13 @@ class S3Store(Store):
                     f"invalid AWS_* variables for {self.name}: {_summarize_error(error)}"
                 ) from error
         return self._clients[limits]
+
+
+def put_object(client: obstore.store.S3Store, path: str, data: Bytes, **options: Any) -> Any:
+    """Send `data` with obstore's `options`, and return the reply."""
+    return retry_denied_write(
+        lambda: client.put(path, data, **options), lambda error: _find_element("Code", error)
+    )
 
 
 def split_into_chunks(parts: Iterable[Bytes], chunk_size: int) -> Iterator[Bytes]:

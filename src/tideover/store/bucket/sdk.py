@@ -14,6 +14,7 @@ from typing import Any
 
 from tideover.store.base import Bytes
 from tideover.store.bucket.credentials import Credentials
+from tideover.store.denied_writes import retry_denied_write
 
 MIN_REQUESTS_PER_SECOND = 25
 """About a node's share of S3's limit at 128 nodes. Below it, only the backoff applies."""
@@ -31,6 +32,7 @@ _RESULT_FIELDS = {
     "put_object": "ETag",
     "upload_part": "ETag",
 }
+_WRITE_OPERATIONS = _RESULT_FIELDS.keys() - {"head_object"}
 _LISTING_START = re.compile(rb"[^<]*(<\?[^>]*>\s*)?<(\w+:)?List(Bucket|ObjectsV2)")
 
 
@@ -98,6 +100,11 @@ class SdkClient:
         backoff_seconds = _INITIAL_BACKOFF_SECONDS
         for retry_count in itertools.count():
             try:
+                if operation in _WRITE_OPERATIONS:
+                    return retry_denied_write(
+                        lambda: self._send(operation, parameters),
+                        lambda error: error.code if isinstance(error, RequestFailure) else None,
+                    )
                 return self._send(operation, parameters)
             except RequestFailure as failure:
                 is_transient = (

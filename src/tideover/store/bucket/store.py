@@ -22,7 +22,14 @@ from tideover.store.bucket.sdk import RequestFailure, SdkClient, SdkLimits
 from tideover.store.bucket.uploads import MultipartUpload
 from tideover.store.bucket.versions import VersionPruner
 from tideover.store.keys import STAGING_DIRECTORY_NAME, KeyTooLongError
-from tideover.store.s3 import LONG_LIMITS, OUTAGE_LIMITS, SMALL_LIMITS, S3Store, split_into_chunks
+from tideover.store.s3 import (
+    LONG_LIMITS,
+    OUTAGE_LIMITS,
+    SMALL_LIMITS,
+    S3Store,
+    put_object,
+    split_into_chunks,
+)
 from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
 from tideover.store.staging import create_guarded_name
 
@@ -104,7 +111,7 @@ class BucketStore(S3Store):
         previous_version = self._pruner.take_written_version(path)
         if len(first_chunk) <= SMALL_OBJECT_SIZE:
             with self._request("write", key) as client:
-                version = client.put(path, first_chunk, use_multipart=False)["version"]
+                version = put_object(client, path, first_chunk, use_multipart=False)["version"]
         elif len(first_chunk) < part_size:
             with self._translate_failure("write", key):
                 reply = self._upload_client.call("put_object", Key=path, Body=first_chunk)
