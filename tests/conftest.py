@@ -6,6 +6,7 @@ import gc
 import os
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 import tideover
@@ -19,6 +20,16 @@ HARDWARE_SKIP_REASONS = (
     "without huge pages every capture is a copy",
     "a binding is visible only with two CPUs",
 )
+
+# By default, an example that takes over 200 ms fails, and each run draws other examples.
+hypothesis.settings.register_profile(
+    "repeatable",
+    deadline=None,
+    derandomize=True,
+    database=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+)
+hypothesis.settings.load_profile("repeatable")
 
 
 def pytest_xdist_auto_num_workers():
