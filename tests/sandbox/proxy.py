@@ -3,15 +3,24 @@
 import socket
 import threading
 import time
+import weakref
 from contextlib import suppress
 
 
 class TcpProxy:
     """Forwards a loopback port to `target_port`, until `close` refuses all connections."""
 
-    def __init__(self, target_port, address=("127.0.0.1", 0)):
-        self.listener = socket.create_server(address)
-        self.port, self.target_port = self.listener.getsockname()[1], target_port
+    def __init__(self, target_port=None, host="127.0.0.1"):
+        """Without `target_port`, the target has the proxy's own port number on 127.0.0.1."""
+        # This socket never listens. It keeps the kernel from assigning the port to another test
+        # before the target has bound it, or after `close`.
+        reservation = socket.socket()
+        weakref.finalize(self, reservation.close)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("", 0))
+        self.port = reservation.getsockname()[1]
+        self.listener = socket.create_server((host, self.port))
+        self.target_port = target_port or self.port
         self.sockets, self.delay_seconds, self.max_read_bytes = [self.listener], 0.0, 1 << 16
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -49,10 +58,9 @@ class TcpProxy:
 
 def start_agent_behind_proxy(sandbox, *options):
     """Start an agent whose incoming connections pass through the returned proxy."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    proxy = TcpProxy(port, ("127.0.0.2", port))
-    sandbox.start_agent(*options, "--listen", f"127.0.0.1:{port}", "--advertise", "127.0.0.2")
+    proxy = TcpProxy(host="127.0.0.2")
+    address = f"127.0.0.1:{proxy.port}"
+    sandbox.start_agent(*options, "--listen", address, "--advertise", "127.0.0.2")
     return proxy
 
 
