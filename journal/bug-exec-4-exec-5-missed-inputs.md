@@ -22,6 +22,7 @@
 
 - **Fix:** `INQUIRE` calls `access` and `OPEN` does not, so that call counts. A `stat` counts unless the open has the
   flags of libgfortran or NetCDF. Only the model and a shell count, since `cp` and `gzip` test their targets too.
+  A shell's test counts whichever process creates the file; an independent reviewer (a language model) showed wrong files without that.
 - **Rejected:** To copy the file on demand. The result would depend on which node ran the step.
 - **Cost:** A model that tests for old output only to delete it is stopped if the launch directory has that file.
 - **Tests:** `test_missed_file_that_is_tested_for_and_then_created_is_reported`,

@@ -221,13 +221,15 @@ def test_key_of_setting_in_worker_process_is_not_restored(sandbox):
         "if count == 10: np.set_printoptions(3)",
         "while current < count: np.set_printoptions(current := count)",
         "figure.text(0, 0, count)",
+        "next(numbers)",
     ],
-    ids=["key_with_output", "count_as_key", "inner_loop", "figure"],
+    ids=["key_with_output", "count_as_key", "inner_loop", "figure", "unsavable_value"],
 )
 def test_sum_in_omitted_worker_process_stops_job(sandbox, statement):
     setup = (PROCESS_SETUP % "work").replace("work[:] = 0", statement)
     sandbox.write_program(
         setup="import io, matplotlib.figure\nfigure = matplotlib.figure.Figure()"
+        + "\nnumbers = iter(set(range(999)))"
         + setup.replace("serve_requests():", "serve_requests(current=0):"),
         step=PROCESS_STEP,
     )

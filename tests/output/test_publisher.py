@@ -199,7 +199,8 @@ def test_equal_files_are_accepted_if_a_rank_skips_a_publication(directory, store
     publisher.publish(3, write_files(directory, {"a": b"first"}), lambda: True)
     for index in range(2 * MAX_UNMATCHED_COUNT):
         for rank in (5, 3):
-            publisher.publish(rank, write_files(directory, {"a": b"%d" % index}), lambda: True)
+            section = write_files(directory, {"a": b"%d" % index})
+            publisher.publish(rank, section, lambda: True, str(index))
         assert store.read_output() == {"a": b"%d" % index}
 
 

@@ -70,6 +70,8 @@ class AccessTracker:
     def _observe_use(self, name: bytes, use: Use, request: FileRequest) -> None:
         if request.action == "stat":
             self._queries.add((request.thread_id, name, request.flags))
+            if _is_missing(request.paths[0], request.thread_id) and _is_shell(request.thread_id):
+                use = "missed read"  # An explicit test, whichever process then creates the file.
         elif request.flags & os.O_CREAT and self._follows_existence_test(name, request):
             self._accesses.add((name, "missed read"))
         is_read_write = request.action == "open" and request.flags & os.O_RDWR
@@ -90,9 +92,8 @@ class AccessTracker:
         if not (is_tested and flags & (os.O_CLOEXEC | os.O_WRONLY | os.O_APPEND)):
             return False
         with contextlib.suppress(psutil.Error):
-            process = psutil.Process(thread_id)
-            is_own_test = process.ppid() == self._driver_pid or process.name() in _SHELL_NAMES
-            return is_own_test and _is_missing(request.paths[0], thread_id)
+            is_model = psutil.Process(thread_id).ppid() == self._driver_pid
+            return is_model and _is_missing(request.paths[0], thread_id)
         return False
 
     def _observe_listing(self, name: bytes, thread_id: int) -> None:
@@ -118,6 +119,12 @@ def _classify_use(request: FileRequest, path: bytes) -> Use:
     else:
         expects_content, use = request.action == "replace" and path == request.paths[-1], "change"
     return "missed read" if expects_content and _is_missing(path, request.thread_id) else use
+
+
+def _is_shell(thread_id: int) -> bool:
+    with contextlib.suppress(psutil.Error):
+        return psutil.Process(thread_id).name() in _SHELL_NAMES
+    return False
 
 
 def _is_missing(path: bytes, thread_id: int) -> bool:
