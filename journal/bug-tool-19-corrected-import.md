@@ -4,6 +4,9 @@
 - **Symptom:** An imported job ran some steps and failed before it saved one. With the corrected program it stopped for "a different state".
 - **Cause:** The wrong program's step digests stayed in the store, and so did the patterns of its searches.
 - **Fix:** Both are deleted at each start of such a job, since a corrected parameter file leaves its identity unchanged.
-- **Still open:** `logs` shows the wrong program's lines of the repeated steps. No fix was tried.
-- **Cost:** None.
-- **Test:** `tests/stored/test_corrected_import.py`, whose test of `logs` is expected to fail
+- **The logs:** `logs` dropped the corrected program's lines as repeats of the wrong one's. Such a start now writes a marker that is not shown,
+  and `logs` resets its filter there. The failed run's lines stay, before its failure.
+- **Rejected:** Deleting the logs too, since a spare that boots after the failure would delete the traceback. Resetting the filter at
+  "resumed from step", since a rank's first lines can precede that marker.
+- **Cost:** One small write per node at such a start. If the program is unchanged, `logs` shows its set-up and unsaved steps once per run.
+- **Tests:** `tests/stored/test_corrected_import.py`, `test_only_the_first_marker_of_a_rerun_resets_the_filter`

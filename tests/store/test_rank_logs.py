@@ -47,6 +47,16 @@ def test_batches_are_merged_by_time_and_repeats_are_dropped(log_store):
     assert read_lines(log_store, shows_repeats=True).count("[rank 0] a") == 2
 
 
+def test_only_the_first_marker_of_a_rerun_resets_the_filter(log_store):
+    marker_texts = [f"{rank_logs.RERUN_MARKER_PREFIX}{index}" for index in (3, 3, 6)]
+    write_batch(log_store, OutputLines(1, 0, 7, 0, [b"first"]))
+    for index, line in enumerate([b"second", b"rollback", b"third"]):
+        write_batch(log_store, Marker(2 + index, marker_texts[index]))
+        write_batch(log_store, OutputLines(2.5 + index, 0, 7, 0, [line]))
+    assert read_lines(log_store) == ["[rank 0] first", "[rank 0] second", "[rank 0] third"]
+    assert len(read_lines(log_store, shows_repeats=True)) == 4
+
+
 @pytest.mark.parametrize("clock_offset", [-5000, -700.5, 0])
 def test_each_line_is_shown_once_whatever_the_clock_of_a_replacement(log_store, clock_offset):
     def create_records(steps, offset):

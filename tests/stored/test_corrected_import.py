@@ -1,7 +1,5 @@
 """A job from `--restart-from` whose program is corrected before it has saved a step (TOOL-19)."""
 
-import pytest
-
 from tests.sandbox.harness import require_precondition
 from tests.sandbox.jobs import require_success
 
@@ -28,7 +26,6 @@ def test_corrected_program_is_not_checked_against_the_wrong_one(sandbox):
     sandbox.assert_output(sandbox.start_launcher(*options), expected)
 
 
-@pytest.mark.xfail(reason="TOOL-19: they count as repeats", raises=AssertionError, strict=False)
 def test_logs_show_the_lines_of_the_corrected_program(sandbox):
     options = ("--nodes=1", "--spares=0")
     sandbox.write_program(step_count=5)
@@ -37,4 +34,7 @@ def test_logs_show_the_lines_of_the_corrected_program(sandbox):
         sandbox.write_program(step=step, step_count=8)
         launcher = sandbox.start_launcher(*options, "--restart-from=source")
         require_precondition(launcher.wait_for_exit() == exit_code, f"exit code {exit_code}")
-    assert "right 5" in sandbox.run_tideover("logs").stdout_path.read_text()
+    text = sandbox.run_tideover("logs", "--rank=0").stdout_path.read_text()
+    lines = [line for line in text.splitlines() if line.startswith("[rank 0] right")]
+    assert lines[-3:] == [f"[rank 0] right {step}" for step in (5, 6, 7)]
+    assert len(set(lines)) == len(lines)

@@ -35,6 +35,8 @@ USUAL_CLOCK_SKEW_SECONDS = 60.0
 MAX_CLOCK_SKEW_SECONDS = 1800.0
 WIDE_LISTING_PERIOD_SECONDS = 30.0
 READER_THREAD_COUNT = 16
+# The commit log's index follows it in the marker that precedes a rerun of a `--restart-from` job.
+RERUN_MARKER_PREFIX = "the imported job starts again after record "
 _RECORD_OVERHEAD_BYTES = 32
 
 

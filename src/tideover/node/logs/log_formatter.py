@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from tideover.node.logs.lines import LineFilter
 from tideover.node.supervisor_messages import LinesPrinted
-from tideover.store.rank_logs import ErrorText, LogRecord, OutputLines
+from tideover.store.rank_logs import RERUN_MARKER_PREFIX, ErrorText, LogRecord, OutputLines
 
 # A progress bar may never end its line.
 MAX_PARTIAL_LINE_BYTES = 1 << 16
@@ -31,6 +31,7 @@ class LogFormatter:
         self._filter = None if shows_repeats else LineFilter(is_live=False)
         self._partial_lines: dict[int, bytes] = {}
         self._newest_steps: dict[int, _NewestStep] = {}
+        self._rerun_markers: set[str] = set()
 
     def format_record(self, record: LogRecord) -> bytes:
         """Return the lines that `record` completes."""
@@ -42,6 +43,12 @@ class LogFormatter:
             if len(lines[-1]) < MAX_PARTIAL_LINE_BYTES and (partial_line := lines.pop()):
                 self._partial_lines[record.rank] = partial_line
             return _label_errors(record.rank, lines)
+        if record.text.startswith(RERUN_MARKER_PREFIX):
+            # The program may have changed. Each node writes the marker, and the first one counts.
+            if self._filter and record.text not in self._rerun_markers:
+                self._rerun_markers.add(record.text)
+                self._filter, self._newest_steps = LineFilter(is_live=False), {}
+            return b""
         if record.text.startswith(_FAILURE_MARKER_PREFIX):
             for newest in self._newest_steps.values():
                 newest.has_failed = True

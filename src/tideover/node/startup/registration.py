@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import secrets
+import time
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from tideover.store.commit_log import CommitLog
 from tideover.store.heartbeats import STATUS_KEY, read_status
 from tideover.store.keys import InvalidKeyError, get_digest_prefix, get_search_prefix
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
+from tideover.store.rank_logs import RERUN_MARKER_PREFIX, Marker, RankLogWriter
 
 # What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
 _LEFTOVER_KEY = re.compile(
@@ -124,13 +126,16 @@ def register_job(
             + ("" if IMAGE_KEY in identity else f" {advice}")
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    if is_correctable:  # A correction need not change the identity.
+    if tail and is_correctable:  # A correction need not change the identity.
         store.delete_prefix(get_digest_prefix(job.job_id))
         store.delete_prefix(get_search_prefix(job.job_id))
-    if tail and is_correctable and identity != proposed.identity:
-        log.append(tail.with_identity(proposed.identity))
-        # Another node's record may have taken the slot.
-        return register_job(store, proposed, settings)
+        logs = RankLogWriter(store, job.job_id)
+        logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
+        logs.flush()
+        if identity != proposed.identity:
+            log.append(tail.with_identity(proposed.identity))
+            # Another node's record may have taken the slot.
+            return register_job(store, proposed, settings)
     return job
 
 
