@@ -4,6 +4,16 @@
 - **Symptom:** If the pieces have grown by over 25% since the last flush, and steps are long or the notices some seconds apart, the steps
   since the last commit are repeated. That is at most one checkpoint interval.
 - **Cause:** The started upload of a grown commit is always finished, and the hold's then misses the deadline.
-- **Fix:** None, and no new one was tried. Without that rule, the cancelled requests delayed the hold's upload on a slow store, and everything
+- **Fix:** None. Without that rule, the cancelled requests delayed the hold's upload on a slow store, and everything
   since the last flush was lost (CORE-27). The coordinator does not know the share of an upload that is in flight.
+- **Failed attempts:** Four rules ran on 270 simulated notices to all nodes at once: growth by 6 to 20 times, notices of 16 to 32 s, steps of 0.5 to 3 s, a store up to
+  30% slower than measured, and cancelled requests that stop or go on. The present rule resumes from the older commit in 30 of them. Each rule that
+  saves a hold loses more elsewhere, since the hold fits only without the margin for a slower store.
+
+  | Rule | Holds gained | Commits lost, back to the last flush |
+  |---|---|---|
+  | Cancel the commit's upload if the hold's estimate fits | 6 | 16 |
+  | Start no upload while the commit's would still fit after the wait | 6 | 4 |
+  | Either of them, with the margin of 25% | 0 | 0 |
+
 - **Test:** `test_hold_that_fits_is_stored_after_the_state_has_grown`, expected to fail

@@ -53,6 +53,25 @@ Nearly all of it is pages that were copied for a reference count. Per agent, on 
 | Library versions read once in the launcher's fork server, and again only if the search path changes | 0.5 MB |
 | `argparse` and `encodings.idna` imported before the fork | 0.7 MB per rank, 0.3 MB per agent; 0.35 GiB at 1,000 nodes on 8 cores |
 
+## Memory, sockets and start with the exactness checks
+
+At `ca34828`, 1,000 nodes took 62 GiB, 84 sockets per node and 21 s to start. The earlier figures precede the file monitor, the rehearsal
+and the timing of the radix. These are single runs on 4 cores of an overloaded machine, so their wall times say nothing.
+
+| Nodes | 16 | 64 | 128 |
+|---|---|---|---|
+| Memory per node, MiB, with a share of the launcher and the spare | 71 | 62 | 62 |
+| Median sockets per node; with only the radix 4 | 26 | 25; 14 | 46 |
+| CPU seconds per node for a job of one step; with only the radix 4 | 0.78; 0.65 | 0.68; 0.63 | 0.73; 0.65 |
+
+- **Memory:** The agent has 14.5 MiB, the file monitor 5.5, the fork server 3 and the rank 25. The benchmark measures during the second
+  rehearsal, when the rank and its copy have 19 MiB each. While a control runs too, a node has up to 91 MiB.
+- **No leak was found:** In 6,000 steps on 4 nodes, with a checkpoint interval of 1 s, every process kept its descriptor count, and a rank grew by 0.2 MiB.
+  An agent grew by 2 MiB, of which 0.1 in the last 150 s.
+- **Sockets:** `tune_radix` connects a rank to the peers of every candidate. By the plans those are 15, 15, 28, 51 and 54 at 16, 64, 128, 1,000 and 4,000 nodes.
+  This is the cost of a speed feature, and was left: it is bounded, and no result depends on it.
+- **Start:** The CPU time per node is constant. It was not divided among the checks.
+
 ## Oversubscription
 
 When 1,000 nodes start their ranks on 8 cores, the coordinator gets a 125th of a core, and one poll took 6 to 8 s.
