@@ -8,7 +8,7 @@
   since the last flush was lost (CORE-27). The coordinator does not know the share of an upload that is in flight.
 - **Failed attempts:** Four rules ran on 270 simulated notices to all nodes at once: growth by 6 to 20 times, notices of 16 to 32 s, steps of 0.5 to 3 s, a store up to
   30% slower than measured, and cancelled requests that stop or go on. The present rule resumes from the older commit in 30 of them. Each rule that
-  saves a hold loses more elsewhere, since the hold fits only without the margin for a slower store.
+  saves a hold loses a whole flush interval in other cases, since the hold fits only without the margin for a slower store.
 
   | Rule | Holds gained | Commits lost, back to the last flush |
   |---|---|---|
