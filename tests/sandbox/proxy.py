@@ -6,18 +6,17 @@ import time
 import weakref
 from contextlib import suppress
 
+from tests.sandbox.ports import reserve_port
+
 
 class TcpProxy:
     """Forwards a loopback port to `target_port`, until `close` refuses all connections."""
 
     def __init__(self, target_port=None, host="127.0.0.1"):
         """Without `target_port`, the target has the proxy's own port number on 127.0.0.1."""
-        # This socket never listens. It keeps the kernel from assigning the port to another test
-        # before the target has bound it, or after `close`.
-        reservation = socket.socket()
+        # No other test may get the port before the target has bound it, or after `close`.
+        reservation = reserve_port()
         weakref.finalize(self, reservation.close)
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("", 0))
         self.port = reservation.getsockname()[1]
         self.listener = socket.create_server((host, self.port))
         self.target_port = target_port or self.port

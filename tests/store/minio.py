@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.end_to_end.harness import wait_until
+from tests.sandbox.ports import reserve_port
 
 BUCKET = "bucket"
 _INSTALL_DIRECTORY = Path(__file__).parents[2] / ".ci" / "minio" / "bin"
@@ -62,12 +63,14 @@ def run_minio(directory):
         assert process.poll() is None, log
         return re.search(r"API: (http://127\.0\.0\.1:[0-9]+)\s", log)
 
-    with log_path.open("wb") as log_file:
-        command = [executable, "server", "--address", "127.0.0.1:0", directory / "data"]
+    # With port 0, MinIO releases a free port and binds it later. It runs on if that fails.
+    with reserve_port() as reservation, log_path.open("wb") as log_file:
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+        command = [executable, "server", "--address", address, directory / "data"]
         process = subprocess.Popen(command, env=environment, stdout=log_file, stderr=log_file)
-    try:
-        yield Minio(process, wait_until(find_url, "MinIO")[1])
-    finally:
-        process.kill()
-        process.wait()
-        shutil.rmtree(directory / "data")
+        try:
+            yield Minio(process, wait_until(find_url, "MinIO")[1])
+        finally:
+            process.kill()
+            process.wait()
+            shutil.rmtree(directory / "data")
