@@ -12,7 +12,7 @@
 - **Rejected:** A last checkpoint after the exit: `--restart-from` needs the files from before it. A trial before the
   job's own exit: it would be the first to make any outside write of the exit.
 - **Cost:** A correct long run that is restarted at its last step needs a resume with `--ignore-check restart`. A short
-  one runs twice. If it writes outside its working directory, it only gets a warning.
+  one runs twice.
 - **Tests:** `test_output_of_a_launch_at_the_last_step_is_checked`,
   `test_extended_run_may_be_restarted_at_its_last_step`
 
@@ -26,8 +26,17 @@
 - **Open:** The stop for a file that only a restarted process has overwritten. A model that always replaces the file and
   one that replaces it only at its process's first write make the same calls, unless one process runs through both writes. To
   undo the check would lose the second model's records with exit code 0, which is worse than a resume.
-- **Open:** A short run is still restarted at its last step, and without a trial its output can be wrong. To revoke its commit
-  too was not tried. `test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit` is expected to fail.
 - **Tests:** `test_long_run_repeats_its_last_steps_after_an_interruption_at_its_end`,
   `test_exit_that_always_crashes_fails_a_long_run`,
   `test_run_that_cannot_be_repeated_may_overwrite_a_file_after_a_restart` (expected to fail)
+
+## A short run without a trial
+
+- **Symptom:** If an outside write prevented the run from the beginning, the wrong final output got only a warning and exit code 0.
+- **Fix:** If that trial gives no result and the exit has written a file, the final commit is revoked as for a long run.
+- **Cost:** The store often has no earlier checkpoint of a short run. The job then stops, and a correct model needs a resume with
+  `--ignore-check restart`. To revoke the only commit instead could discard all work of a long run, which the coordinator cannot tell apart.
+- **Open:** That stop. The printed lines of the discarded exit also hide those of the repeated one.
+- **Tests:** `test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit`,
+  `test_unchecked_output_of_a_launch_at_the_last_step_is_not_published`,
+  `test_short_run_without_an_earlier_checkpoint_survives_a_crash_in_its_exit` (expected to fail)

@@ -11,7 +11,13 @@ from tests.compiled.test_inexact_restarts import (
     build_client_model,
     build_marker_model,
 )
-from tests.compiled.test_working_directory import CLIENT_SETUP, CLIENT_STEP, GATE, run_with_resume
+from tests.compiled.test_working_directory import (
+    CLIENT_SETUP,
+    CLIENT_STEP,
+    GATE,
+    build_gated_model,
+    run_with_resume,
+)
 from tests.sandbox.compiled_models import (
     build_model,
     get_client_flags,
@@ -258,10 +264,36 @@ def test_marker_model_may_update_the_last_record_of_an_open_file(sandbox):
     sandbox.assert_output(run_with_resume(sandbox, *options), expected)
 
 
-@pytest.mark.xfail(reason="EXEC-40: a short run is restarted at its last step", strict=True)
-def test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit(sandbox):
-    gate_path = sandbox.root / "tmp" / "gate"
-    build_client_model(sandbox, end=f'if (!rank && !rmdir("{gate_path}")) _exit(1); u += total;')
+def prepare_crash_in_exit(sandbox):
+    """The exit's `rmdir` is an outside write, which prevents a trial. Return mpiexec's files."""
+    crash_path = sandbox.root / "tmp" / "crash"
+    end = f'if (!rank && !rmdir("{crash_path}")) _exit(1); u += total;'
+    end += 'puts(total ? "has total" : "no total");'
+    build_gated_model(sandbox, uses_client=True, end=end)
     expected = run_reference(sandbox)
-    gate_path.mkdir()
+    crash_path.mkdir()
+    return expected
+
+
+def test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit(sandbox):
+    """The stop leaves an earlier checkpoint in the store."""
+    expected = prepare_crash_in_exit(sandbox)
+    sandbox.assert_output(run_with_resume(sandbox), expected)
+    assert sandbox.run_tideover("check").returncode == 0
+
+
+def test_unchecked_output_of_a_launch_at_the_last_step_is_not_published(sandbox):
+    expected = prepare_crash_in_exit(sandbox)
+    sandbox.assert_output_or_error(run_job(sandbox), expected, "after its last step")
+
+
+@pytest.mark.xfail(reason="EXEC-40: the store usually has no earlier checkpoint", strict=False)
+def test_short_run_without_an_earlier_checkpoint_survives_a_crash_in_its_exit(sandbox):
+    expected = prepare_crash_in_exit(sandbox)
     sandbox.assert_output(run_job(sandbox), expected)
+
+
+@pytest.mark.xfail(reason="EXEC-40: the discarded exit has printed its lines", strict=False)
+def test_short_run_prints_the_lines_of_its_repeated_exit(sandbox):
+    prepare_crash_in_exit(sandbox)
+    assert run_with_resume(sandbox).stdout_path.read_text().count("has total") == 2

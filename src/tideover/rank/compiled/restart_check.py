@@ -182,6 +182,10 @@ class RestartCheck:
                 self._specification, self._settings, self._link, runner, is_beginning=True
             )
             trial = self._compare_interval(self._last_start, None, paths | exit_paths)
+            if trial is None:
+                self._refuse_ambiguity(paths | copies)  # Repeated steps would leave it.
+                if self._pass_fence({"unchecked": ""} if exit_paths else {}):
+                    raise NoStepError(_NO_STEP_MESSAGE)
         elif exit_paths:
             raise NoStepError(_NO_STEP_MESSAGE)
         if trial is None:
