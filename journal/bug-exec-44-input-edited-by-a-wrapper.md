@@ -17,6 +17,9 @@
 - **Open:** An input that the wrapper removes only once returns at a restart. To remove an unchanged copy in `MPI_Init` was undone: a
   tester's wrapper removed the warm start's namelist at a cold start, and the restarted model then ran on its defaults. Test:
   `test_input_that_a_wrapper_script_removes_once_stays_absent` (expected to fail).
+- **Failed attempt:** To remove that copy at the first boundary, after the start-up has read it. That test passed, but a model whose
+  warm start reads its namelist in a later step gave wrong output with exit code 0. Both models open the same file in the same
+  step, so only a run from the job's beginning tells them apart. A stop instead would hit that correct model too.
 - **Regression,** found by a fourth tester: the comparison stopped a wrapper that sets a restart flag. A third trial now starts
   with the first one's edit, and the job stops only if that changes again. Test:
   `test_wrapper_script_may_set_a_restart_flag_in_an_input`.
