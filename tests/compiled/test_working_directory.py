@@ -649,12 +649,34 @@ def test_write_to_the_directory_of_an_earlier_launch_stops_the_job(sandbox):
     assert_error(run_with_resume(sandbox), "of an earlier launch")
 
 
-@pytest.mark.xfail(reason="EXEC-48: writes to a former shared copy are not seen", strict=True)
 def test_write_to_the_shared_directory_of_an_earlier_launch_stops_the_job(sandbox):
     build_gated_model(sandbox, uses_client=True, **SAVED_PATH_SECTIONS)
     wrap_model(sandbox, GENERATING_SCRIPT)
     launcher = run_with_resume(sandbox, "--shared-directory", sandbox.root / "shared")
     assert_error(launcher, "of an earlier launch")
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
+def test_new_file_in_the_directory_of_an_earlier_launch_stops_the_job(sandbox, is_shared):
+    """Only rank 1 writes it, after the last checkpoint."""
+    end = 'if (rank) sprintf(path, "%s/summary", root), file = fopen(path, "w");'
+    build_gated_model(sandbox, uses_client=True, setup=SAVED_PATH_SECTIONS["setup"], end=end)
+    wrap_model(sandbox, GENERATING_SCRIPT)
+    options = ("--shared-directory", sandbox.root / "shared") * is_shared
+    assert_error(run_with_resume(sandbox, *options), "summary', in the working directory of an")
+
+
+@pytest.mark.xfail(reason="EXEC-48: a read below a former path is not checked", strict=True)
+def test_optional_file_in_the_directory_of_an_earlier_launch_is_not_missed(sandbox):
+    step = """
+    if (step == 10) fclose(fopen(rank ? "flag.1" : "flag.0", "w"));
+    sprintf(path, "%s/flag.%d", root, rank);
+    if (step == 100 && (file = fopen(path, "r"))) u++, fclose(file);
+    """
+    build_gated_model(sandbox, uses_client=True, setup=SAVED_PATH_SECTIONS["setup"], step=step)
+    wrap_model(sandbox, GENERATING_SCRIPT)
+    expected = run_reference(sandbox)
+    sandbox.assert_output_or_error(run_with_resume(sandbox), expected, "earlier launch")
 
 
 @pytest.mark.xfail(reason="EXEC-49: a wrapper's children inherit the ignored signal", strict=True)

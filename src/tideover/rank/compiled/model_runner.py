@@ -183,8 +183,7 @@ class ModelRunner:
             self.files.check_restart(None)
         self._searches.report_pending(self.step, includes_startup=is_launched)
         self.files.record_exit(self.step)
-        self.files.run_directory.check_outside_writes(record := self._read_write_record())
-        self._has_late_effects = record.has_late_effects
+        self._has_late_effects = self._read_write_record().has_late_effects
         handle_exit()
         self.files.run_directory.finish(self.step)
 
@@ -192,7 +191,7 @@ class ModelRunner:
         """Have the model write the restart files of its boundary."""
         with self._measure_run_time():
             self.files.write_restart(self._model, self.step)
-        self.files.run_directory.check_outside_writes(self._read_write_record())
+        self._watch.raise_refusal()
         self.is_written = True
         self.written_steps.add(self.step)
 
@@ -381,7 +380,7 @@ class ModelRunner:
         directory = self.files.run_directory.prepare_launch(step, self.environment)
         self.files.sampler = self.files.create_sampler(link.output.path)
         self._searches.discard_pending()
-        self._watch.begin_launch()
+        self._watch.begin_launch(self.files.run_directory.list_earlier_directories())
         self.is_restarted, self._boundary_count = step is not None, 0
         self.launch_time = time.monotonic()
         self.written_steps.clear()

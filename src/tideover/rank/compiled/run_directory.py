@@ -26,7 +26,6 @@ from tideover.rank.compiled.patterns import fill_placeholders, match_paths
 from tideover.rank.compiled.restart_copies import RestartCopies
 from tideover.rank.compiled.restart_files import RestartFile, describe_files
 from tideover.rank.compiled.settings import ModelSettings
-from tideover.rank.files.record import WriteRecord, hash_path
 from tideover.rank.files.scope import FileScope
 from tideover.rank.messages import RankSpecification
 from tideover.rank.stop_signals import ignore_stop_signals
@@ -46,7 +45,7 @@ class RunDirectory:
 
     Attributes:
         input_states: The inputs that the model has not removed; None before the first launch.
-        launch_paths: The directory's path at the job's first launch and at its latest, if any.
+        launch_paths: The directory's paths at the job's launches. The latest one is last.
     """
 
     def __init__(
@@ -59,6 +58,7 @@ class RunDirectory:
         self._rank = specification.rank
         self._settings = settings
         self._link, self._path = link, path
+        self._local_path = os.fsencode(specification.output_directory)
         self._temporary_signatures: dict[str, tuple[int, ...]] = {}
         self._edited_signatures: dict[str, tuple[int, ...]] = {}
         self._discarded_edits: set[str] = set()
@@ -84,12 +84,13 @@ class RunDirectory:
             self.input_states = self.list_remaining_inputs()
         self._remove_temporary_files()
         edited_paths = self.list_edited_inputs()
-        first_root, former_root = self.launch_paths or (bytes(root),) * 2
+        former_root = self.launch_paths[-1] if self.launch_paths else bytes(root)
         for path in edited_paths:
             if (real_root := os.path.realpath(former_root)) != former_root:  # As from `pwd -P`.
                 replace_reference(root / path, real_root, os.path.realpath(bytes(root)))
             replace_reference(root / path, former_root, bytes(root))
-        self.launch_paths = first_root, bytes(root)
+        earlier_paths = (path for path in self.launch_paths if path != bytes(root))
+        self.launch_paths = (*earlier_paths, bytes(root))
         self.record_edited_inputs(edited_paths)
         saved_tree = list_tree(root)
         if restart_step is not None and (self._settings.restart_hook or self._settings.is_script):
@@ -126,20 +127,10 @@ class RunDirectory:
         self._record_present_inputs()
         self.copies.put_back_files(self.path)
 
-    def check_outside_writes(self, record: WriteRecord) -> None:
-        """Refuse a write to one of this directory's files under the path of the first launch."""
-        first_root = self.launch_paths[0] if self.launch_paths else bytes(self.path)
-        if first_root == bytes(self.path) or not (record.setup_paths or record.step_files):
-            return
-        real_root = os.path.realpath(first_root)
-        with contextlib.suppress(FileNotFoundError):  # Another process has removed a file.
-            for name in list_tree(self.path):
-                path = os.path.join(real_root, os.fsencode(name))
-                if path in record.setup_paths or hash_path(path) in record.step_files:
-                    raise ProgramError(
-                        f"the model writes {os.fsdecode(path)!r}, in the working directory of an "
-                        "earlier launch. Give it a relative path, or save the path at each launch"
-                    )
+    def list_earlier_directories(self) -> list[bytes]:
+        """Return the paths of earlier launches that do not lead to the directory any more."""
+        current_paths = (*self.launch_paths[-1:], self._local_path)
+        return [path for path in self.launch_paths if path not in current_paths]
 
     def discard_edited_input(self, path: str) -> None:
         """Have the next launch get a new copy, which the wrapper script must edit again."""

@@ -20,12 +20,15 @@ class SharedRunDirectory(RunDirectory):
 
     def prepare_launch(self, restart_step: int | None, environment: dict[str, str]) -> Path:
         if self._rank:
-            return self._shared.locate_copy(self._link.pass_fence("launch")["directory"])
+            entries = self._link.pass_fence("launch")
+            self.launch_paths = tuple(bytes.fromhex(entries["launch_paths"]).split(b"\0"))
+            return self._shared.locate_copy(entries["directory"])
         if not self._shared.exists:
             self.prepare_restore()
         path = super().prepare_launch(restart_step, environment)
         stale_paths = self._shared.list_stale_copies()
-        self._link.pass_fence("launch", {"directory": path.name})
+        launch_paths = b"\0".join(self.launch_paths).hex()
+        self._link.pass_fence("launch", {"directory": path.name, "launch_paths": launch_paths})
         self._shared.delete_copies(stale_paths)
         return path
 

@@ -24,6 +24,7 @@ from tideover.rank.channel import receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import AccessTracker
+from tideover.rank.files.earlier_launches import EarlierLaunches
 from tideover.rank.files.file_origins import FileOrigins
 from tideover.rank.files.fingerprints import Fingerprint, Fingerprints
 from tideover.rank.files.former_paths import FormerPaths
@@ -162,6 +163,7 @@ class _Session:
             if directories or registration.refuses_outside_writes
             else None
         )
+        self._earlier_launches = EarlierLaunches(scope, registration.pid)
         self._output = OutputRequests(registration.rank, directory) if directory else None
         self._error: ProgramError | None = None
         self._open_logs = messages.Reply()
@@ -200,6 +202,7 @@ class _Session:
         if self._listings:
             self._listings.observe(request, self._words[messages.STEP])
         is_write = self._outside_writes and self._outside_writes.is_candidate(request)
+        is_write = is_write or self._earlier_launches.is_candidate(request)
         if request.flags & (os.O_DIRECTORY | os.O_PATH):
             is_unnamed = request.flags & os.O_TMPFILE == os.O_TMPFILE
             is_skipped = not (is_unnamed or self._ledger.checks_listings)
@@ -263,6 +266,7 @@ class _Session:
             answer()
 
         def observe() -> None:
+            self._earlier_launches.check_request(request)
             if self._outside_writes and self._outside_writes.is_candidate(request):
                 self._outside_writes.observe(request)
             if self._outside_writes and self._outside_writes.uses_scratch_file(request):
@@ -347,6 +351,9 @@ class _Session:
             self._ledger.add_test_results(results, command.step)
         elif command.name == "set_scratch_paths" and self._outside_writes:
             self._outside_writes.scratch_paths = dict.fromkeys(command.patterns)
+        elif command.name == "begin_launch":
+            self._earlier_launches.set_directories(command.patterns)
+            self._ledger.begin_launch()
         elif command.name == "select_local_files":
             self._ledger.journal.select_local_files(command.patterns[0])
         elif command.name == "list_open_logs":

@@ -226,9 +226,9 @@ class FileWatch:
         if self._specification.is_setup_repeated and self._words[messages.HAS_LOGS]:
             self._filter_globs()
 
-    def begin_launch(self) -> None:
-        """Call before a compiled model's process starts."""
-        self._call(Command("begin_launch"))
+    def begin_launch(self, earlier_directories: Sequence[bytes] = ()) -> None:
+        """Call before a compiled model's process starts; see `EarlierLaunches`."""
+        self._call(Command("begin_launch", patterns=list(earlier_directories)))
 
     def end_launch(self) -> None:
         """Call at its first boundary, to check for inputs that have appeared or been removed."""
