@@ -38,3 +38,22 @@ def test_logs_show_the_lines_of_the_corrected_program(sandbox):
     lines = [line for line in text.splitlines() if line.startswith("[rank 0] right")]
     assert lines[-3:] == [f"[rank 0] right {step}" for step in (5, 6, 7)]
     assert len(set(lines)) == len(lines)
+
+
+def test_import_of_a_replaced_source_is_refused(sandbox):
+    """TOOL-21."""
+    source_options = ("--spares=0", "--job=source", "--fresh")
+    options = ("--spares=0", "--restart-from=source")
+    sandbox.write_program(step_count=10)
+    expected = sandbox.run_reference()
+    sandbox.write_program(step='state["u"] += 1', step_count=5)
+    require_success(sandbox.start_launcher(*source_options), "the wrong source finishes")
+    sandbox.write_program(step="assert step != 5", step_count=10)
+    require_precondition(sandbox.start_launcher(*options).wait_for_exit() == 1, "the job fails")
+    sandbox.write_program(step_count=5)
+    require_success(sandbox.start_launcher(*source_options), "the corrected source finishes")
+    sandbox.write_program(step_count=10)
+    launcher = sandbox.start_launcher(*options)
+    assert launcher.wait_for_exit() == 1
+    assert "an earlier job of that name" in launcher.stderr_path.read_text()
+    sandbox.assert_output(sandbox.start_launcher(*options, "--fresh"), expected)

@@ -98,7 +98,7 @@ def register_job(
         )
     tail = log.read_tail() if job.origin else None
     identity = tail.identity if tail and tail.identity else job.identity
-    is_correctable = proposed.origin is not None and tail is not None and _is_unstarted(log, tail)
+    is_correctable = proposed.origin is not None and tail is not None and is_unstarted(log, tail)
     job = replace(job, identity=identity)
     if is_correctable:
         differences = []
@@ -139,7 +139,7 @@ def register_job(
     return job
 
 
-def _is_unstarted(log: CommitLog, tail: Record) -> bool:
+def is_unstarted(log: CommitLog, tail: Record) -> bool:
     """Return whether the job has stopped or failed with only its imported checkpoint."""
     if tail.kind != "stop" or tail.revoked or tail.output:
         return False

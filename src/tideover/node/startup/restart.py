@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.node.settings import NodeSettings
+from tideover.node.startup.registration import is_unstarted
 from tideover.protocol.records import JobDescription, Origin
 from tideover.rank.compiled.settings import EXECUTABLE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
@@ -34,9 +35,12 @@ def add_origin(
         return proposed
     if name == settings.job_name:
         raise _create_same_job_error(name)
-    existing = CommitLog(store, accepts_deleted=is_fresh).read_job()
+    log = CommitLog(store, accepts_deleted=is_fresh)
+    existing = log.read_job()
     origin = existing.origin if existing else None
     if origin and (origin.job_name, origin.step) == (name, step) and not is_fresh:
+        if (tail := log.read_tail()) and is_unstarted(log, tail):
+            _check_source_not_replaced(settings, origin)
         return replace(proposed, origin=origin)
     source = StoredJob(settings.store_location, name, settings.token)
     job = source.description
@@ -126,6 +130,19 @@ def _check_same_mode(name: str, source: dict[str, str], proposed: dict[str, str]
                 f"--restart-from {name}: that job ran {'with' if had_option else 'without'} "
                 f"{option}, so this one must too"
             )
+
+
+def _check_source_not_replaced(settings: NodeSettings, origin: Origin) -> None:
+    try:
+        source = StoredJob(settings.store_location, origin.job_name, settings.token)
+    except ConfigurationError:  # It may be deleted after the import.
+        return
+    if source.description.job_id != origin.job_id:
+        raise ConfigurationError(
+            f"--restart-from {origin.job_name}: this job has imported an earlier job of that name, "
+            "and has saved no step since; nothing was changed. Add --fresh to import the present "
+            "one, or omit --restart-from to continue from the earlier one."
+        )
 
 
 def _open_source(settings: NodeSettings, origin: Origin) -> StoredJob:
