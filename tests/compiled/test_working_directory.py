@@ -504,14 +504,19 @@ def test_edit_that_a_wrapper_script_applies_twice_stops_the_job(sandbox):
     assert_error(run_with_resume(sandbox, "--input", "data.in"), "'data.in'")
 
 
-def test_wrapper_script_may_set_a_restart_flag_in_an_input(sandbox):
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["trial", "resume"])
+def test_wrapper_script_may_set_a_restart_flag_in_an_input(sandbox, is_resumed):
     (sandbox.current_directory / "flag.in").write_text("unset")
     command = "f=F; [ -e started.$PMI_RANK ] && f=T; touch started.$PMI_RANK; echo $f > flag.in"
-    build_client_model(sandbox)
-    wrap_model(sandbox, f"{command}; exec $program")
+    if is_resumed:
+        build_wrapped_model(sandbox, command)
+    else:
+        build_client_model(sandbox)
+        wrap_model(sandbox, f"{command}; exec $program")
     expected = run_reference(sandbox)
     del expected["flag.in"]
-    sandbox.assert_output(run_job(sandbox, "--input", "."), expected)
+    run = run_with_resume if is_resumed else run_job
+    sandbox.assert_output(run(sandbox, "--input", "."), expected)
 
 
 @pytest.mark.parametrize("option", ["", "--line-buffered"], ids=["buffered", "flushed"])

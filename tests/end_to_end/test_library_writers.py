@@ -34,6 +34,10 @@ STATEFUL_WRITERS = {
         "records = file.create_dataset('u', 20, 'f8')",
         "records[step] = step",
     ),
+    "HDF5 in memory with a backing file": (
+        "import h5py; file = h5py.File(output_directory / f'data_{comm.rank}', 'w', driver='core')",
+        "file[str(step)] = step",
+    ),
     "movie": (
         "from matplotlib import animation, figure; writer = animation.PillowWriter()\n"
         "writer.setup(figure.Figure((1, 1)), output_directory / f'data_{comm.rank}.gif')",

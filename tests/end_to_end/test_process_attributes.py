@@ -62,13 +62,15 @@ def test_standard_output_redirected_with_dup2(sandbox):
     ids=["shared stream", "stream", "descriptor", "shared descriptor"],
 )
 def test_standard_output_redirected_by_later_step(sandbox, redirection):
+    # Only two streams on one descriptor need a flush to define the order of their lines.
+    is_flushed = "log.fileno()" in redirection
     sandbox.write_program(
         setup='log, path = None, output_directory / f"stdout_{comm.rank}.log"',
         step=f"""
         global log
         if step == 10:
             {redirection}
-        print(step, state["u"][0], flush=True)
+        print(step, state["u"][0], flush={is_flushed})
         print("second line", file=log)
         """,
     )

@@ -54,6 +54,20 @@ PROGRAMS = {
         + "figure.set_layout_engine('constrained')\nfigure.colorbar(axes.imshow(np.eye(2)))",
         'state["u"] += step % 2 and summarize()',
     ),
+    "artists that the first frame creates": (
+        FIGURE_SETUP
+        + "axes = figure.add_axes((0, 0, 1, 1))\nimage, line = axes.imshow([[0]]), None",
+        """
+        global line
+        if step % 4 == 3:
+            if line is None:
+                line, = axes.plot([0, 0.2], label="mean")
+                axes.axhline(0)
+                axes.legend()
+                figure.colorbar(image)
+            state["u"] += summarize() + len(line.get_xdata())
+        """,
+    ),
     "limits and title": (
         FIGURE_SETUP + "axes.plot([0, 1])",
         """

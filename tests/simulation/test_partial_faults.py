@@ -503,9 +503,14 @@ def run_notice_after_growth(monkeypatch, growth_factor):
     return world
 
 
-@pytest.mark.xfail(reason="CORE-36: the older commit's upload is finished instead", strict=True)
-def test_hold_that_fits_is_stored_after_the_state_has_grown(monkeypatch):
-    world = run_notice_after_growth(monkeypatch, 18)
+_OLDER_UPLOAD = pytest.mark.xfail(
+    reason="CORE-36: the older commit's upload is finished instead", strict=True
+)
+
+
+@pytest.mark.parametrize("growth_factor", [14, pytest.param(18, marks=_OLDER_UPLOAD)])
+def test_hold_that_fits_is_stored_after_the_state_has_grown(monkeypatch, growth_factor):
+    world = run_notice_after_growth(monkeypatch, growth_factor)
     held_step = select_entries(world, history.Captured)[-1].step
     assert world.store.records[-1].newest_store_commit.step == held_step
 
