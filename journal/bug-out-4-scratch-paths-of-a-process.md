@@ -17,7 +17,8 @@ Found by an independent tester (a language model).
 - **Times that no variable shows.** A glob after `job.run` that has the digits of this set-up's time, and misses files that differ only in numbers, is an error. Renaming on that evidence was rejected: `2027` is a year and a time of day.
 - **A lost step's own time** or `mkstemp` gave its file a name that the repetition did not overwrite. Such a file now gets its step as an extended attribute, and a restore removes it.
 - **Further process ids** (found by an independent tester): another rank's after a broadcast time, a padded one and a second one are replaced too.
-- **Still open.** A short number that is no time, such as a hexadecimal process id, since nothing tells it from a batch's number. A count of a listing includes a renamed file twice, and on another disk its earlier path is a symbolic link, which a move or an archive keeps. A repeated step 0 also writes its scratch file again after a step has removed it. Those three were found too late for an attempt.
+- **A removed file of step 0** was present again, since each process repeats that step and no piece had the removal. A piece now lists such files, and a process removes its own before its first step, unless something has written it since. A step's glob also showed the earlier process's copy if the rank had no other temporary file. Tests: `test_removed_file_of_the_first_step_is_absent_after_a_restore` and the three after it.
+- **Still open.** A short number that is no time, such as a hexadecimal process id, since nothing tells it from a batch's number. A count of a listing includes a renamed file twice, and on another disk its earlier path is a symbolic link, which a move or an archive keeps. Those two were found too late for an attempt.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit. A process walks its variables up to twice more at its start.
 - **Test.** `tests/rank/test_temporary_files.py`. The duplicates show in `test_glob_without_the_identifier_finds_each_file_once` and `test_merge_on_another_rank_has_each_scratch_file_once`.

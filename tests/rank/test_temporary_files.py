@@ -551,9 +551,55 @@ def test_glob_with_the_identifier_finds_the_files_in_a_fixed_directory():
     assert process.evaluate("glob.glob(prefix + '_*')")
 
 
-@pytest.mark.xfail(reason="OUT-4: a restore keeps the files of step 0", strict=True)
-def test_removed_file_of_the_first_step_is_absent_after_a_restore():
-    original = RankProcess(FLAT_STAMP_SETUP, "write(prefix)")
+FIXED_NAME_SETUP = "prefix = tempfile.gettempdir() + '/frame'"
+REMOVAL_SETUPS = {
+    "uuid": FLAT_STAMP_SETUP,
+    "fixed name": FIXED_NAME_SETUP,
+    "pid": "prefix = tempfile.gettempdir() + f'/frame_{os.getpid()}'",
+    "fixed directory": STAMP_SETUP + "os.makedirs(directory, exist_ok=True)",
+}
+
+
+@pytest.mark.parametrize("name", REMOVAL_SETUPS)
+def test_removed_file_of_the_first_step_is_absent_after_a_restore(name):
+    process = original = RankProcess(REMOVAL_SETUPS[name], "write(prefix)")
     original.run_steps("os.remove(prefix)")
-    RankProcess(FLAT_STAMP_SETUP, "write(prefix)", original).restore(original.save())
-    assert not os.listdir(tempfile.gettempdir())
+    for _ in range(2):
+        piece, process = (
+            process.save(),
+            RankProcess(REMOVAL_SETUPS[name], "write(prefix)", original),
+        )
+        process.restore(piece)
+        process.run_steps("")
+        assert not any(names for _, _, names in os.walk(tempfile.gettempdir()))
+
+
+@pytest.mark.parametrize("name", REMOVAL_SETUPS)
+def test_file_of_the_first_step_is_restored_if_a_lost_step_has_removed_it(name):
+    original = RankProcess(REMOVAL_SETUPS[name], "write(prefix)")
+    original.run_steps("")
+    piece = original.save()
+    original.run_steps("os.remove(prefix)")
+    process = RankProcess(REMOVAL_SETUPS[name], "write(prefix)", original)
+    process.restore(piece)
+    process.run_steps("os.remove(prefix)")
+
+
+@pytest.mark.parametrize("name", ["uuid", "fixed name", "pid"])
+def test_glob_misses_a_file_of_the_first_step_that_is_removed_after_a_restore(name):
+    original = RankProcess(REMOVAL_SETUPS[name], "write(prefix)")
+    original.run_steps("")
+    process = RankProcess(REMOVAL_SETUPS[name], "write(prefix)", original)
+    process.restore(original.save())
+    process.run_steps("os.remove(prefix)")
+    assert not process.evaluate("glob.glob(os.path.dirname(prefix) + '/frame*')")
+
+
+def test_restore_keeps_a_removed_file_that_was_written_again():
+    original = RankProcess(FIXED_NAME_SETUP, "write(prefix)")
+    original.run_steps("os.remove(prefix)")
+    process = RankProcess(FIXED_NAME_SETUP, "write(prefix)", original)
+    piece = original.save()
+    original.run_steps("Path(prefix).write_text('the content of a later step')")
+    process.restore(piece)
+    assert os.listdir(tempfile.gettempdir()) == ["frame"]

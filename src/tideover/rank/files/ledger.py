@@ -98,6 +98,7 @@ class FileLedger:
             self._writes.record,
             logs=self.logs.record,
             temporary_files=self.temporary_files.record,
+            removed_files=self.temporary_files.removed_files,
             directories=self._directories.record,
             presence=self._tested_paths.record,
         )
@@ -110,7 +111,8 @@ class FileLedger:
     @property
     def has_logs(self) -> bool:
         """Whether the process may have buffered data for a log or a temporary file."""
-        return bool(self.logs.record.sizes) or not self.temporary_files.is_idle
+        files = self.temporary_files
+        return bool(self.logs.record.sizes) or files.has_setup_copies or not files.is_idle
 
     @property
     def has_pending_checks(self) -> bool:
@@ -368,7 +370,11 @@ class FileLedger:
             self._tested_paths.restore(original.presence, original.logs.saved_ns)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
-        self.temporary_files.restore(original.temporary_files if original else [], step)
+        self.temporary_files.restore(
+            original.temporary_files if original else [],
+            step,
+            original.removed_files if original else [],
+        )
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
 
     def _enter_step(self, step: int) -> None:

@@ -83,6 +83,7 @@ class FileRecord(msgspec.Struct):
     temporary_files: list[SavedRoot] = []
     directories: dict[bytes, DirectoryRecord] = {}
     presence: PresenceRecord = msgspec.field(default_factory=PresenceRecord)
+    removed_files: list[SavedRoot] = []
 
 
 def hash_path(path: bytes) -> int:

@@ -105,6 +105,7 @@ class TemporaryFiles:
     ) -> None:
         self._origins, self._restored_step = origins or FileOrigins(), 0
         self.record: list[SavedRoot] = []
+        self.removed_files: list[SavedRoot] = []  # Of set-up, with names not from `tempfile`.
         self.identifiers: Identifiers = {}
         self._scope, self._rank, self._pid = scope, rank, pid
         self.directory = os.path.realpath(tempfile.gettempdirb())
@@ -114,8 +115,11 @@ class TemporaryFiles:
         self._setup_paths: set[bytes] = set()
         self._own_setup_paths: dict[bytes, bytes] = {}  # By the path of an earlier set-up.
         self._pending_roots: list[SavedRoot] = []
+        self._shared_setup_files: dict[bytes, _SavedFile] = {}
+        self._pending_removals: list[SavedRoot] = []
         self._lost_target = b""  # Of the rename that is being observed.
         self._unnamed_file_directories: set[bytes] = set()
+        self.has_setup_copies = False  # `pair_setup_files` has marked an earlier process's file.
         self._has_started_steps = self._is_restored = self._has_returned = False
 
     @property
@@ -323,6 +327,10 @@ class TemporaryFiles:
                 path = self._get_descriptor_path(descriptor, target)
                 self._roots[path] = _Root(SavedRoot(path), descriptor_target=target)
         self._roots = {path: root for path, root in self._roots.items() if os.path.exists(path)}
+        for path in () if self._scope.is_compiled else sorted(self._setup_paths):
+            is_tracked = not (self.is_private(path) or self._scope.is_exempt(path))
+            if is_tracked and (file := _read_status(path)) and stat.S_ISREG(file.mode):
+                self._shared_setup_files[path] = file
         counts: collections.Counter[str] = collections.Counter()
         for path, root in self._roots.items():
             name_length = 0 if root.descriptor_target else len(os.path.basename(path))
@@ -352,6 +360,7 @@ class TemporaryFiles:
             for original, path in zip(original_series[key], own_paths, strict=True):
                 if os.path.isfile(original) and os.path.isfile(path) and not self.includes(path):
                     self._own_setup_paths[original] = path
+                    self.has_setup_copies = True
                     mark_earlier_path(path, read_current_path(original) or original)
 
     def start_steps(self) -> None:
@@ -386,6 +395,27 @@ class TemporaryFiles:
             if path != saved.path:
                 pid = saved.pid if b"%d" % saved.pid in saved.path else 0
                 self._earlier_identifiers.setdefault(pid, {}).update(saved.path_identifiers)
+        self._repeat_removals()
+
+    def _repeat_removals(self) -> None:
+        """Remove set-up's files that were absent at the checkpoint, unless written since step 0."""
+        removals, self._pending_removals = self._pending_removals, []
+        for saved in removals:
+            path = replace_identifiers(saved.path, saved.path_identifiers, self.identifiers)
+            if path not in self._shared_setup_files:
+                renamed = msgspec.structs.replace(saved, path=path)
+                path = _replace_pids([renamed], self._pid).get(path, path)
+            if (file := self._shared_setup_files.get(path)) and file.matches(_read_status(path)):
+                with contextlib.suppress(OSError):
+                    os.remove(path)
+
+    def _list_removed_files(self) -> list[SavedRoot]:
+        paths = [path for path in self._shared_setup_files if not os.path.lexists(path)]
+        pid = 0 if self._pid == self._rank else self._pid
+        return [
+            SavedRoot(path, is_shared=True, pid=pid, path_identifiers=identifiers)
+            for path, identifiers in select_identifiers(self.identifiers, paths).items()
+        ]
 
     def _link_earlier_paths(self, saved: SavedRoot) -> None:
         """The program's variables may hold a path of an earlier process, which had another disk."""
@@ -440,10 +470,14 @@ class TemporaryFiles:
             if file.content is None and path in open_paths:
                 self._check_growth(path, file.size)
         self.record = [*(root.saved for root in self._roots.values()), *self._pending_roots]
+        self.removed_files = self._list_removed_files() + self._pending_removals
 
-    def restore(self, record: list[SavedRoot], step: int) -> None:
+    def restore(
+        self, record: list[SavedRoot], step: int, removed_files: Iterable[SavedRoot] = ()
+    ) -> None:
         """Return to a piece's `record` at `step`. Call when the process's buffers are flushed."""
         self._is_restored, self._restored_step = True, step
+        self._pending_removals = list(removed_files)
         self._drop_removed_roots()
         setup_roots = self._match_roots([saved for saved in record if saved.key])
         # A shadow must not yet write at the paths that the rank's running process uses.
