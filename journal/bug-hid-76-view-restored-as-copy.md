@@ -7,5 +7,6 @@
 - **Fix.** It is also saved relative to any array of the state that covers it.
 - **Cost.** For an array with gaps, one pass over a mask of its size for each view.
 - **Test.** The cases "view of" and "record of an array" in `tests/rank/test_step_objects.py`.
-- **Still open.** A step's view of an array of dtype `object` is still restored as a copy. No fix was attempted. Test:
-  `test_view_of_array_of_objects_is_restored`.
+- **Arrays of objects** were excluded at first, since a restore builds them item by item and may change their strides. Such a view now has
+  its array's saved strides, from which a restore maps it. If no strides give the same items, the job stops. A checkpoint holds the whole
+  array of such a view. Tests: `test_view_of_array_of_objects_is_restored` and `test_view_of_objects_from_setup_is_restored`.

@@ -40,6 +40,7 @@ from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve
 from tideover.rank.outside.library_objects import find_data_class, is_data_class
 from tideover.rank.outside.library_values import build_library_value, split_library_value
 from tideover.rank.outside.object_graph import GraphDecoder, GraphEncoder
+from tideover.rank.outside.object_views import create_object_view, describe_object_view
 from tideover.rank.outside.pandas_views import (
     find_sibling,
     get_blocks,
@@ -70,6 +71,7 @@ from tideover.rank.state.memory import (
     find_base,
     get_address,
     get_address_range,
+    is_writeable,
 )
 
 # The codec allows 64 levels, and each object takes three.
@@ -140,7 +142,7 @@ class ValueEncoder:
         """By the id of their base, which a restore does not create."""
         arrays: dict[int, list[Any]] = {}
         for _, item in self._state_objects.values():
-            if type(item) is np.ndarray and not item.dtype.hasobject:
+            if type(item) is np.ndarray and (item.dtype == object or not item.dtype.hasobject):
                 arrays.setdefault(id(find_base(item)[0]), []).append(item)
         return arrays
 
@@ -271,6 +273,8 @@ class ValueEncoder:
             for array in self._state_arrays.get(id(base), ()):
                 if covers_array(array, value):
                     return _describe_view(value, array, self._find_reference(array))
+        if kind is np.ndarray and (node := self._encode_object_view(value)):
+            return node
         if kind is np.ndarray and value.dtype.kind in "biufc" and not value.dtype.metadata:
             return ("leaf", value)
         if kind in _COLLECTION_TYPES.values():
@@ -351,6 +355,21 @@ class ValueEncoder:
             exclude_held_streams(value)
             raise UnsavableError(value) from None
         return ("leaf", value)
+
+    def _encode_object_view(self, view: Any) -> tuple[Any, ...] | None:
+        """Return None unless `view` is a view of a savable array of dtype `object`."""
+        if view.dtype != object or not view.size or (base := find_base(view)[0]) is view:
+            return None
+        for array in (*self._state_arrays.get(id(base), ()), base):
+            is_usable = type(array) is np.ndarray and array.dtype == object
+            if (
+                is_usable
+                and is_writeable(array) >= is_writeable(view)
+                and covers_array(array, view)
+            ):
+                with contextlib.suppress(UnsavableError):
+                    return ("object_view", self.encode(array), *describe_object_view(view, array))
+        return None
 
 
 def _describe_view(view: Any, array: Any, reference: object) -> tuple[Any, ...]:
@@ -486,6 +505,8 @@ class ValueDecoder:
                 array = self.decode(reference)
                 memory = array if array.flags.forc else create_range_view(array)
                 return np.ndarray(shape, template.dtype, memory, offset, strides)
+            case ["object_view", array, *layout]:
+                return create_object_view(self.decode(array), *layout)
             case ["collection", "list", items]:
                 value = self._values[id(fields)] = []
                 value += map(self.decode, items)

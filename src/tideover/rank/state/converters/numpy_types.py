@@ -70,7 +70,7 @@ def _split_objects(value: Array) -> Parts:
 
 def _build_objects(parts: Parts, existing: Any) -> Array:
     items = np.fromiter(parts[ITEMS], object, len(parts[ITEMS]))
-    value = items.reshape(parts["shape"], order=parts["order"])
+    value = items.reshape(parts["shape"], order=parts["order"]).copy("K")  # It owns its memory.
     is_reusable = type(existing) is np.ndarray and existing.dtype == object
     is_reusable = is_reusable and (existing.flags.writeable or existing.flags.owndata)
     if is_reusable and existing.shape == value.shape:
