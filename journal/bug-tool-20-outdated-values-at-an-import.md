@@ -10,13 +10,21 @@
 - **Failed attempt:** To compute every late import again changed the result of an unchanged program whose module reads the state.
 - **Regression:** A second tester showed that the fix reset cached generators and accumulators, and a changed dataset whose file had moved.
   Only file names are compared now, and a cache is kept if it reaches the state or returns a container, a generator or an instance.
-- **Still open:** Such a kept cache, or one that takes its constant from `sys.argv` or a computed key, has the source's values. Conversely,
-  a cached array that steps change is reset if its function names a value that differs, and a child's random number is drawn again.
-  Also open: a file that changes under the same name behind a cache; a hand-written cache or `cached_property`; a constant
-  in a large array or a library's object that steps change. Nothing tells the last two from other state, and no fix was tried for these three.
-  A late module's copy of an array of the state gets the checkpoint's values, as before this fix. Its cause was not traced, for lack of time.
-- **Why the fix stays:** It introduced the reset array and the redrawn number. The old bug was worse: an extension with the next forcing
-  file or another constant is the ordinary use of the option, while these need an accumulator in a cache or a seed from a child process.
-- **Cost:** Each checkpoint hashes up to 4,096 values per cached function. Where a digest or path differs, the steps' changes to the
-  cached value are lost.
-- **Tests:** `tests/stored/test_changed_constants.py`, of which seven are expected to fail
+- **Two more regressions:** The fix reset a cached array that steps change, and drew a child's random number again. Neither value can be
+  shown to be right, so the import now stops and names it. A cached array is hashed at the end of the step that computed it, and at each
+  checkpoint. A child's result has a digest of its expressions, values and named files, and is refused if only the result differs.
+  A rollback to the imported checkpoint also kept what the lost steps had written into a child's result; it is now reset.
+- **Hand-written caches** kept the source's value. A checkpoint now has a digest of each constant that the filling block reads, and an
+  import stops if one differs. Emptying the cache instead was rejected: the same block can keep a first value on purpose.
+- **A late module's copy of the state** got the checkpoint's values, since the import took the replay's unchanged items for the new
+  program's constants. It no longer does if the module names the state or one of its objects.
+- **Still open:** A cached function that is kept, or takes its constant from `sys.argv` or a computed key; a hand-written cache in another
+  form, or whose input is an array, a directory or edited code; a constant in a large array or a library's object that steps change.
+  A cached array is reset if only the step that computed it has changed it, or its cache has over 256 entries. A child's random number is
+  drawn again if an input differs too, or no step names it.
+- **Rejected:** A file that changes under the same name behind a cache needs the file's content in the digest. Its modification time
+  changes with a copy, and would make an unchanged program draw a cached random field again.
+- **Cost:** Each checkpoint hashes up to 4,096 values per cached function, and its arrays. An import can stop for a constant that does not
+  affect the cached value, such as a count of workers.
+- **Tests:** `tests/stored/test_changed_constants.py`, of which three are expected to fail, and
+  `test_rollback_to_an_import_resets_the_result_of_a_child`

@@ -155,7 +155,36 @@ def test_generator_with_variable_that_first_advances_late(start_process):  # noq
     assert_replacement_is_exact(start_process, build_source(setup, step))
 
 
-@pytest.mark.xfail(reason="HID-76: a view of objects has no offset in a buffer", strict=True)
-def test_view_of_array_of_objects_is_restored(start_process):  # noqa: F811
-    source = build_source("", VIEW_STEP % "np.ones((3, 2), object)")
-    assert_replacement_is_exact(start_process, source)
+@pytest.mark.parametrize("owner", ['state["t"]', 'tables["t"]'])
+@pytest.mark.parametrize(
+    "layout", ["copy()", "T", "copy('F')", "copy()[::-1, ::2]", "reshape(2, 3, 4).swapaxes(0, 1)"]
+)
+def test_view_of_array_of_objects_is_restored(start_process, owner, layout):  # noqa: F811
+    step = VIEW_STEP % f"np.arange(24).astype(object).reshape(4, 6).{layout}"
+    step = step.replace('state["t"]', owner).replace("view.sum()", "view.flat[1] * view.sum()")
+    assert_replacement_is_exact(start_process, build_source("tables = {}", step))
+
+
+def test_view_of_objects_from_setup_is_restored(start_process):  # noqa: F811
+    step = """
+        global view
+        if step in (0, 3):
+            view = table[::-1, 1]
+        table[...] += 1
+        state["u"] += view[0]
+        """
+    setup = "table = np.arange(6).astype(object).reshape(3, 2)"
+    assert_replacement_is_exact(start_process, build_source(setup, step))
+
+
+def test_rollback_to_an_import_resets_the_result_of_a_child(start_process):  # noqa: F811
+    setup = 'import subprocess; table = np.full(1, int(subprocess.check_output(["echo", "1"])))'
+    source = build_source(setup, "table[0] += step > 3; state['u'] += table[0]")
+    (original := start_process(source)).run_until(4)
+    step, _, record = original.save()
+    process = start_process(source)
+    for _ in range(2):
+        process.step = step
+        process.variables.restore(record, lambda: None, is_import=True)
+        assert process.module.table[0] == 1
+        process.run_until(step + 1)

@@ -36,13 +36,30 @@ CASES = {
         'import subprocess; number = float(subprocess.check_output(["echo", str(FACTOR)]))',
         "value = number",
     ),
+    "pool": (
+        "import multiprocessing\ndef scale(x): return x * FACTOR\n"
+        "with multiprocessing.Pool(1) as pool: table = np.array(pool.map(scale, [1]))",
+        "value = table[0]",
+    ),
+    "child_that_reads_a_file": (
+        'import subprocess; number = subprocess.check_output(["cat", "factor.npy"])[-8]',
+        "value = number",
+    ),
+    "constant_in_the_key": (
+        "cache = {}\ndef get():\n    if FACTOR not in cache: cache[FACTOR] = np.full(1, FACTOR)\n"
+        "    return cache[FACTOR]",
+        "value = get()[0]",
+    ),
+    "cached_view": (
+        "table = np.ones(3)\n@functools.cache\ndef get(): return table[1:], FACTOR",
+        "table[1] += 1; value = get()[1]",
+    ),
     "changed_result_of_an_unchanged_cache": (
         "@functools.cache\ndef get(): return np.full(1, 1)",
         "get()[0] += 1; value = get()[0] // 2",
     ),
 }
 OPEN_CASES = {
-    "dict": ("cache = {}", 'value = cache.setdefault("a", FACTOR)'),
     "same_path": (
         '@functools.cache\ndef get(): return np.load("factor.npy")',
         "value = get()",
@@ -53,13 +70,19 @@ OPEN_CASES = {
 IS_OPEN = pytest.mark.xfail(reason="TOOL-20", raises=AssertionError, strict=True)
 
 
-def run_extension(sandbox, setup, step, *options):
+def run_extension(sandbox, setup, step, *options, error=None):
+    """With `error`, expect that message, and then accept the source's values."""
     directory = sandbox.current_directory
     (directory / "late.py").write_text("from __main__ import FACTOR\nVALUE = 1.0 * FACTOR\n")
     for factor, option in ((1, "--job=source"), (2, "--restart-from=source")):
         xarray.Dataset({"a": ("x", [factor])}).to_netcdf(directory / f"{factor}.nc")
         np.save(directory / "factor.npy", factor)
         (directory / "model.py").write_text(PROGRAM.format(factor=factor, setup=setup, step=step))
+        if error and factor == 2:
+            launcher = sandbox.start_launcher(*OPTIONS, option, *options)
+            assert launcher.wait_for_exit() == 1
+            assert error in launcher.stderr_path.read_text()
+            options += ("--ignore-check=variables",)
         require_success(sandbox.start_launcher(*OPTIONS, option, *options), "the job finishes")
     return np.load(sandbox.store / "job" / "output" / "values.npy").tolist()
 
@@ -109,27 +132,75 @@ UNCHANGED_CASES = {
         "@functools.cache\ndef get(): print(FACTOR); return dict(total=1)",
         'get()["total"] += 1; value = get()["total"]',
     ),
-    "array": (
-        "@functools.cache\ndef get(): print(FACTOR); return np.ones(1)",
-        "get()[0] += 1; value = get()[0]",
+    "cache_that_prints_the_constant": (
+        "import time; table, start = None, time.time()\ndef get():\n    global table\n"
+        "    if table is None: print(FACTOR); table = np.arange(9) + (start < 0)\n    return table",
+        "value = get()[step]",
+    ),
+    "cache_of_a_moved_file": (
+        "import shutil; os.makedirs(str(FACTOR), exist_ok=True); np.save(f'{FACTOR}/a', range(9))\n"
+        "cache, PATH = {}, f'{FACTOR}/a.npy'",
+        'value = cache.setdefault("a", np.load(PATH))[step]',
+    ),
+    "history": (
+        "history = {}",
+        'history.setdefault(step, FACTOR * len(state["values"])); value = len(history) + 1',
+    ),
+    "child": (
+        'import subprocess; number = int(subprocess.check_output(["echo", "0"]))',
+        "value = step + number",
     ),
 }
 
 
-@pytest.mark.parametrize(
-    "name", ["moved_dataset", "accumulator", pytest.param("array", marks=IS_OPEN)]
-)
+@pytest.mark.parametrize("name", UNCHANGED_CASES)
 def test_new_steps_continue_what_the_source_has_changed(sandbox, name):
     assert run_extension(sandbox, *UNCHANGED_CASES[name]) == [2, 3, 4, 5]
 
 
-@IS_OPEN
+def test_changed_array_of_an_outdated_cache_is_not_reset(sandbox):
+    setup = "@functools.cache\ndef get(): print(FACTOR); return np.ones(1)"
+    step, error = "get()[0] += 1; value = get()[0]", "an array that `get` has cached"
+    assert run_extension(sandbox, setup, step, error=error) == [2, 3, 4, 5]
+
+
+HAND_WRITTEN_CACHES = {
+    "setdefault": ("cache = {}", 'value = cache.setdefault("a", FACTOR)', "`cache` from `FACTOR`"),
+    "none": (
+        "import argparse; table, options = None, argparse.Namespace(factor=FACTOR)\n"
+        "def get():\n    global table\n    if table is None: table = np.full(1, options.factor)\n"
+        "    return table",
+        "value = get()[0]",
+        "`table` from `options.factor`",
+    ),
+    "input": (
+        "import xarray; cache, PATH = {}, f'{FACTOR}.nc'\ndef get(month):\n"
+        "    if month not in cache: cache[month] = xarray.load_dataset(PATH).a.data\n"
+        "    return cache[month]",
+        "value = get(step // 30)[0]",
+        "`cache` from `PATH`",
+    ),
+    "property": (
+        "class Model:\n    @functools.cached_property\n"
+        "    def rate(self): return 1.0 * self.scale\nmodel = Model(); model.scale = FACTOR",
+        "value = model.rate",
+        "`model.rate` from `model.scale`",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HAND_WRITTEN_CACHES)
+def test_hand_written_cache_of_a_changed_constant_is_refused(sandbox, name):
+    setup, step, error = HAND_WRITTEN_CACHES[name]
+    assert run_extension(sandbox, setup, step, error=error) == [1, 1, 1, 1]
+
+
 def test_random_number_of_a_child_is_not_drawn_again(sandbox):
     setup = 'import subprocess; number = int(subprocess.check_output(["date", "+%N"]))'
-    assert len(set(run_extension(sandbox, setup, "value = number"))) == 1
+    values = run_extension(sandbox, setup, "value = number", error="has given `number` another")
+    assert len(set(values)) == 1
 
 
-@IS_OPEN
 def test_late_module_keeps_its_copy_of_an_array_of_the_state(sandbox):
     (sandbox.current_directory / "config.py").write_text("")
     (sandbox.current_directory / "initial.py").write_text("import config\nu = config.u.copy()\n")

@@ -19,7 +19,8 @@ def get_cache_entries(wrapper: Any) -> list[Any]:
     referents = gc.get_referents(wrapper)
     table = next(x for x in reversed(referents) if type(x) is dict and x is not vars(wrapper))
     if wrapper.cache_parameters()["maxsize"] is None:
-        return [item for pair in table.items() for item in pair]
+        # Another thread may call the function meanwhile.
+        return [item for pair in table.copy().items() for item in pair]
     # The table's values are links. The wrapper refers to the key and then the result of each.
     key_ids, entries, items = set(map(id, table)), list[Any](), iter(referents)
     for item in items:

@@ -141,7 +141,22 @@ class Guard:
     @functools.cached_property
     def inputs(self) -> set[str]:
         """The names that the block reads, other than through a value that the condition tests."""
-        keys = set(map(ast.dump, _list_operands(self._condition)))
+        return self._find_inputs([])
+
+    @functools.cached_property
+    def value_inputs(self) -> set[str]:
+        """Like `inputs`, without those of assertions and of library calls with unused results."""
+        excluded: list[ast.AST] = []
+        for node in self.nodes:
+            match node:
+                case ast.Expr(ast.Call() as call):
+                    excluded += [call] * (get_identifier(call.func) not in self._code.functions)
+                case ast.Assert() | ast.Raise():
+                    excluded += ast.iter_child_nodes(node)
+        return self._find_inputs(excluded)
+
+    def _find_inputs(self, excluded: list[ast.AST]) -> set[str]:
+        keys = set(map(ast.dump, [*_list_operands(self._condition), *excluded]))
         nodes = self._code.walk(self.block, max_depth=MAX_CALL_DEPTH, excluded=keys)
         names = list(set(_list_names(list(nodes))))
         for name in names:  # The list grows.
@@ -278,6 +293,11 @@ class StepCode:
         }
         unconditional = list(self.walk(roots, is_unconditional=True))
         self.carried = set(_list_names(unconditional)) - self.find_assigned(unconditional)
+
+    @property
+    def definitions(self) -> list[ast.FunctionDef]:
+        """All functions and methods of the program."""
+        return self._definitions
 
     @functools.cached_property
     def memoized(self) -> set[str]:

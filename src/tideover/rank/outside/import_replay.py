@@ -24,7 +24,7 @@ from tideover.output.scanner import list_tree
 from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.failures import UnsavedVariableError, describe_failure
 from tideover.rank.global_generators import restore_global_generators, save_global_generators
-from tideover.rank.outside.dependencies import compute_import_digest
+from tideover.rank.outside.dependencies import compute_import_digest, list_import_inputs
 from tideover.rank.outside.factorizations import record_factorizations
 from tideover.rank.outside.late_imports import IMPORT_OBSERVER
 from tideover.rank.outside.search import is_own_module
@@ -129,6 +129,10 @@ class LateImports:
                     "values that change. No checkpoint can hold that object. Import the module "
                     "before job.run, or keep the object's data in the state"
                 )
+            elif is_restart and self._variables.has_state_object(
+                list_import_inputs(names, self._state)
+            ):
+                late_variables.keep_saved_values()
             record.source_digest = source_digest
             record.input_digest = input_digest if is_restart else record.input_digest
             record.object_digests = late_variables.object_digests

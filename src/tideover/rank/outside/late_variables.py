@@ -50,10 +50,12 @@ class LateVariables:
 
     Attributes:
         object_digests: The digests of the last import's objects that no checkpoint can hold.
+        state_dependent_labels: Of the imports whose replay has read a newer state.
     """
 
     def __init__(self, search: Search, output_directory: Path) -> None:
         self.object_digests: dict[str, int] = {}
+        self.state_dependent_labels: set[str] = set()
         self._edited_labels: set[str] | None = None
         self._search = search
         self._output_directory = os.fspath(output_directory)
@@ -120,6 +122,10 @@ class LateVariables:
         """Call if the source of the last import differs from that of the checkpoint's job."""
         labels = {item.label for item in self._variables[self._newest_index :]}
         self._edited_labels = labels.union(self._edited_labels or ())
+
+    def keep_saved_values(self) -> None:
+        """Call if the last import reads the state, so that its replay has given no constants."""
+        self.state_dependent_labels.update(x.label for x in self._variables[self._newest_index :])
 
     def list_outdated_labels(self, unchanged_labels: list[str]) -> set[str]:
         """Return those of a checkpoint's labels whose values an edit of the source has replaced."""

@@ -19,6 +19,7 @@ from typing import Any
 
 import numpy as np
 
+from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank import discards
@@ -27,7 +28,14 @@ from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.libraries.native_memory import NativeMemory
+from tideover.rank.outside.cache_changes import CacheChanges
+from tideover.rank.outside.cache_constants import (
+    compute_constant_digests,
+    has_numeric_data,
+    list_cache_inputs,
+)
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
+from tideover.rank.outside.child_inputs import compute_child_digests
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.dependencies import compute_dependency_digest
 from tideover.rank.outside.extension_objects import create_extension_contents
@@ -75,6 +83,7 @@ from tideover.rank.outside.search import (
     weaken_file_owner,
 )
 from tideover.rank.outside.setup_values import copy_constant, keep_current_text
+from tideover.rank.outside.syntax import get_key
 from tideover.rank.outside.unsavable import (
     CurrentItem,
     Invalidation,
@@ -147,6 +156,8 @@ class OutsideVariables:
         self._aliases: list[tuple[Variable, Any]] = []
         self._arrays: dict[int, ArrayContent] = {}
         self._copied_bytes = 0
+        self._cache_changes = CacheChanges()
+        self._constant_digests: dict[tuple[str, int], dict[str, int]] = {}
         self._queue_threads = QueueThreads()
         self._undefined_labels: set[str] = set()  # Of the discarded arrays, after a restore.
         self._native_memory: NativeMemory | None = None
@@ -169,6 +180,7 @@ class OutsideVariables:
         encoder.graph.record_origins(self._list_graph_roots())
         self._setup_values = search.analyze_setup()
         self._setup_variables = list(self._setup_values.list_variables(self._holders))
+        self._child_digests = self._compute_child_digests()
         record_factorizations()
         self._workers = WorkerProcesses(output_directory, report, is_strict=is_strict)
         self.late_variables = LateVariables(search, output_directory)
@@ -223,6 +235,7 @@ class OutsideVariables:
                 del objects[name]
         for holder in holders:
             holder.weaken_references(weaken)
+        self._cache_changes.add_holders(holders)
 
     def _list_graph_roots(self) -> dict[str, Any]:
         """A package such as cmocean has hundreds of constant colour maps."""
@@ -241,6 +254,11 @@ class OutsideVariables:
         known = [*map(resolve_value, self._objects.values()), *state_objects]
         values = [item.read() for item in self._list_changed_in_step()]
         return self._search.list_reachable(values, known) + state_objects
+
+    def has_state_object(self, values: list[Any]) -> bool:
+        """Return whether one of `values` is the state, or an array or a mutable value in it."""
+        ids = set(map(id, (self._state, *_list_objects(self._walk_state_in_step()))))
+        return not ids.isdisjoint(map(id, values))
 
     def add_late_modules(self, names: list[str], step_objects: list[Any]) -> list[str]:
         """Track the program's modules among `names`, and return their names.
@@ -320,6 +338,7 @@ class OutsideVariables:
     def end_step(self, step: int) -> None:
         """Call after each step. Raise `UnsavedVariableError` if it has missed an unsaved value."""
         self._step = step + 1
+        self._cache_changes.record_new_results()
         self._blocks.stop_if_finished()
         if self._errors:
             raise UnsavedVariableError(self._errors[0])
@@ -489,6 +508,13 @@ class OutsideVariables:
                 for x in nodes
                 if isinstance(x.holder, CacheContent)
             },
+            "changed_caches": self._list_changed_caches(),
+            "cache_constants": {
+                x.label: digests
+                for x in own_changes
+                if x in nodes and (digests := self._compute_constant_digests(x))
+            },
+            "children": {x.label: self._child_digests.get(x.label) for x in setup_nodes},
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -634,6 +660,11 @@ class OutsideVariables:
             self.rehearsal_count = max(self.rehearsal_count, record["rehearsal_count"])
         saved_labels = {*record["values"], *record["omitted"], *record["scratch"]}
         changed = [] if self.are_unchanged else self.list_changed()
+        saved_labels -= {
+            item.label
+            for item in (changed if is_import else ())
+            if item.label in record.get("setup", ()) and self._is_new_child_result(item, record)
+        }
         unsaved = [item for item in changed if item.label not in saved_labels]
         caches = [item for item in changed if item.label in record.get("caches", ())]
         # A reset may release an object that a saved value refers to.
@@ -658,23 +689,110 @@ class OutsideVariables:
                 variable.holder.record_initial(variable.key, weaken)
             if type(value) is LostProperty:
                 enable_recomputation(variable.holder.owner, variable.key)
+        changed_caches = record.get("changed_caches", ())
         if is_import:
-            self._reset_outdated_caches(record.get("dependencies", {}))
+            self._reset_outdated_caches(record.get("dependencies", {}), changed_caches)
+            self._check_cache_constants(record.get("cache_constants", {}))
+        self._cache_changes.restore(changed_caches)
         del retained_values
         self._blocks.start([] if is_import else list(self._decode_invalidations(record)))
         self._workers.restore(record.get("workers", {}))
         self._undefined_labels = set(record["scratch"])
         self._step, self._discard_steps = record.get("step", 1), record.get("discards", {})
 
-    def _reset_outdated_caches(self, digests: dict[str, int]) -> None:
+    def _reset_outdated_caches(self, digests: dict[str, int], changed_names: list[str]) -> None:
         """Keep only step 0's entries of a function whose code or constants are not the source's."""
         for holder in self._holders:
             digest = isinstance(holder, CacheContent) and digests.get(Variable(holder, WHOLE).label)
             if digest and digest != compute_dependency_digest(
                 holder.owner, self._state, self._output_directory
             ):
+                if holder.name in changed_names:
+                    self._refuse_import(
+                        f"steps have changed an array that {format_name(holder.name)} has cached, "
+                        "and that function's code or a value that it names is not the source's. "
+                        "Give it the source's code and values"
+                    )
+                    continue
                 entries = holder.get_initial(WHOLE)
                 holder.write(WHOLE, [] if WeakValue in map(type, entries) else entries)
+
+    def _list_changed_caches(self) -> list[str]:
+        """An array from step 0 and a view of the state keep their changes in a new entry."""
+        get_state_ids = functools.cache(lambda: set(map(id, self.list_state_arrays())))
+
+        def is_shared(array: Array) -> bool:
+            holder = self._arrays.get(id(base := find_base(array)[0]))
+            is_known = holder is not None and holder.owner is base
+            return is_known or (base is not array and id(base) in get_state_ids())
+
+        return self._cache_changes.list_changed_names(is_shared)
+
+    def _compute_constant_digests(self, variable: Variable) -> dict[str, int]:
+        """Hash the constants from which steps fill `variable`, if it is a hand-written cache."""
+        if not (variable.key or variable.has_items) or variable.holder.library_name:
+            return {}
+        if not has_numeric_data(variable.read() if variable.key else variable.holder.owner):
+            return {}
+        identifier, code = variable.identifier, self._search.code
+        if (key := (identifier, len(self._holders))) not in self._constant_digests:
+            digests = self._constant_digests.setdefault(key, {})
+            excluded_names = code.assigned | self._setup_values.process_identifiers
+            is_result = self._search.usage.may_affect_results(identifier)
+            for names, key_names in list_cache_inputs(identifier, code) if is_result else ():
+                if names.isdisjoint(self._list_state_names()):
+                    digests |= compute_constant_digests(
+                        names,
+                        excluded_names | key_names,
+                        self._list_holders(Holder),
+                        self._output_directory,
+                    )
+        return self._constant_digests[key]
+
+    def _check_cache_constants(self, saved_digests: dict[str, dict[str, int]]) -> None:
+        """Refuse a restored cache that this program would fill from another constant."""
+        holders = self._index_holders()
+        for label, saved in saved_digests.items():
+            with contextlib.suppress(KeyError, ReferenceError):
+                variable = _find_variable(holders, label)
+                for name, digest in self._compute_constant_digests(variable).items():
+                    if saved.get(name, digest) != digest:
+                        self._refuse_import(
+                            f"the source's steps have computed {variable} from {name}, which now "
+                            f"has another value. Make {name} a part of the cache's key or condition"
+                        )
+
+    def _compute_child_digests(self) -> dict[str, tuple[int, int]]:
+        """Return `compute_child_digests` for the results of set-up's children that steps use."""
+        values, search = self._setup_values, self._search
+        variables = list(filter(values.is_result_of_child, self._setup_variables))
+        step_names = set(map(get_key, search.code.step_nodes if variables else ())) - {""}
+        return {
+            x.label: compute_child_digests(x, values, search, self._state, self._output_directory)
+            for x in variables
+            if any(map(search.usage.may_affect_results, step_names & values.list_names(x)))
+        }
+
+    def _is_new_child_result(self, variable: Variable, record: dict[str, Any]) -> bool:
+        """Return whether an import keeps this set-up's value. Refuse one without new inputs."""
+        if not self._setup_values.is_result_of_child(variable):
+            return False
+        own = self._child_digests.get(variable.label)
+        saved = record.get("children", {}).get(variable.label)
+        if not (own and saved and own[0] == saved[0] and own[1] != saved[1]):
+            return True
+        self._refuse_import(
+            f"a child process of set-up has given {variable} another value than in the source, "
+            "with no visible change of its inputs. Assign the value that the new steps must use"
+        )
+        return False
+
+    def _refuse_import(self, message: str) -> None:
+        if self._is_strict:
+            raise ProgramError(
+                f"--restart-from: {message}, or pass {Check.VARIABLES.option} to continue with "
+                "the source's value"
+            )
 
     def _list_discarded_labels(self) -> set[str]:
         """Return the labels of the arrays that steps pass to `job.discard` in turns."""
@@ -751,10 +869,14 @@ class OutsideVariables:
                 if is_import and is_missing and is_unknown and label in record.get("initial", ()):
                     raise KeyError(f"{holder.name}.{variable.key}")
                 value = decoder.decode(node)
-                if is_import and (constants := record.get("constants", {}).get(label)) is not None:
+                constants = record.get("constants", {}).get(label) if is_import else None
+                if (
+                    constants is not None
+                    and label not in self.late_variables.state_dependent_labels
+                ):
                     value = merge_constants(variable, value, constants)
                 if is_import and label in record.get("setup", ()):
-                    if self._setup_values.is_result_of_child(variable):
+                    if self._is_new_child_result(variable, record):
                         continue
                     value = keep_current_text(variable, value)
                 if is_import and not variable.key:
