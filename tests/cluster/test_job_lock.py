@@ -19,6 +19,15 @@ def create_lock(machine):
     return JobLock(machine, create_running_error("store", "job"))
 
 
+@pytest.mark.xfail(reason="OPS-29: the lock's name has no endpoint", strict=True)
+def test_equal_locations_of_two_services_have_separate_locks(tmp_path, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    with lock_job(f"s3://bucket{tmp_path}", "job") as first_lock:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:2")
+        with lock_job(f"s3://bucket{tmp_path}", "job") as second_lock:
+            assert second_lock is not first_lock
+
+
 def test_lock_does_not_depend_on_the_environment(tmp_path, monkeypatch):
     with lock_job(str(tmp_path), "job"), lock_job(str(tmp_path), "other"):
         for name in ("TMPDIR", "XDG_RUNTIME_DIR", "HOME"):

@@ -1,5 +1,7 @@
 """After job.run, a rank changes the times of another rank's file that it has only listed."""
 
+import pytest
+
 from tests.sandbox.fault_runs import assert_finishes_without_faults
 
 
@@ -22,6 +24,20 @@ def test_touched_file_of_another_rank_keeps_its_content(sandbox):
             for path in (appended, native):
                 with path.open("a") as file:
                     file.write(link.read_text())
+        """,
+        step_count=3,
+    )
+    assert_finishes_without_faults(sandbox)
+
+
+@pytest.mark.xfail(reason="OUT-8: a linked placeholder is not identified again", strict=False)
+def test_link_to_a_natively_touched_file_of_another_rank_has_its_content(sandbox):
+    sandbox.write_program(
+        step='if comm.rank: (output_directory / "part").write_text(str(step))',
+        end="""
+        comm.Barrier()
+        if not comm.rank:
+            os.system(f"cd {output_directory} && touch -c part && ln part link")
         """,
         step_count=3,
     )

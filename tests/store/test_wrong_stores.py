@@ -1,5 +1,6 @@
 """A store that is a copy, is unmounted, or has damaged or misplaced files."""
 
+import os
 import shutil
 import subprocess
 
@@ -45,6 +46,35 @@ def test_file_without_a_receipt_leaves_the_output_only_in_a_copy(sandbox, uses_c
     unknown_files = {"frame": b"1"}
     assert read_files(directory / "output") == expected | ({} if uses_copy else unknown_files)
     assert read_files(directory / "unknown-output") == (unknown_files if uses_copy else {})
+
+
+@pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
+def test_finished_job_lacks_an_output_file_only_in_a_copy(sandbox, uses_copy):
+    """STORE-23. The job finished during the copy. In the original, the user removed the file."""
+    sandbox.write_program(step_count=3)
+    options, directory = ("--nodes", 1, "--spares", 0), sandbox.store / "job"
+    require_precondition(sandbox.start_launcher(*options).wait_for_exit() == 0, "the job finishes")
+    if uses_copy:
+        shutil.copytree(directory.rename(sandbox.root / "original"), directory)
+    assert sandbox.start_launcher(*options).wait_for_exit() == 0
+    (path := min((directory / "output").iterdir())).unlink()
+    launcher = sandbox.start_launcher(*options)
+    assert launcher.wait_for_exit() == int(uses_copy)
+    assert (path.name in launcher.stderr_path.read_text()) == uses_copy
+
+
+@pytest.mark.xfail(reason="STORE-23: job.json has its former inode", strict=True)
+def test_file_without_a_receipt_leaves_the_output_in_a_copy_of_hard_links(sandbox):
+    sandbox.write_program(step=WAIT_FOR_GATE)
+    sandbox.step_seconds, directory = 0, sandbox.store / "job"
+    expected = run_reference(sandbox, rank_count=1)
+    run_until_stopped(sandbox, *(options := ("--nodes", 1, "--spares", 0)))
+    (directory / "output").mkdir(exist_ok=True)
+    (directory / "output" / "frame").write_bytes(b"1")
+    shutil.copytree(directory.rename(sandbox.root / "original"), directory, copy_function=os.link)
+    open_gate(sandbox)
+    assert sandbox.start_launcher(*options).wait_for_exit() == 0
+    assert read_files(directory / "output") == expected
 
 
 def test_spare_during_unmounted_store(sandbox):

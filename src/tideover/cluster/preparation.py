@@ -14,7 +14,7 @@ from tideover.node.startup.registration import describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
 from tideover.node.startup.runs import is_run_id_used
 from tideover.node.startup.upgrade import upgrade_job
-from tideover.output.copied_store import record_store_copy
+from tideover.output.copied_store import check_finished_copy, record_store_copy
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.store.base import Store
@@ -71,6 +71,8 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     if tail.kind != "finish":
         upgrade_job(store, node.token)
         record_store_copy(store, job)
+    elif tail.output:
+        check_finished_copy(store, job, tail.output.checkpoint_id)
     return store, tail
 
 

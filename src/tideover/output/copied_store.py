@@ -11,8 +11,14 @@ from functools import partial
 import msgspec
 
 from tideover.console import print_message
+from tideover.errors import ConfigurationError
 from tideover.output.chunks import run_in_threads
-from tideover.output.final_listings import get_output_key, list_output_paths
+from tideover.output.final_listings import (
+    get_listing_prefix,
+    get_output_key,
+    list_output_paths,
+    read_job_listing,
+)
 from tideover.output.manifest import compute_digest
 from tideover.output.receipts import ReceiptLog, get_key_scope
 from tideover.protocol.records import JobDescription
@@ -36,8 +42,7 @@ def record_store_copy(store: Store, job: JobDescription) -> None:
     Call this after `upgrade_job`, which replaces `job.json`.
     """
     scope, rank_count = get_key_scope(job), job.group_count * job.group_size
-    name = compute_digest(store.get_object_identity(JOB_KEY).encode())
-    prefix = f"claims/{scope}identities"
+    prefix, name = _read_identity(store, scope)
     keys = store.list_keys(prefix)
     if f"{prefix}/{name}" in keys:
         return
@@ -52,6 +57,20 @@ def record_store_copy(store: Store, job: JobDescription) -> None:
             )
     with suppress(StoreFullError):
         store.create(f"{prefix}/{name}", b"")
+
+
+def check_finished_copy(store: Store, job: JobDescription, output_id: str) -> None:
+    """Raise `ConfigurationError` if a copy of a finished job lacks one of its output files."""
+    scope = get_key_scope(job)
+    prefix, name = _read_identity(store, scope)
+    if (keys := store.list_keys(prefix)) and f"{prefix}/{name}" not in keys:
+        listing = read_job_listing(store, get_listing_prefix(scope, output_id), job.group_count)
+        if listing and (paths := listing.published_paths - list_output_paths(store)):
+            raise ConfigurationError(
+                f"the job has finished, but its directory is a copy whose output/ lacks "
+                f"{len(paths)} of its files, such as {min(paths)!r}; nothing was changed. Copy it "
+                "again, or run it again with --fresh."
+            )
 
 
 def list_copy_records(store: Store, scope: str) -> list[str]:
@@ -80,6 +99,11 @@ def move_unknown_files(
     for record_key in list_copy_records(store, scope) if surplus_paths else ():
         unknown_paths = repeat_failed_read(partial(read_paths, record_key))
         run_in_threads(move_file, surplus_paths & set(unknown_paths))
+
+
+def _read_identity(store: Store, scope: str) -> tuple[str, str]:
+    """Return the directory of the job's recorded identities, and the name of the present one."""
+    return f"claims/{scope}identities", compute_digest(store.get_object_identity(JOB_KEY).encode())
 
 
 def _list_unknown_paths(store: Store, scope: str, rank_count: int) -> list[str]:

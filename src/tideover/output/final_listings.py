@@ -80,6 +80,16 @@ def exchange_listing(
 ) -> FinalListing | None:
     """Store the listing of `group`. Return that of the whole job, if all groups have one."""
     store.put(f"{prefix}/{group}", encode_with_checksum(listing))
+    return read_job_listing(store, prefix, group_count)
+
+
+def get_listing_prefix(scope: str, output_id: str) -> str:
+    """Return the directory of the groups' listings for an output commit."""
+    return f"claims/{scope}listings/{output_id}"
+
+
+def read_job_listing(store: Store, prefix: str, group_count: int) -> FinalListing | None:
+    """Return the listing of the whole job, or None if a group has none."""
     keys = {f"{prefix}/{index}" for index in range(group_count)}
     if not keys.issubset(store.list_keys(prefix)):
         return None

@@ -36,6 +36,7 @@ from tideover.output.final_listings import (
     FinalListing,
     complete_output,
     exchange_listing,
+    get_listing_prefix,
     get_output_key,
     merge_listings,
 )
@@ -134,7 +135,7 @@ class Publisher:
             if self._store.get_size(get_output_key(path)) != 0:
                 self._write_final_file(get_output_key(path), [], 0, guard, output_id)
 
-        prefix = f"claims/{self._scope}listings/{output_id}"
+        prefix = get_listing_prefix(self._scope, output_id)
         if total := exchange_listing(self._store, prefix, group, group_count, listing):
             delete_file = partial(self._delete_file, guard)
             surplus_paths = complete_output(self._store, total, delete_file, write_empty_file)
