@@ -112,6 +112,22 @@ def test_object_is_restored(start_process, name):  # noqa: F811
     assert_replacement_is_exact(start_process, build_source(*PROGRAMS[name]))
 
 
+@pytest.mark.xfail(reason="HID-62: only known objects' addresses are recognised", strict=True)
+def test_objects_that_hold_their_own_addresses_are_restored(start_process):  # noqa: F811
+    setup = """
+        class Float:
+            def __init__(self, step):
+                self.key, self.pair = id(self), (id(self), step)
+        floats = {}
+        """
+    step = """
+        item = Float(step)
+        floats[item.key] = item
+        state["u"] += sum(key == id(x) == x.key == x.pair[0] for key, x in floats.items())
+        """
+    assert_replacement_is_exact(start_process, build_source(setup, step))
+
+
 def test_frozen_distributions_keep_global_generator(sandbox):
     sandbox.write_program(
         setup="from scipy import stats\nnp.random.seed(1)\ndistributions = []",
