@@ -18,6 +18,8 @@ from typing import Any
 import numpy as np
 import xxhash
 
+from tideover.checks import Check
+from tideover.errors import ProgramError
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries import regions
@@ -37,6 +39,7 @@ from tideover.rank.libraries.parts import (
     write_part,
 )
 from tideover.rank.libraries.pointers import NO_TARGET, Mask, PointerTargets, find_reachable
+from tideover.rank.libraries.rebuilt_libraries import relocate_parts
 from tideover.rank.libraries.regions import HEAP_NAME, MemoryRegion
 from tideover.rank.libraries.shared_objects import SharedObject, Words
 from tideover.rank.libraries.threads import THREAD_PREFIX, LibraryThreads, create_ended_thread
@@ -177,6 +180,7 @@ class NativeMemory:
             "descriptors": logs.descriptors,
             "reported": sorted(self._reported_names),
             "handles": np.stack([handles.values, handles.targets], 1).tobytes(),
+            "layouts": self._roots.layout_digests,
             "libraries": {path: _find_module_name(i) for path, i in self._late_libraries.items()},
         }
         return encode_state(record)
@@ -195,9 +199,19 @@ class NativeMemory:
                 importlib.import_module(module_name) if module_name else ctypes.CDLL(path)
         parts = {key: SavedPart(*fields) for key, fields in record["parts"].items()}
         initial_addresses = self._locate_targets(record["targets"])
-        if name := self._find_unknown_name(parts, initial_addresses):
+        message = None
+        if is_import:
+            own_names = {key: item.part.region.name for key, item in self._contents.items()}
+            message = relocate_parts(record, parts, own_names, self._roots.layout_digests)
+        if not message and (name := self._find_unknown_name(parts, initial_addresses)):
             message = f"the checkpoint has {name}, which set-up has not created in the same way"
-            if self._is_strict and not is_import:
+        if message:
+            if self._is_strict and is_import:
+                raise ProgramError(
+                    f"--restart-from: {message}. Use the source's library and allocation sizes, "
+                    f"or pass {Check.VARIABLES.option} to continue without any native memory"
+                )
+            if self._is_strict:
                 raise UnsavedVariableError(f"{message}. Have set-up do the same in every process")
             self._report(f"{message}, so no native memory is restored")
             return
@@ -234,6 +248,7 @@ class NativeMemory:
         self._late_libraries |= {item.path: item for item in libraries}
         roots, keys = regions.find_roots(libraries, ()), {item.key for item in self._targets}
         self._roots.stripped_names.extend(roots.stripped_names)
+        self._roots.layout_digests.update(roots.layout_digests)
         self._targets += (item for item in roots.images if item.key not in keys)
         space = PointerTargets(self._targets, self._compare_blocks()[0])
         parts = list(split_regions(roots.statics + roots.objects, None))

@@ -58,6 +58,7 @@ class Roots(NamedTuple):
         handles: The words in the program's variables that may point to a block.
         stripped_names: The libraries whose variables are unknown.
         references: Those to the interpreter's objects, in `statics` and `objects`.
+        layout_digests: By library name.
     """
 
     images: list[MemoryRegion]
@@ -67,13 +68,16 @@ class Roots(NamedTuple):
     handles: bytearray
     stripped_names: list[str]
     references: list[Reference]
+    layout_digests: dict[str, int]
 
 
 def find_roots(libraries: list[SharedObject], variables: Iterable[tuple[str, object]]) -> Roots:
     """`variables` are the program's, each with its name."""
-    roots = Roots([], [], [], [], bytearray(), [], [])
+    roots = Roots([], [], [], [], bytearray(), [], [], {})
     for library in libraries:
         layout = library.read_layout()
+        digest = library.compute_layout_digest(is_stripped=layout.is_stripped)
+        roots.layout_digests[library.name] = digest
         roots.images.append(_create_region(library.name, library.base, layout.image_bytes))
         roots.statics.extend(_list_static_regions(library, layout))
         roots.objects.extend(_list_thread_regions(library, layout))

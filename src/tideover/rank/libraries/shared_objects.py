@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from tideover.rank.compiled.process_files import list_mappings
@@ -123,6 +124,22 @@ class SharedObject(NamedTuple):
             max(item.p_vaddr + item.p_memsz for item in segments),
             sum(item.p_memsz for item in segments if item.p_type == "PT_TLS"),
         )
+
+    def compute_layout_digest(self, *, is_stripped: bool) -> int:
+        """Hash the addresses of the sections and symbols. With `is_stripped`, hash the code too."""
+        from elftools.elf.elffile import ELFFile
+
+        hasher = xxhash.xxh3_64()
+        with open(self.path, "rb") as stream:
+            file: Any = ELFFile(stream)
+            for section in file.iter_sections():
+                if section["sh_addr"]:
+                    hasher.update(b"%d %d " % (section["sh_addr"], section["sh_size"]))
+                if section.name in (".symtab", ".strtab", ".dynsym", ".dynstr") or (
+                    is_stripped and section.name == ".text"
+                ):
+                    hasher.update(section.data())
+        return hasher.intdigest()
 
     def read_constants(self) -> bytes:
         """Return the section `.rodata` of the file."""
