@@ -18,7 +18,10 @@
   import stops if one differs. Emptying the cache instead was rejected: the same block can keep a first value on purpose.
 - **A late module's copy of the state** got the checkpoint's values, since the import took the replay's unchanged items for the new
   program's constants. It no longer does if the module names the state or one of its objects.
-- **Still open:** A cached function that is kept, or takes its constant from `sys.argv` or a computed key; a hand-written cache in another
+- **A third tester** showed that the second fix no longer hashed a dict without a literal key, as in `**parameters`, and kept the values of
+  another scenario's file with the same name. Such a dict is hashed again, and the two files are compared; without the source's file, the
+  loaded values are. The digest also follows slots, partials, `configparser`, Numba functions and the file names of datasets.
+- **Still open:** A cache that wraps a partial, which is not saved as a function's cache, or whose dataset differs only in its directory. A cached function that is kept, or takes its constant from `sys.argv` or a computed key; a hand-written cache in another
   form, or whose input is an array, a directory or edited code; a constant in a large array or a library's object that steps change.
   A cached array is reset if only the step that computed it has changed it, or its cache has over 256 entries. A child's random number is
   drawn again if an input differs too, or no step names it.
@@ -26,5 +29,5 @@
   changes with a copy, and would make an unchanged program draw a cached random field again.
 - **Cost:** Each checkpoint hashes up to 4,096 values per cached function, and its arrays. An import can stop for a constant that does not
   affect the cached value, such as a count of workers.
-- **Tests:** `tests/stored/test_changed_constants.py`, of which three are expected to fail, and
+- **Tests:** `tests/stored/test_changed_constants.py`, of which five are expected to fail, and
   `test_rollback_to_an_import_resets_the_result_of_a_child`

@@ -25,11 +25,19 @@ job.run(advance, state, step_count=2 + 2 * FACTOR)
 np.save(job.output_directory / "values.npy", state["values"])
 """
 OPTIONS = ("--nodes=1", "--spares=0")
+SCENARIO_SETUP = (
+    "import shutil, xarray; os.makedirs(str(FACTOR), exist_ok=True)\n"
+    'shutil.copy(f"{FACTOR}.nc", f"{FACTOR}/a.nc")\n'
+)
 CASES = {
     "cache": ("@functools.cache\ndef get(): return FACTOR", "value = get()"),
     "dataset": (
         'import xarray; forcing = xarray.open_dataset(f"{FACTOR}.nc")',
         'value = forcing["a"].values[0]',
+    ),
+    "dataset_in_another_directory": (
+        SCENARIO_SETUP + 'data = xarray.open_dataset(f"{FACTOR}/a.nc")',
+        'value = data["a"].values[0]',
     ),
     "late_module": ("", "import late; value = late.VALUE"),
     "child": (
@@ -64,6 +72,12 @@ OPEN_CASES = {
         '@functools.cache\ndef get(): return np.load("factor.npy")',
         "value = get()",
     ),
+    "cached_dataset_in_another_directory": (
+        SCENARIO_SETUP + 'data = xarray.open_dataset(f"{FACTOR}/a.nc")\n'
+        '@functools.cache\ndef get(): return float(data["a"][0])',
+        "value = get()",
+    ),
+    "cached_partial": ("get = functools.cache(functools.partial(max, FACTOR, 0))", "value = get()"),
     "cached_dict": ("@functools.cache\ndef get(): return dict(a=FACTOR)", 'value = get()["a"]'),
     "large_array": ("array = np.full(5000, FACTOR)", "array[1] += 1; value = array[0]"),
 }
@@ -210,3 +224,39 @@ def test_late_module_keeps_its_copy_of_an_array_of_the_state(sandbox):
     sandbox.write_program("import config", step, step_count=8)
     expected = sandbox.run_reference(rank_count=1)
     sandbox.assert_output(sandbox.start_launcher(*OPTIONS, "--restart-from=source"), expected)
+
+
+# The set-up, and the expression that a cached function returns.
+CACHE_INPUTS = {
+    "keywords": ("items = dict(factor=FACTOR)\ndef scale(factor): return factor", "scale(**items)"),
+    "argument": ("items = dict(factor=FACTOR)", "max(dict.values(items))"),
+    "values": ("items = dict(offset=0, factor=FACTOR)", 'sum(items.values()) + items["offset"]'),
+    "slots": ("class Config: __slots__ = ('x',)\nconfig = Config(); config.x = FACTOR", "config.x"),
+    "partial": ("scale = functools.partial(max, FACTOR)", "scale(0)"),
+    "configparser": (
+        "import configparser; config = configparser.ConfigParser(); config['a'] = dict(b=FACTOR)",
+        'config.getint("a", "b")',
+    ),
+    "numba": ("import numba\n@numba.njit\ndef scale(): return FACTOR", "scale()"),
+    "xarray": ('import xarray; data = xarray.open_dataset(f"{FACTOR}.nc")', 'float(data["a"][0])'),
+    "netcdf": ('import netCDF4; data = netCDF4.Dataset(f"{FACTOR}.nc")', 'float(data["a"][0])'),
+}
+
+
+@pytest.mark.parametrize("name", CACHE_INPUTS)
+def test_cached_function_is_computed_from_the_new_input(sandbox, name):
+    setup, expression = CACHE_INPUTS[name]
+    setup += f"\n@functools.cache\ndef get(): return {expression}"
+    assert run_extension(sandbox, setup, "value = get()") == [1, 1, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("file_name", "error"), [("1.nc", None), ("{FACTOR}.nc", "cannot be compared")]
+)
+def test_dataset_whose_source_file_is_missing(sandbox, file_name, error):
+    setup = (
+        "import shutil, xarray; shutil.rmtree(str(FACTOR - 1), True)\n"
+        "os.makedirs(str(FACTOR), exist_ok=True)\n"
+        f"data = xarray.open_dataset(shutil.copy(f'{file_name}', f'{{FACTOR}}/a.nc'))"
+    )
+    assert run_extension(sandbox, setup, 'value = data["a"].values[0]', error=error) == [1] * 4

@@ -1,13 +1,15 @@
 """Lets `--restart-from` notice that a cached function or a late import now has other inputs."""
 
 import contextlib
+import dis
+import functools
 import os
 import re
 import sys
 import types
 from collections import deque
 from collections.abc import Iterable
-from itertools import islice
+from itertools import islice, pairwise
 from pathlib import Path, PurePath
 from random import Random
 from typing import Any
@@ -16,6 +18,7 @@ import numpy as np
 import xxhash
 
 from tideover.rank.outside.cached_results import get_cache_entries, is_cached_function
+from tideover.rank.outside.library_contents import list_dataset_paths
 from tideover.rank.outside.search import is_own_module
 from tideover.rank.state.value_digests import compute_array_digest, compute_value_digest
 
@@ -23,6 +26,10 @@ MAX_OBJECT_COUNT = 4096
 MAX_ITEM_COUNT = 256
 SAMPLE_BYTES = 1 << 20
 
+# Among the names, this prefix marks one whose dict the code uses as a whole.
+_WHOLE_PREFIX = "**"
+# The attributes in which `configparser`, Numba and decorators keep their inputs.
+_LIBRARY_ATTRIBUTES = {"__wrapped__", "_defaults", "_sections", "py_func"}
 _SCALAR_TYPES = (int, float, complex, str, np.number)
 _STATEFUL_TYPES = (deque, dict, list, set, Random, np.random.Generator, np.random.RandomState)
 
@@ -118,6 +125,8 @@ def _list_references(value: Any, names: set[str]) -> Iterable[Any]:
         return [value.fget]
     if kind is types.MethodType:
         return value.__func__, value.__self__
+    if kind is functools.partial:
+        return value.func, *value.args, *value.keywords.values()
     if kind is types.FunctionType:
         return _list_function_references(value, names)
     if kind is types.CodeType:
@@ -127,14 +136,33 @@ def _list_references(value: Any, names: set[str]) -> Iterable[Any]:
     if issubclass(kind, list):
         return list.__iter__(value)
     if issubclass(kind, dict):
-        has_text_keys = type(next(dict.__iter__(value), None)) is str
-        return _select_items(value, names) if has_text_keys else dict.values(value)
+        return _select_items(value, names) or dict.values(value)
     with contextlib.suppress(AttributeError, TypeError):
         if issubclass(kind, type):
             is_own = is_own_module(vars(value).get("__module__", "builtins"))
             return [*_select_items(dict(vars(value)), names), *value.__bases__] if is_own else ()
-        return [*_select_items(object.__getattribute__(value, "__dict__"), names), kind]
+        attributes = _read_attributes(value)
+        return [
+            *sorted(map(os.path.basename, list_dataset_paths(value))),
+            *_select_items(attributes, names),
+            *_select_items(attributes, _LIBRARY_ATTRIBUTES),
+            kind,
+        ]
     return ()
+
+
+def _read_attributes(value: Any) -> dict[str, Any]:
+    """Return the entries of `value.__dict__`, and the slots that the program's classes declare."""
+    attributes: dict[str, Any] = {}
+    for kind in type(value).__mro__:
+        if "__slots__" in vars(kind) and is_own_module(kind.__module__):
+            for name, item in vars(kind).items():
+                if type(item) is types.MemberDescriptorType:
+                    with contextlib.suppress(AttributeError):  # The slot is empty.
+                        attributes[name] = item.__get__(value)
+    with contextlib.suppress(AttributeError, TypeError):
+        attributes.update(object.__getattribute__(value, "__dict__"))
+    return attributes
 
 
 def _list_function_references(function: types.FunctionType, names: set[str]) -> list[Any]:
@@ -143,8 +171,9 @@ def _list_function_references(function: types.FunctionType, names: set[str]) -> 
     codes, own_names = [function.__code__], set[str]()
     for code in codes:  # The list grows.
         codes += (item for item in code.co_consts if type(item) is types.CodeType)
-        own_names.update(code.co_names)
+        own_names.update(code.co_names, _list_whole_uses(code))
         names.update(code.co_names, (item for item in code.co_consts if type(item) is str))
+        names.update(_list_whole_uses(code))
     references = [function.__code__, function.__defaults__, function.__kwdefaults__]
     for cell in function.__closure__ or ():
         with contextlib.suppress(ValueError):  # The cell is empty.
@@ -152,5 +181,24 @@ def _list_function_references(function: types.FunctionType, names: set[str]) -> 
     return references + _select_items(function.__globals__, own_names)
 
 
+@functools.lru_cache(MAX_OBJECT_COUNT)
+def _list_whole_uses(code: types.CodeType) -> list[str]:
+    """Return the prefixed names that `code` unpacks with `**`, iterates, or takes all values of."""
+    return [
+        _WHOLE_PREFIX + load.argval
+        for load, use in pairwise(dis.get_instructions(code))
+        if load.opname.startswith("LOAD_") and type(load.argval) is str
+        if use.opname in ("DICT_MERGE", "DICT_UPDATE", "GET_ITER")
+        or (use.opname in ("LOAD_ATTR", "LOAD_METHOD") and use.argval in ("items", "values"))
+    ]
+
+
 def _select_items(items: dict[Any, Any], names: set[str]) -> list[Any]:
-    return [dict.get(items, name) for name in sorted(names) if dict.__contains__(items, name)]
+    """Also return all values of a selected dict whose prefixed name is in `names`."""
+    values: list[Any] = []
+    for name in sorted(name for name in names if dict.__contains__(items, name)):
+        values.append(value := dict.__getitem__(items, name))
+        is_whole = _WHOLE_PREFIX + name in names
+        if is_whole and issubclass(type(value), dict):
+            values += islice(dict.values(value), MAX_ITEM_COUNT)
+    return values

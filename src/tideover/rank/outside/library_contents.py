@@ -2,8 +2,10 @@
 
 import contextlib
 import copy
+import filecmp
 import logging
 import operator
+import os
 import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -118,8 +120,13 @@ def _put_xarray(value: Any, content: Any) -> None:
         value._coords.update(item for item in variables.items() if item[0] != "")
 
 
-def select_imported_xarray(initial: Any, saved: Any, name: str) -> Any:
-    """Return the content `saved`, or `initial` if that reads lazily from a file of another name.
+def select_imported_xarray(
+    initial: Any, saved: Any, name: str, refuse_import: Callable[[str], None]
+) -> Any:
+    """Return the content `saved`, or `initial` if that reads lazily from another file.
+
+    Files of one name are compared. `refuse_import` gets a message if the source's is missing, and
+    the loaded variables are not those of the new file.
 
     Raises:
         ProgramError: The files differ, and steps have assigned variables.
@@ -127,8 +134,20 @@ def select_imported_xarray(initial: Any, saved: Any, name: str) -> Any:
     if not (_is_xarray_content(initial) and _is_xarray_content(saved)):
         return saved
     is_lazy = any(type(data) is not np.ndarray for data in list_xarray_data(initial[0]).values())
-    new_names = _list_source_names(initial[0]) - _list_source_names(saved[0])
-    if not (is_lazy and new_names):
+    saved_paths, new_names = list_dataset_paths(saved[0]), set()
+    for path in sorted(list_dataset_paths(initial[0]) - saved_paths) if is_lazy else ():
+        file_name = os.path.basename(path)
+        originals = sorted(item for item in saved_paths if os.path.basename(item) == file_name)
+        try:
+            if not any(filecmp.cmp(item, path, shallow=False) for item in originals):
+                new_names.add(path)
+        except OSError:
+            if not _has_same_loaded_data(saved[0], initial[0]):
+                refuse_import(
+                    f"{name} now reads {path}, whose values are not the checkpoint's, and "
+                    f"{originals[0]} cannot be compared with it. Make the source's file readable"
+                )
+    if not new_names:
         return saved
     variables, initial_variables = map(list_xarray_variables, (saved[0], initial[0]))
     initial_data = list_xarray_data(initial[0])
@@ -148,10 +167,28 @@ def _is_xarray_content(content: Any) -> bool:
     return kind.__module__.startswith("xarray.") and kind.__name__ in ("DataArray", "Dataset")
 
 
-def _list_source_names(value: Any) -> set[str]:
-    owners = (value, *list_xarray_variables(value).values())
-    paths = (str(owner.encoding["source"]) for owner in owners if "source" in owner.encoding)
-    return {path.rpartition("/")[2] for path in paths}
+def _has_same_loaded_data(saved: Any, initial: Any) -> bool:
+    """Compare the arrays of `saved` with the variables that `initial` has not loaded."""
+    variables, initial_data = list_xarray_variables(saved), list_xarray_data(initial)
+    initial_variables = list_xarray_variables(_copy_xarray(initial))
+    return all(
+        variables[key].equals(initial_variables[key])
+        for key, data in list_xarray_data(saved).items()
+        if type(data) is np.ndarray and type(initial_data.get(key, data)) is not np.ndarray
+    )
+
+
+def list_dataset_paths(value: Any) -> set[str]:
+    """Return the files that `value` reads, if it is an object of xarray or netCDF4."""
+    package, name = str(type(value).__module__).partition(".")[0], type(value).__name__
+    if package == "xarray" and name in ("DataArray", "Dataset"):
+        owners = (value, *list_xarray_variables(value).values())
+        return {str(owner.encoding["source"]) for owner in owners if "source" in owner.encoding}
+    if package == "netCDF4" and name in ("Dataset", "Group", "Variable"):
+        with contextlib.suppress(ReferenceError, RuntimeError, ValueError):
+            group = value.group() if name == "Variable" else value
+            return {group.filepath()} if group.isopen() else set()
+    return set()
 
 
 def _get_variable(variable: Any) -> tuple[Any, ...]:

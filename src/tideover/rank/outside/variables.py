@@ -880,7 +880,9 @@ class OutsideVariables:
                         continue
                     value = keep_current_text(variable, value)
                 if is_import and not variable.key:
-                    value = select_imported_xarray(holder.get_initial(WHOLE), value, str(variable))
+                    value = select_imported_xarray(
+                        holder.get_initial(WHOLE), value, str(variable), self._refuse_import
+                    )
                 values.append((variable, self._keep_current_items(variable, value)))
         for parts in () if is_import else record.get("recomputations", ()):
             with self._report_missing_objects():
