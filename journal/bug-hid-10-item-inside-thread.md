@@ -40,3 +40,11 @@
   `test_sum_in_omitted_worker_process_stops_job`.
 - **Also open.** A counter that decides on a block with output is restored, so a setting that the same block changes is lost. Test:
   `test_setting_beside_periodic_output_is_exact_or_stops_job`.
+- **Undone.** An independent tester (a language model) found that those further keys omitted ordinary workers that had been exact: one with
+  `while residual(x) > tolerance`, a window, a periodic mean, or `if time >= next_time: save(...)`. Some wrote other files with exit code 0,
+  and others were stopped. The further keys and the rule for figures are removed, and the stop for an omitted worker's sums stays. Test:
+  `test_worker_process_with_inner_loop_and_conditional_output_survives_reclaim`. Open again: a setting that a `while` loop, a counter's
+  block or a block with output changes, and a figure's content, are lost without a message. Four cases of
+  `test_sum_in_omitted_worker_process_stops_job` are thus expected to fail.
+- **Rejected.** A stop for every omitted worker whose variables change. Any worker with a cache is one, as in
+  `test_workers_with_caches_and_one_queue_survive_reclaim`, and its results are exact.

@@ -214,13 +214,21 @@ def test_key_of_setting_in_worker_process_is_not_restored(sandbox):
     assert_survives_reclaim(sandbox, "--takeover", "copy")
 
 
+UNNOTICED_EFFECT = pytest.mark.xfail(reason="HID-10: an unsaved effect is unnoticed", strict=True)
+
+
 @pytest.mark.parametrize(
     "statement",
     [
-        "if field[0] != current: current = field[0]; np.save(io.BytesIO(), current)",
-        "if count == 10: np.set_printoptions(3)",
-        "while current < count: np.set_printoptions(current := count)",
-        "figure.text(0, 0, count)",
+        pytest.param(
+            "if field[0] != current: current = field[0]; np.save(io.BytesIO(), current)",
+            marks=UNNOTICED_EFFECT,
+        ),
+        pytest.param("if count == 10: np.set_printoptions(3)", marks=UNNOTICED_EFFECT),
+        pytest.param(
+            "while current < count: np.set_printoptions(current := count)", marks=UNNOTICED_EFFECT
+        ),
+        pytest.param("figure.text(0, 0, count)", marks=UNNOTICED_EFFECT),
         "next(numbers)",
     ],
     ids=["key_with_output", "count_as_key", "inner_loop", "figure", "unsavable_value"],
@@ -255,3 +263,28 @@ def test_setting_beside_periodic_output_is_exact_or_stops_job(sandbox):
     end = "connection.send(0)\nnp.save(output_directory / str(comm.rank), connection.recv())"
     sandbox.write_program(setup="import io" + setup, step=PROCESS_STEP, end=end)
     assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern="state")
+
+
+def test_worker_process_with_inner_loop_and_conditional_output_survives_reclaim(sandbox):
+    setup = """
+        import multiprocessing
+        connection, worker_connection = multiprocessing.Pipe()
+        def serve_requests():
+            window, total, count, next_step = [], np.zeros(1), 0, 0
+            for step in iter(worker_connection.recv, None):
+                window.append(step)
+                while len(window) > 5:
+                    window.pop(0)
+                total += step
+                count += 1
+                if count == 12:
+                    total, count = np.zeros(1), 0
+                if step >= next_step:
+                    np.save(output_directory / f"{comm.rank}_{step}", total)
+                    next_step = step + 17
+                worker_connection.send(sum(window) + total[0])
+        multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True).start()
+        """
+    step = 'connection.send(step)\nstate["u"] += connection.recv()'
+    sandbox.write_program(setup=setup, step=step)
+    assert_survives_reclaim(sandbox, "--takeover", "copy")

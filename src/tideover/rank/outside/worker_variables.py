@@ -45,7 +45,6 @@ from tideover.rank.outside.holders import (
 from tideover.rank.outside.package_search import get_package
 from tideover.rank.outside.pending_operands import create_operand_contents
 from tideover.rank.outside.placeholders import UnsavableError
-from tideover.rank.outside.plots import is_artist
 from tideover.rank.outside.search import (
     OUTPUT_PACKAGES,
     Search,
@@ -67,7 +66,7 @@ from tideover.rank.state.memory import find_base
 
 # A rollback to before the first change of a larger array relaunches the ranks.
 MAX_COPIED_BYTES = 1 << 20
-# A counter that decides on such a call is the period of an output, and no key.
+# A block with such a call is no cache, since a second run of it would repeat its output.
 _OUTPUT_FUNCTIONS = re.compile(r"dump|put|save\w*|send|to_(csv|netcdf)|tofile|write\w*")
 _CLOCKS = (time.monotonic, time.time)
 # A call on an object of these packages changes nothing that a variable could be the key of.
@@ -105,7 +104,6 @@ class WorkerVariables:
         self._operands: list[Content] = []
         self._accumulated: set[str] = set()
         self._sums: set[str] = set()  # Those that no statement resets with each update.
-        self._has_figure = False
         self._keys: set[str] = set()  # Those that may decide on an effect that is not saved.
         self._lazy_names: set[str] = set()  # Those that do so only while they are None.
         self._function_names: set[str] = set()  # Has those that the process may call.
@@ -196,23 +194,17 @@ class WorkerVariables:
         search, code = self._search, self._search.code
         for name, identifier in search.identifiers.items():
             value = resolve_value(search.objects[name])
-            self._has_figure |= is_artist(value)
             is_input = isinstance(value, io.IOBase) and not value.closed and value.readable()
             if is_input or (
                 name in search.opaque_identifiers and get_package(value) not in _CACHELESS_PACKAGES
             ):
                 self._keys.update(*(guard.tested for guard in code.list_guards(identifier)))
         for guard in code.list_function_guards(self._function_names):
-            is_request_loop = isinstance(guard.statement, ast.While) and waits_for_input(
-                guard.statement
-            )
-            if not is_request_loop and _may_change_setting(guard):
+            if isinstance(guard.statement, ast.If) and _may_change_setting(guard):
                 self._note_condition(guard)
 
     def _note_condition(self, guard: Guard) -> None:
-        names = [get_identifier(node.func) for node in guard.nodes if isinstance(node, ast.Call)]
-        is_period = not names or any(map(_OUTPUT_FUNCTIONS.fullmatch, names))
-        keys = guard.tested - self._accumulated if is_period else set(guard.tested)
+        keys = guard.tested - self._accumulated
         for node in ast.walk(guard.statement.test):
             match node:
                 case ast.Compare(_, [ast.In() | ast.NotIn()], [container]):
@@ -252,8 +244,6 @@ class WorkerVariables:
     def _encode(self, changed: list[Variable], has_shared_source: bool) -> bytes:
         if has_shared_source and changed:
             raise RuntimeError("the requests come from a queue that other workers read too")
-        if self._has_figure and changed:
-            raise RuntimeError("no checkpoint can hold its figure")
         search, nodes = self._search, {}
         encoder = ValueEncoder(
             search.objects, list, self._output_directory, search.packages, None, GraphOrigins()
@@ -307,6 +297,8 @@ class WorkerVariables:
 def _may_change_setting(guard: Guard) -> bool:
     """Any call may change a library, and any assignment to an item may change shared memory."""
     calls = [node for node in guard.nodes if isinstance(node, ast.Call) and not is_report(node)]
+    if any(_OUTPUT_FUNCTIONS.fullmatch(get_identifier(call.func)) for call in calls):
+        return False
     targets = (node for node in guard.nodes if isinstance(node, ast.Attribute | ast.Subscript))
     return bool(calls) or any(isinstance(node.ctx, ast.Store) for node in targets)
 
