@@ -1,5 +1,6 @@
 """Lets `--restart-from` keep the new program's value of each item that no step has changed."""
 
+import threading
 from typing import Any
 
 import numpy as np
@@ -8,6 +9,7 @@ from tideover.rank.outside.holders import (
     UNBOUND,
     WHOLE,
     ArrayContent,
+    Content,
     Variable,
     is_same_value,
 )
@@ -24,7 +26,8 @@ def describe_constants(variable: Variable) -> Any:
         if initial is None or array.size > MAX_ITEM_COUNT or array.shape != initial.shape:
             return None
         return np.asarray(array == initial)
-    if not variable.has_items or len(content := holder.get_initial(WHOLE)) > 2 * MAX_ITEM_COUNT:
+    has_items = variable.has_items or _is_thread_locals(variable)
+    if not has_items or len(content := holder.get_initial(WHOLE)) > 2 * MAX_ITEM_COUNT:
         return None
     items = variable.split_items(variable.read()) if len(content) > 1 else {}
     pairs = [pair for pair in variable.split_items(content).items() if type(pair[0]) in (str, int)]
@@ -39,10 +42,19 @@ def merge_constants(variable: Variable, value: Any, description: Any) -> Any:
     if isinstance(variable.holder, ArrayContent):
         np.copyto(value, initial, where=description)
         return value
+    if _is_thread_locals(variable) and len(value) != len(initial):
+        return value
     items, (unchanged, removed) = variable.split_items(value), map(set, description)
     is_dict = isinstance(variable.holder.owner, dict)
     for key, item in variable.split_items(initial).items():
         is_new = is_dict and type(key) is str and key not in items and key not in removed
         if key in unchanged or is_new:
             items[key] = item
-    return variable.join_items(items)
+    return list(items.values()) if _is_thread_locals(variable) else variable.join_items(items)
+
+
+def _is_thread_locals(variable: Variable) -> bool:
+    """The value is a list with one item for each name, which may be `UNBOUND`."""
+    return isinstance(variable.holder, Content) and isinstance(
+        variable.holder.owner, threading.Thread
+    )
