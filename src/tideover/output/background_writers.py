@@ -45,6 +45,12 @@ class DaemonWorkers:
     Such a *timer* is not awaited while it sleeps. It is a library's, is from set-up or is in a
     loop that has no exit or has outlasted a wait. It has never been seen to wait for an item. It
     opens no output file, or goes on writing while the steps are paused.
+
+    Nor is a worker from set-up awaited that runs a server: it has never been seen to wait for an
+    item, and its wait for a child process or a task has outlasted `TIMEOUT_SECONDS`.
+
+    Attributes:
+        request_activity: Returns a process's own report of its activity, or None without one.
     """
 
     def __init__(self) -> None:
@@ -52,6 +58,8 @@ class DaemonWorkers:
         self._queue_workers: weakref.WeakSet[Any] = weakref.WeakSet()
         self._endless_threads: weakref.WeakSet[Any] = weakref.WeakSet()
         self._periodic_writers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._server_workers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.request_activity: Callable[[Any], Activity | None] = lambda _: None
         self._write_times: weakref.WeakKeyDictionary[Any, float] = weakref.WeakKeyDictionary()
         self._pid = os.getpid()
         self._has_child_written: mmap.mmap | bytearray = bytearray(1)
@@ -90,20 +98,50 @@ class DaemonWorkers:
             and self._may_be_timer(thread)
         ]
         self._periodic_writers.update(writers)
-        return bool(looping_threads or writers)
+        activities = {thread: get_activity(thread) for thread in daemons}
+        activities |= {child: self._get_child_activity(child) for child in _list_children()}
+        servers = [
+            worker
+            for worker, activity in activities.items()
+            if activity is Activity.AWAITING_TASK
+            and worker in self._setup_workers
+            and worker not in self._server_workers
+        ]
+        self._server_workers.update(servers)
+        return bool(looping_threads or writers or servers)
 
     def describe_worker(self) -> str | None:
         """Return one that is at work."""
         threads = set(threading.enumerate()) - {threading.current_thread()}
         names = [f"the thread {item.name!r}" for item in threads if self._is_thread_at_work(item)]
         for child in _list_children():
-            activity = self._note_activity(child, get_process_activity(child.pid))
+            activity = self._note_activity(child, self._get_child_activity(child))
             is_timer = child in self._setup_workers and not (
                 child in self._queue_workers or self._has_child_written[0]
             )
-            if activity is Activity.BUSY or (activity is Activity.SLEEPING and not is_timer):
+            if (
+                activity is Activity.BUSY
+                or (activity is Activity.SLEEPING and not is_timer)
+                or (activity is Activity.AWAITING_TASK and not self._runs_server(child))
+            ):
                 names.append(f"the process {child.name!r}")
         return min(names, default=None)
+
+    def _get_child_activity(self, child: Any) -> Activity:
+        """The kernel does not show whether a process waits for an item or for a task."""
+        if (activity := get_process_activity(child.pid)) is not Activity.AWAITING_ITEM:
+            return activity
+        if reported_activity := self.request_activity(child):
+            return reported_activity
+        if child in self._setup_workers:
+            return activity
+        descendants = iterate_process_trees(list_child_pids(child.pid))
+        if not all(get_process_activity(item.pid).is_idle for item in descendants):
+            return Activity.AWAITING_TASK
+        return get_process_activity(child.pid)  # The exit of a descendant may have woken it.
+
+    def _runs_server(self, worker: object) -> bool:
+        return worker in self._server_workers and worker not in self._queue_workers
 
     def _is_thread_at_work(self, thread: threading.Thread) -> bool:
         if getattr(getattr(thread, "_target", None), "__name__", "") == "_handle_results":
@@ -116,6 +154,8 @@ class DaemonWorkers:
         if activity is Activity.SLEEPING:
             is_writer &= thread not in self._periodic_writers
             return is_writer or (is_own and not self._may_be_timer(thread))
+        if activity is Activity.AWAITING_TASK:
+            return (is_own or is_writer) and not self._runs_server(thread)
         if activity is Activity.READING:
             return is_own and thread not in self._setup_workers
         return activity is Activity.BUSY

@@ -20,6 +20,7 @@ from tideover.output.worker_activity import (
 _IDLE_SLEEP_COUNT = 3
 _TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.001
+_ACTIVE_STATES = (Activity.AWAITING_TASK, Activity.BUSY, Activity.SLEEPING)
 
 # They sleep for longer than the timeout, or write in every iteration, like a progress report.
 _timers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
@@ -44,7 +45,7 @@ def wait_for_polling_threads(directory: Path | None = None) -> None:
         for thread, earlier_sleeps in list(sleeps.items()):
             if sleep := _identify_sleep(thread):
                 sleeps[thread] = {sleep, *(item for item in earlier_sleeps if item[1] == sleep[1])}
-            is_active = get_activity(thread) in (Activity.BUSY, Activity.SLEEPING)
+            is_active = get_activity(thread) in _ACTIVE_STATES
             if not is_active or len(sleeps[thread]) >= _IDLE_SLEEP_COUNT:
                 del sleeps[thread]
                 _idle_states[thread] = describe_sleeping_thread(thread) if is_active else None

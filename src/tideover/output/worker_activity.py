@@ -5,6 +5,7 @@ import dis
 import enum
 import inspect
 import itertools
+import os
 import re
 import sys
 import threading
@@ -23,6 +24,18 @@ _IDLE_FUNCTIONS = {
     ("concurrent.futures.thread", "_worker"),
     ("multiprocessing.connection", "_recv"),
 }
+# A thread with one of these on its stack waits for the end of a child process or a pool's task.
+_TASK_WAIT_FUNCTIONS = {
+    ("concurrent.futures._base", "as_completed"),
+    ("concurrent.futures._base", "exception"),
+    ("concurrent.futures._base", "result"),
+    ("concurrent.futures._base", "wait"),
+    ("concurrent.futures.process", "shutdown"),
+    ("concurrent.futures.thread", "shutdown"),
+    ("multiprocessing.pool", "join"),
+    ("multiprocessing.pool", "wait"),
+    ("subprocess", "communicate"),
+}
 # The kernel functions in which a thread waits for input.
 _INPUT_CHANNELS = re.compile("pipe_(read|wait)|poll|select|unix_|accept|sk_wait|sig|pause")
 _QUEUE_METHODS = frozenset(("get", "get_nowait", "pop", "popleft", "recv"))
@@ -33,10 +46,14 @@ _HEARTBEAT_MODULES = frozenset(("datetime", "psutil", "resource", "sys", "time")
 
 
 class Activity(enum.Enum):
-    """`AWAITING_ITEM` is `IDLE` on a queue or an event. `READING` is any other wait for input."""
+    """`AWAITING_ITEM` is `IDLE` on a queue or an event. `READING` is any other wait for input.
+
+    `AWAITING_TASK` is a wait for the result of a child process or of a pool, and is not idle.
+    """
 
     IDLE = enum.auto()
     AWAITING_ITEM = enum.auto()
+    AWAITING_TASK = enum.auto()
     READING = enum.auto()
     SLEEPING = enum.auto()
     BUSY = enum.auto()
@@ -61,11 +78,13 @@ def get_activity(thread: threading.Thread) -> Activity:
     if not is_blocked:
         return Activity.BUSY
     if (function := (frame.f_globals.get("__name__"), frame.f_code.co_name)) in _IDLE_FUNCTIONS:
+        if _waits_for_task(frame):
+            return Activity.AWAITING_TASK
         return Activity.IDLE if function[0] == "selectors" else Activity.AWAITING_ITEM
     if "futex" in channel:
         return Activity.AWAITING_ITEM if _waits_for_item(thread, frame) else Activity.BUSY
     if _INPUT_CHANNELS.search(channel):
-        return Activity.READING
+        return Activity.AWAITING_TASK if _waits_for_task(frame) else Activity.READING
     return Activity.SLEEPING if "nanosleep" in channel else Activity.BUSY
 
 
@@ -152,6 +171,24 @@ def get_process_activity(pid: int) -> Activity:
         if psutil.Process(pid).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_STOPPED):
             return Activity.SLEEPING if "nanosleep" in channel else Activity.BUSY
     return Activity.IDLE
+
+
+def get_own_process_activity() -> Activity:
+    """Like `get_process_activity`, with the main thread's stack. Call in another thread."""
+    if (frame := _get_frame(threading.main_thread())) is None:
+        return Activity.IDLE
+    offset, activity = frame.f_lasti, get_process_activity(os.getpid())
+    if _get_frame(threading.main_thread()) is not frame or frame.f_lasti != offset:
+        return Activity.BUSY
+    is_waiting = activity is Activity.AWAITING_ITEM and _waits_for_task(frame)
+    return Activity.AWAITING_TASK if is_waiting else activity
+
+
+def _waits_for_task(innermost_frame: types.FrameType) -> bool:
+    return any(
+        (frame.f_globals.get("__name__"), frame.f_code.co_name) in _TASK_WAIT_FUNCTIONS
+        for frame, _ in traceback.walk_stack(innermost_frame)
+    )
 
 
 def _waits_for_item(thread: threading.Thread, frame: types.FrameType) -> bool:

@@ -65,7 +65,7 @@ from tideover.rank.outside.positions import (
 from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
-from tideover.rank.outside.worker_locals import create_worker_contents
+from tideover.rank.outside.worker_locals import create_worker_contents, list_pool_dictionaries
 from tideover.rank.state.memory import find_base
 from tideover.rank.variables import is_installed, is_program_module
 
@@ -185,6 +185,8 @@ class Search:
             self.holders.append(holder)
             items = zip(names, holder.get_initial(WHOLE), strict=False)
             children += ((f"{holder.name}[{name!r}]", name, value) for name, value in items)
+        for name, pool_name, attributes in list_pool_dictionaries(self.objects):
+            children.append((f"{name}.__dict__ in {pool_name}", self.identifiers[name], attributes))
         return children
 
     def add_logger_filters(self) -> list[_Child]:

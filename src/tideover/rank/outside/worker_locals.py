@@ -1,12 +1,14 @@
 """Saves the local variables that a thread carries from one item of work to the next."""
 
 import ast
+import contextlib
 import functools
 import itertools
 import threading
 import time
 import types
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from tideover.output.polling_threads import wait_for_polling_threads
@@ -22,6 +24,7 @@ from tideover.rank.outside.process_values import COMPLETION_TIMEOUT_SECONDS
 from tideover.rank.outside.syntax import get_identifier
 from tideover.rank.rehearsal.threads import list_queue_workers
 
+WORKING_STATES = frozenset((Activity.AWAITING_TASK, Activity.BUSY))
 _COUNTING_FUNCTIONS = ("count", "enumerate", "range")
 _POLL_SECONDS = 0.002
 
@@ -55,6 +58,22 @@ def create_worker_contents(trees: Mapping[str, ast.Module]) -> Iterator[tuple[Co
                 )
 
 
+def list_pool_dictionaries(objects: Mapping[str, Any]) -> Iterator[tuple[str, str, Any]]:
+    """Yield the name of a `threading.local`, that of a pool, and its thread's nonempty attributes.
+
+    In a pool of several threads, the timing decides which one runs a task.
+    """
+    objects = {name: item for name, item in objects.items() if not name.startswith("package ")}
+    names = [name for name, item in objects.items() if type(item) is threading.local]
+    for pool_name, pool in objects.items() if names else ():
+        if type(pool) is ThreadPoolExecutor and pool._max_workers == len(pool._threads) == 1:
+            with contextlib.suppress(RuntimeError, TimeoutError):  # It is shut down, or occupied.
+                for name in names:
+                    future = pool.submit(vars, objects[name])
+                    if attributes := future.result(COMPLETION_TIMEOUT_SECONDS):
+                        yield name, pool_name, attributes
+
+
 def list_running_loops(
     trees: Mapping[str, ast.Module], thread: threading.Thread
 ) -> list[tuple[types.CodeType, list[ast.For | ast.While]]]:
@@ -79,7 +98,7 @@ def _wait_for_workers(trees: Mapping[str, ast.Module]) -> list[threading.Thread]
     ]
     if threads:
         wait_for_polling_threads()
-    wait_until(lambda: Activity.BUSY not in map(get_activity, threads))
+    wait_until(lambda: WORKING_STATES.isdisjoint(map(get_activity, threads)))
     return threads
 
 

@@ -22,13 +22,16 @@ import numpy as np
 import psutil
 
 from tideover.mpi.creations import RelaunchRequiredError
+from tideover.output.background_writers import daemon_workers
 from tideover.output.worker_activity import Activity, get_activity, get_process_activity
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.outside.process_values import COMPLETION_TIMEOUT_SECONDS
 from tideover.rank.outside.search import is_own_module
-from tideover.rank.outside.worker_locals import wait_until
+from tideover.rank.outside.worker_locals import WORKING_STATES, wait_until
 from tideover.rank.outside.worker_variables import WorkerVariables
 from tideover.rank.state.format import Array
+
+_TIMEOUT_MESSAGE = f"no thread has run for {COMPLETION_TIMEOUT_SECONDS:g} s"
 
 
 class _Worker(NamedTuple):
@@ -37,12 +40,16 @@ class _Worker(NamedTuple):
     start_index: int
     name: str
     pid: int
+    parent_pid: int
     connection: Any
 
 
 _workers: weakref.WeakKeyDictionary[BaseProcess, _Worker] = weakref.WeakKeyDictionary()
 # Has the rank's process id until the end of step 0.
 _recording_pids: set[int] = set()
+# A later answer of such a worker would be read as that of the next request.
+_timed_out_workers: set[_Worker] = set()
+_connection_lock = threading.Lock()
 
 
 def connect_worker_processes() -> None:
@@ -61,10 +68,13 @@ def connect_worker_processes() -> None:
                 start(process)
             finally:
                 del vars(process)["run"]
-        _workers[process] = _Worker(next(indexes), process.name, process.pid, connection)
+        _workers[process] = _Worker(
+            next(indexes), process.name, process.pid, os.getpid(), connection
+        )
         _close_ended_workers()
         return None
 
+    daemon_workers.request_activity = lambda process: _request_activity(_workers.get(process))
     BaseProcess.start = start_process  # type: ignore[method-assign, assignment]
 
 
@@ -111,14 +121,12 @@ class WorkerProcesses:
         return all(
             not getattr(thread, "_args", [None])[0] and get_activity(thread).is_idle
             for thread in feeders
-        ) and all(get_process_activity(item.pid) is not Activity.BUSY for item in self._workers)
+        ) and WORKING_STATES.isdisjoint(map(_get_worker_activity, self._workers))
 
     def _request(self, worker: _Worker, method_name: str, argument: object) -> Any:
         """Call a method of `WorkerVariables`. Return None if `worker` cannot answer."""
         try:
-            worker.connection.send((method_name, argument))
-            _wait_for_answer(worker)
-            result = worker.connection.recv()
+            result = _call_method(worker, method_name, argument)
         except (EOFError, OSError, psutil.Error) as error:
             self._workers.remove(worker)
             result = error if isinstance(error, TimeoutError) else None
@@ -142,9 +150,35 @@ def _has_own_target(process: Any) -> bool:
 
 def _close_ended_workers() -> None:
     """A connection without a pending request is readable only once its process has ended."""
-    for process, worker in list(_workers.items()):
-        if worker.connection.poll():
-            _workers.pop(process).connection.close()
+    with _connection_lock:
+        for process, worker in list(_workers.items()):
+            if worker not in _timed_out_workers and worker.connection.poll():
+                _workers.pop(process).connection.close()
+
+
+def _get_worker_activity(worker: _Worker) -> Activity:
+    activity = get_process_activity(worker.pid)
+    return (
+        (_request_activity(worker) or activity) if activity is Activity.AWAITING_ITEM else activity
+    )
+
+
+def _request_activity(worker: _Worker | None) -> Activity | None:
+    """Return None if `worker` cannot answer, or if this process is a replica of its rank."""
+    if worker and worker.parent_pid == os.getpid():
+        with contextlib.suppress(EOFError, OSError, psutil.Error):
+            if isinstance(activity := _call_method(worker, "get_activity", None), Activity):
+                return activity
+    return None
+
+
+def _call_method(worker: _Worker, method_name: str, argument: object) -> Any:
+    with _connection_lock:
+        if worker in _timed_out_workers:
+            raise TimeoutError(_TIMEOUT_MESSAGE)
+        worker.connection.send((method_name, argument))
+        _wait_for_answer(worker)
+        return worker.connection.recv()
 
 
 def _wait_for_answer(worker: _Worker) -> None:
@@ -153,7 +187,8 @@ def _wait_for_answer(worker: _Worker) -> None:
     while not worker.connection.poll(1):
         counts[cpu_seconds := sum(psutil.Process(worker.pid).cpu_times()[:2])] += 1
         if counts[cpu_seconds] > COMPLETION_TIMEOUT_SECONDS:
-            raise TimeoutError(f"no thread has run for {COMPLETION_TIMEOUT_SECONDS:g} s")
+            _timed_out_workers.add(worker)
+            raise TimeoutError(_TIMEOUT_MESSAGE)
 
 
 def _run_worker(process: BaseProcess, connection: Any) -> None:

@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 
 from tideover.mpi.creations import RelaunchRequiredError
-from tideover.output.worker_activity import Activity, get_activity
+from tideover.output.worker_activity import Activity, get_activity, get_own_process_activity
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.outside.caches import Guard
 from tideover.rank.outside.frame_locals import get_locals, put_locals, walk_frames
@@ -107,6 +107,10 @@ class WorkerVariables:
         self._keys: set[str] = set()  # Those that may decide on an effect that is not saved.
         self._lazy_names: set[str] = set()  # Those that do so only while they are None.
         self._function_names: set[str] = set()  # Has those that the process may call.
+
+    def get_activity(self, _: None) -> Activity:
+        """Return what the main thread does now."""
+        return get_own_process_activity()
 
     def track(self, output_directory: Path) -> str | None:
         """Record the present values. Return a name for the source of the requests, if any."""
