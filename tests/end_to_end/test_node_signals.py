@@ -189,3 +189,62 @@ def test_ranks_that_end_by_sigterm_to_their_nodes_do_not_fail_the_job(sandbox):
     gate_path.unlink()
     sandbox.start_agent()
     sandbox.assert_output(first_agent, expected)
+
+
+def test_own_handler_does_not_run_in_a_replica(sandbox):
+    """Each replica sends itself the signal before it is isolated."""
+    sandbox.write_program(
+        setup="""
+        import signal
+        signal.signal(15, lambda *_: (output_directory / "emergency").touch())
+        rank_pid = os.getpid()
+
+        def signal_replica():
+            if fork_pids:  # The intermediate process has added its id.
+                open("signalled", "w").close()
+                os.kill(os.getpid(), 15)
+                sum(1 for _ in range(10))  # The interpreter calls the handler in a loop.
+            fork_pids.append(os.getpid())
+
+        fork_pids = []
+        os.register_at_fork(after_in_child=signal_replica)
+        """,
+        step_count=20,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+    require_precondition((sandbox.current_directory / "signalled").exists(), "a replica exists")
+
+
+def test_signal_during_the_fork_of_a_replica_does_not_roll_back(sandbox):
+    """The first rank that forks signals its parent and itself, while the intermediate exists."""
+    sandbox.write_program(
+        setup="""
+        def signal_node():
+            if os.getpid() == rank_pid and not comm.rank and not os.path.exists("signalled"):
+                os.mkdir("signalled")
+                os.kill(os.getppid(), 15)
+                os.kill(rank_pid, 15)
+
+        rank_pid = os.getpid()
+        os.register_at_fork(after_in_parent=signal_node)
+        """,
+        step_count=20,
+    )
+    expected = sandbox.run_reference()
+    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+    require_precondition((sandbox.current_directory / "signalled").exists(), "a replica exists")
+    assert sandbox.read_summary()["rollback_count"] == 0
+
+
+def test_thread_in_sigwait_does_not_hang_the_job(sandbox):
+    sandbox.write_program(
+        setup="""
+        import signal, threading
+        signal.pthread_sigmask(signal.SIG_BLOCK, [15])
+        threading.Thread(target=signal.sigwait, args=([15],), daemon=True).start()
+        """,
+        step=WAIT_FOR_GATE,
+        step_count=40,
+    )
+    assert_survives_node_signal(sandbox, "--notice", "600s")

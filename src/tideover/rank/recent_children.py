@@ -11,6 +11,7 @@ class RecentChildren:
 
     def __init__(self) -> None:
         self._forgotten_fault_count = 0
+        self._result_before_exclusion: bool | None = None
 
     def forget_children(self) -> None:
         """Call once a piece has the work of the children that have ended."""
@@ -18,13 +19,19 @@ class RecentChildren:
 
     @contextlib.contextmanager
     def exclude_children(self) -> Iterator[None]:
-        """Enclose the wait for a child of the runtime."""
+        """Enclose the fork of a child of the runtime, and the wait for it."""
         fault_count = _count_faults()
-        yield
-        self._forgotten_fault_count += _count_faults() - fault_count
+        self._result_before_exclusion = self.has_children()
+        try:
+            yield
+        finally:
+            self._forgotten_fault_count += _count_faults() - fault_count
+            self._result_before_exclusion = None
 
     def has_children(self) -> bool:
         """Return whether a child exists, or was reaped since `forget_children`."""
+        if self._result_before_exclusion is not None:
+            return self._result_before_exclusion
         with contextlib.suppress(ChildProcessError):
             os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
             return True

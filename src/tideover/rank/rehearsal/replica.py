@@ -13,6 +13,7 @@ import threading
 import time
 import types
 import warnings
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -102,8 +103,10 @@ class Replica:
         workers = threads.list_queue_workers()
         with (
             connection,
-            ignore_warnings() as filters,
-        ):  # About threads, which the copy does not have.
+            recent_children.exclude_children(),
+            _block_sigterm(),
+            ignore_warnings() as filters,  # About threads, which the copy does not have.
+        ):
             # The intermediate process keeps the copy out of the program's calls of `wait`.
             if not (pid := os.fork()):
                 try:
@@ -112,8 +115,8 @@ class Replica:
                         _serve(endpoint, stepper, variables, connection, descriptor, role, workers)
                 finally:
                     os._exit(0)
-        with contextlib.suppress(ChildProcessError), recent_children.exclude_children():
-            os.waitpid(pid, 0)
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(pid, 0)
         # The copy then shares no offset and no large array any more.
         self._pid = int.from_bytes(self._receive(_PID_BYTES, socket.MSG_WAITALL))
 
@@ -159,6 +162,16 @@ class Replica:
             return self._connection.recv(byte_count, flags)
         except ConnectionResetError:
             return b""
+
+
+@contextlib.contextmanager
+def _block_sigterm() -> Iterator[None]:
+    """A replica never leaves this context, so the program's handler does not run in it."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def _serve(
