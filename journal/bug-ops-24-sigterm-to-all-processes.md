@@ -12,3 +12,4 @@
 - **Regression,** found in a review: a forked child then lost every native handler. It now keeps any but `faulthandler`'s, and a chained call ends it. Test: `test_forked_child_keeps_the_native_handler`.
 - **Regression,** found by an independent tester: a step that ignored SIGTERM for a time rolled back. The check at a capture now ends once the program sets `SIG_IGN`.
 - **Race,** found by CI under load: if a checkpoint preceded the step that removes its handler, the digest of the changed state was stored before the next capture. The exact repetition then differed from it, and the job failed. The check now precedes each digest too. The case `1ms` of `test_native_handler_that_the_step_removes_again_does_not_change_the_result` failed in 10 of 10 runs without that.
+- **Regression,** found by an independent tester: a rank that blocks SIGTERM for a thread in `sigwait` could not end itself, so the job hung for the whole notice. It now unblocks the signal first, and rolls back, since its thread has got the signal. Test: `test_thread_in_sigwait_does_not_hang_the_job`.

@@ -102,8 +102,9 @@ class NativeHandlers:
 
 
 def terminate_process(number: int, _frame: object) -> None:
-    """Take the default action of the signal `number`."""
-    signal.signal(number, signal.SIG_DFL)
+    """Take the default action of the signal `number`, in any thread and with any signal mask."""
+    _libc.signal(number, None)  # SIG_DFL
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [number])
     signal.raise_signal(number)
 
 
