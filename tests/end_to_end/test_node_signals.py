@@ -21,15 +21,20 @@ assert signal.getsignal(signal.SIGTERM) is signal.signal(signal.SIGTERM, handler
 """
 
 
+def list_gated_processes(sandbox, launcher):
+    """Wait for the line `gated`. Return the agent of rank 0, followed by its descendants."""
+    is_waiting = wait_until(lambda: "gated" in launcher.stderr_path.read_text())
+    require_precondition(is_waiting, "the program waits")
+    node = next(item for item in require_step(sandbox, 5)["nodes"] if 0 in item["ranks"])
+    return sandbox.list_node_processes(node)
+
+
 def assert_survives_node_signal(sandbox, *options):
     """The program prints `gated` in step 10, and stays there while the file `gate` exists."""
     expected = sandbox.run_reference()
     (gate_path := sandbox.current_directory / "gate").touch()
     launcher = sandbox.start_launcher(*options)
-    is_waiting = wait_until(lambda: "gated" in launcher.stderr_path.read_text())
-    require_precondition(is_waiting, "the program waits")
-    node = next(item for item in require_step(sandbox, 5)["nodes"] if 0 in item["ranks"])
-    send_signal(sandbox.list_node_processes(node), signal.SIGTERM)
+    send_signal(list_gated_processes(sandbox, launcher), signal.SIGTERM)
     gate_path.unlink()
     sandbox.assert_output(launcher, expected)
 
@@ -248,3 +253,26 @@ def test_thread_in_sigwait_does_not_hang_the_job(sandbox):
         step_count=40,
     )
     assert_survives_node_signal(sandbox, "--notice", "600s")
+
+
+def test_process_that_outlives_its_rank_is_started_again(sandbox):
+    """The process prints `gated` once its rank has been reaped."""
+    script = (
+        "exec > result; echo first; while [ -e /proc/$1 ]; do sleep 0.1; done; echo gated >&2; "
+        "while [ -e $0 ]; do sleep 0.1; done; echo second"
+    )
+    sandbox.write_program(
+        setup="import subprocess",
+        end=f"""
+        command = ["sh", "-c", {script!r}, os.path.abspath("gate"), str(os.getpid())]
+        if not comm.rank:
+            subprocess.Popen(command, cwd=output_directory)
+        """,
+        step_count=20,
+    )
+    (gate_path := sandbox.current_directory / "gate").touch()
+    launcher = sandbox.start_launcher()
+    send_signal(list_gated_processes(sandbox, launcher), signal.SIGTERM)
+    gate_path.unlink()
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    assert sandbox.read_output()["result"] == b"first\nsecond\n"

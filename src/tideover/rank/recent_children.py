@@ -4,6 +4,7 @@ import contextlib
 import os
 import resource
 from collections.abc import Iterator
+from pathlib import Path
 
 
 class RecentChildren:
@@ -36,6 +37,13 @@ class RecentChildren:
             os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
             return True
         return _count_faults() != self._forgotten_fault_count
+
+
+def read_process_name(pid: int) -> bytes:
+    """Return the `comm` of the process `pid`, which is empty if it has been reaped."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/comm").read_bytes().removesuffix(b"\n")
+    return b""
 
 
 def _count_faults() -> int:
