@@ -1,11 +1,15 @@
 """SIGTERM to every process of a node, as at a shutdown, does not change a program's result."""
 
+import os
 import signal
+from types import SimpleNamespace
 
 import pytest
 
 from tests.sandbox.harness import list_process_tree, require_precondition, send_signal, wait_until
 from tests.sandbox.jobs import require_step
+from tideover.rank import recent_children
+from tideover.rank.shared_words import create_shared_words
 
 WAIT_FOR_GATE = """
 if step == 10:
@@ -276,3 +280,93 @@ def test_process_that_outlives_its_rank_is_started_again(sandbox):
     gate_path.unlink()
     assert launcher.wait_for_exit() == 0, launcher.describe_result()
     assert sandbox.read_output()["result"] == b"first\nsecond\n"
+
+
+GATED_COMMAND = (
+    "echo gated >&2; while [ -e gate ]; do sleep 0.1; done; echo 1 > {output_directory}/a"
+)
+
+
+@pytest.mark.parametrize("ending", ["child.wait()", "assert not child.wait()"])
+@pytest.mark.parametrize("phase", ["step", "end"])
+def test_child_of_rank_that_ignores_the_signal_is_started_again(sandbox, phase, ending):
+    """The next capture, the exit or the program's error follows the child's end."""
+    code = f"""
+        if not comm.rank and {"step == 10" if phase == "step" else True}:
+            command = f"read line; {GATED_COMMAND}"
+            child = subprocess.Popen(command, shell=True, stdin=subprocess.PIPE)
+            old = signal.signal(15, signal.SIG_IGN)
+            child.stdin.close()
+            {ending}
+            signal.signal(15, old)
+        """
+    sandbox.write_program(setup="import signal, subprocess", step_count=20, **{phase: code})
+    assert_survives_node_signal(sandbox)
+
+
+def assert_daemon_survives_node_signal(sandbox, start_daemon):
+    """`start_daemon` leaves an orphan that answers one request on `remote`."""
+    sandbox.write_program(
+        setup="import socket, subprocess\nconnection, remote = socket.socketpair()\n"
+        f"{start_daemon}\nremote.close()",
+        step=WAIT_FOR_GATE
+        + """
+    try:
+        connection.send(b"\\n")
+        (output_directory / f"reply_{comm.rank}").write_bytes(connection.recv(1))
+    except OSError:
+        pass
+""",
+        step_count=20,
+    )
+    assert_survives_node_signal(sandbox)
+
+
+def test_background_process_from_setup_is_started_again(sandbox):
+    command = "exec 3<&0; (read line <&3 && echo 1) &"
+    start_daemon = f"subprocess.run({command!r}, shell=True, stdin=remote, stdout=remote)"
+    assert_daemon_survives_node_signal(sandbox, start_daemon)
+
+
+@pytest.mark.xfail(reason="OPS-27: a fork of a rank does not count as an orphan", strict=False)
+def test_daemon_without_exec_is_started_again(sandbox):
+    start_daemon = """
+if not (pid := os.fork()):
+    if not os.fork():
+        connection.close()
+        remote.send(remote.recv(1))
+    os._exit(0)
+os.waitpid(pid, 0)"""
+    assert_daemon_survives_node_signal(sandbox, start_daemon)
+
+
+def test_capture_after_a_notice_waits_for_the_signal_of_the_node(monkeypatch):
+    """The signal arrives at the third poll of a clock that only the polls advance."""
+    times, terminations = [1.0], []
+    clock = SimpleNamespace(monotonic=lambda: sum(times), sleep=times.append)
+    monkeypatch.setattr(recent_children, "time", clock)
+    monkeypatch.setattr(recent_children, "is_signal_pending", lambda *_: len(times) > 3)
+    monkeypatch.setattr(recent_children, "terminate_process", lambda *_: terminations.append(1))
+    words, descriptor = create_shared_words(1)
+    os.close(descriptor)
+    children = recent_children.RecentChildren()
+    children.start_rank(words)
+    os.system("true")
+    children.check_node_signal()
+    assert not terminations
+    words.notice_time[0] = 10**9
+    children.check_node_signal()
+    assert terminations
+
+
+@pytest.mark.xfail(reason="OPS-28: a peer stores the digest of a changed state", strict=False)
+def test_native_handler_that_changes_a_message_does_not_fail_the_job(sandbox):
+    sandbox.step_seconds = 0.2
+    sandbox.write_program(
+        setup="import ctypes\nlibc = ctypes.CDLL(None)",
+        step="libc.sigaction(15, None, action := ctypes.create_string_buffer(256))\n"
+        f"libc.signal(15, libc.srand){WAIT_FOR_GATE}libc.sigaction(15, action, None)\n"
+        'state["u"] += comm.allreduce(libc.rand())',
+        step_count=30,
+    )
+    assert_survives_node_signal(sandbox, "--checkpoint-interval", "1ms")

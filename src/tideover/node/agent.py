@@ -224,6 +224,9 @@ class Agent:
                 return  # A member's heartbeat can wait for the poll of the next sample.
             case events.Received(message=Ping()) if self._ticker.is_idle:
                 return
+            case events.Noticed():
+                for instance in self._ranks.instances.values():
+                    instance.record_notice()
             case events.CaptureDone():
                 self._context.tasks.start(self._free_idle_buffers())
         if not self._is_poll_scheduled:

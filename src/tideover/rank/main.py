@@ -30,6 +30,7 @@ from tideover.rank.numba_cache import isolate_numba_cache
 from tideover.rank.outside.setup_paths import setup_paths
 from tideover.rank.outside.worker_processes import connect_worker_processes
 from tideover.rank.protected_job import ProtectedJob
+from tideover.rank.recent_children import recent_children
 from tideover.rank.shared_words import EXIT_BALANCE, HAS_EXIT_BALANCE, PROCESS_ID, SharedWords
 from tideover.rank.stack_dumps import install_stack_dumps
 from tideover.rank.standard_output import StepMarker
@@ -55,6 +56,7 @@ def run_rank(
     output = OutputDirectory(Path(specification.output_directory))
     rank_words = words.ranks[specification.rank % specification.group_size]
     rank_words[PROCESS_ID] = os.getpid()
+    recent_children.start_rank(words)
     install_stack_dumps(rank_words)
     marker = StepMarker(stdout_descriptor)
     link = AgentLink(specification, socket.socket(fileno=channel), rank_words, output, marker)
@@ -186,6 +188,7 @@ def _end_last_step(job: ProtectedJob, link: AgentLink) -> None:
     """Check the code after `job.run`. Only the job's balance shows a message that is in flight."""
     if os.getpid() != link.words[PROCESS_ID]:
         return
+    recent_children.check_node_signal(is_exiting=True)
     try:
         link.endpoint.end_step()
     except ProgramError as error:

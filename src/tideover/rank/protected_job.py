@@ -86,6 +86,7 @@ class ProtectedJob(Job):
 
     def fail(self, error: BaseException) -> NoReturn:
         """Report `error` and end the process, so that the program cannot catch it and go on."""
+        recent_children.check_node_signal(is_exiting=True)
         step = self._stepper.step
         self._stepper.marker.end_step(step)
         try:  # The program's own error may come from a call that the file monitor refused.

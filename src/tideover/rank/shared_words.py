@@ -42,12 +42,14 @@ class SharedWords:
 
     Attributes:
         limit: One word. A rank does not start this step, or a later one, without the agent's say.
+        notice_time: One word. The monotonic time of the node's last notice in nanoseconds, or 0.
         ranks: The words of each rank of the group.
     """
 
     def __init__(self, descriptor: int, group_size: int) -> None:
         words = memoryview(mmap.mmap(descriptor, _get_byte_count(group_size))).cast("q")
         self.limit = words[:1]
+        self.notice_time = words[1:2]
         self.ranks = [
             words[line * _WORDS_PER_LINE : (line + 1) * _WORDS_PER_LINE]
             for line in range(1, group_size + 1)

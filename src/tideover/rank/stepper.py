@@ -41,6 +41,7 @@ from tideover.rank.outside.import_replay import LateImports
 from tideover.rank.outside.variables import OutsideVariables
 from tideover.rank.piece import FirstStep, PieceLabel, PieceReader, PieceWriter
 from tideover.rank.process_attributes import ProcessAttributes
+from tideover.rank.recent_children import recent_children
 from tideover.rank.runtime_collectives import tune_radix
 from tideover.rank.shared_words import LOG_BYTES, PROCESS_ID, STEP, record_step_time
 from tideover.rank.standard_output import StepMarker
@@ -235,6 +236,7 @@ class Stepper:
     def compute_key_digests(self, stride: int = 1) -> dict[str, int]:
         """Hash the values of the state's keys as they are now."""
         self._native_handlers.check_node_signal()
+        recent_children.check_node_signal()
         return compute_key_digests(self._state, stride)
 
     def encode_state(self, placements: Placements | None = None) -> EncodedState:

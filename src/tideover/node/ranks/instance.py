@@ -174,6 +174,10 @@ class Instance:
             case instructions.StopInstance():
                 self._stop()
 
+    def record_notice(self) -> None:
+        """Tell the ranks that SIGTERM may be on its way to the node's other processes."""
+        self._words.notice_time[0] = time.monotonic_ns()
+
     def sample(self) -> Progress:
         """Return where the ranks are."""
         calls = [
