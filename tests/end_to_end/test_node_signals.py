@@ -305,7 +305,7 @@ def test_child_of_rank_that_ignores_the_signal_is_started_again(sandbox, phase, 
 
 
 def assert_daemon_survives_node_signal(sandbox, start_daemon):
-    """`start_daemon` leaves an orphan that answers one request on `remote`."""
+    """`start_daemon` leaves an orphan that answers each request on `remote`."""
     sandbox.write_program(
         setup="import socket, subprocess\nconnection, remote = socket.socketpair()\n"
         f"{start_daemon}\nremote.close()",
@@ -314,7 +314,7 @@ def assert_daemon_survives_node_signal(sandbox, start_daemon):
     try:
         connection.send(b"\\n")
         (output_directory / f"reply_{comm.rank}").write_bytes(connection.recv(1))
-    except OSError:
+    except ConnectionError:
         pass
 """,
         step_count=20,
@@ -323,7 +323,7 @@ def assert_daemon_survives_node_signal(sandbox, start_daemon):
 
 
 def test_background_process_from_setup_is_started_again(sandbox):
-    command = "exec 3<&0; (read line <&3 && echo 1) &"
+    command = "exec 3<&0; (while read line <&3; do printf 1; done) &"
     start_daemon = f"subprocess.run({command!r}, shell=True, stdin=remote, stdout=remote)"
     assert_daemon_survives_node_signal(sandbox, start_daemon)
 
@@ -334,7 +334,11 @@ def test_daemon_without_exec_is_started_again(sandbox):
 if not (pid := os.fork()):
     if not os.fork():
         connection.close()
-        remote.send(remote.recv(1))
+        try:
+            while remote.recv(1):
+                remote.send(b"1")
+        finally:
+            os._exit(0)
     os._exit(0)
 os.waitpid(pid, 0)"""
     assert_daemon_survives_node_signal(sandbox, start_daemon)
