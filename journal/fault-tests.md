@@ -138,3 +138,13 @@ coordinator now probes the hosts that are a heartbeat late. Between machines suc
 On an overloaded machine `test_thread_that_sleeps_in_a_loop_before_it_writes_is_awaited` failed its precondition. The notice for step 70 came
 8 s late, since the harness started a `tideover status` process for each poll. `run_with_reclaim` now asks the coordinator directly. The
 steps, workloads and assertions are unchanged.
+
+## Intermittent failures of the suite
+
+| Failure | Cause | Change |
+|---|---|---|
+| In one CI run, two cases of `test_guard_decides_whether_to_write` could not connect to MinIO. | With port 0, MinIO releases a free port and binds it later. Another process had taken it, and MinIO ran on without a listener. Beside 3,000 changing listeners, 8 of 15 starts failed. | A bound socket reserves the port, and none of 15 starts failed. `TcpProxy` had the same race, and reserves its port too. |
+| With pauses of 0.3 s, three property tests raised `DeadlineExceeded`. | Eleven tests had Hypothesis's defaults: 200 ms per example, and new examples in each run. | They have no deadline and fixed examples, like the others. They passed with a limit of 8,000 random examples each. |
+
+The tests of EXEC-32 need their two signals within the job's wait of 1 s. With eight workers on two cores, the longest gap in 60 runs was
+0.26 s, of which 0.2 s are intended. They are unchanged.
