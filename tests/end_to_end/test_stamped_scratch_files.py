@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sandbox.fault_runs import assert_survives_reclaim
+from tests.sandbox.fault_runs import DELAY_SETUP, assert_survives_node_loss, assert_survives_reclaim
 
 
 @pytest.mark.parametrize(
@@ -49,3 +49,24 @@ def test_merge_on_another_rank_has_each_scratch_file_once(sandbox):
         """,
     )
     assert_survives_reclaim(sandbox, "--spares", 0)
+
+
+def test_merge_of_a_fixed_directory_has_each_scratch_file_once_after_a_node_loss(sandbox):
+    sandbox.write_program(
+        setup=DELAY_SETUP
+        + """
+import glob, tempfile
+os.makedirs(directory := tempfile.gettempdir() + "/frames", exist_ok=True)
+""",
+        step="""
+        if step % 5 == 1:
+            np.save(f"{directory}/rank{comm.rank}_{step:04d}_{os.getpid()}.npy", step)
+        delay_rank_one(step)
+        """,
+        end="""
+        paths = sorted(glob.glob(f"{directory}/rank{comm.rank}_*.npy"))
+        np.save(output_directory / f"merged_{comm.rank}.npy", list(map(np.load, paths)))
+        list(map(os.remove, paths))
+        """,
+    )
+    assert_survives_node_loss(sandbox)

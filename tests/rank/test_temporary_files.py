@@ -551,6 +551,95 @@ def test_glob_with_the_identifier_finds_the_files_in_a_fixed_directory():
     assert process.evaluate("glob.glob(prefix + '_*')")
 
 
+@pytest.mark.parametrize("has_same_disk", [False, True])
+def test_glob_finds_each_file_in_a_fixed_directory_once(has_same_disk):
+    process, first_path = run_stamped_steps(FIXED_DIRECTORY_SETUP, has_same_disk=has_same_disk)
+    process.return_and_run(f"{MERGE}; result += read({first_path!r})")
+    # The random identifiers in the file names determine the order.
+    assert sorted(process.evaluate("result")) == sorted(b"123451")
+
+
+PID_SETUP = "os.makedirs(directory := tempfile.gettempdir() + '/frames', exist_ok=True)"
+PID_STEPS = {
+    "open": "Path(directory, '{0}_%d' % os.getpid()).write_text('{0}')",
+    "padded": "Path(directory, '{0}_%010d' % os.getpid()).write_text('{0}')",
+    "rename": "(path := Path(directory, 'new')).write_text('{0}')\n"
+    "path.rename(Path(directory, '{0}_%d' % os.getpid()))",
+    "subdirectory": "(path := Path(directory, '{0}')).mkdir(exist_ok=True)\n"
+    "(path / str(os.getpid())).write_text('{0}')",
+}
+
+
+@pytest.mark.parametrize("has_first_file", [False, True])
+@pytest.mark.parametrize("name", PID_STEPS)
+def test_files_with_a_process_id_in_a_fixed_directory_are_merged_once(name, has_first_file):
+    steps = [PID_STEPS[name].format(step) for step in range(5)]
+    first_step = steps[0] if has_first_file else ""
+    process = original = RankProcess(PID_SETUP, first_step)
+    original.run_steps(steps[1])
+    piece = original.save()
+    for _ in range(2):  # The second process's piece is not restored.
+        process.run_steps(*steps[2:4])
+        process.save()  # The monitor has written the attributes when it replies.
+        process = RankProcess(PID_SETUP, first_step, original)
+        process.restore(piece)
+    process.run_steps(*steps[2:])
+    process.return_and_run(MERGE.replace("/*", "/*/*") if name == "subdirectory" else MERGE)
+    assert process.evaluate("result") == (b"01234" if has_first_file else b"1234")
+
+
+def test_glob_finds_an_earlier_file_of_setup_that_steps_have_extended():
+    setup = f"{PID_SETUP}; file = open(f'{{directory}}/{{os.getpid()}}', 'wb', buffering=0)"
+    process = original = RankProcess(setup)
+    for step in (1, 2):
+        process.run_steps(f"file.write(b'{step}')")
+        piece, process = process.save(), RankProcess(setup, original=original)
+        process.restore(piece)
+    process.run_steps("file.write(b'3')")
+    process.return_and_run(MERGE)
+    assert sorted(process.evaluate("result")) == sorted(b"123")
+
+
+@pytest.mark.parametrize(
+    ("step", "expected_name"),
+    [
+        ("os.rename(other, path)", "{}"),
+        ("os.rename(other, new); os.rename(new, path)", "{}"),
+        ("write(new); os.rename(other, new); os.rename(new, path)", "{}"),
+        ("write(new); os.remove(new); os.link(other, new); os.rename(new, path)", "{}"),
+        ("write(path); os.rename(other, path)", "{}"),
+        ("os.link(other, path)", "input"),
+        ("write(path); os.rename(path, other)", "input"),
+    ],
+)
+def test_restore_keeps_a_file_that_another_process_may_own(step, expected_name):
+    original = RankProcess(PID_SETUP)
+    directory, pid = original.evaluate("directory, os.getpid()")
+    Path(directory, "input").write_text("data")
+    piece = original.save()
+    paths = [f"{directory}/{name}" for name in ("input", "new", pid)]
+    original.run_steps(f"other, new, path = {paths}; {step}")
+    original.save()
+    RankProcess(PID_SETUP, original=original).restore(piece)
+    assert Path(directory, expected_name.format(pid)).read_text() == "data"
+
+
+@pytest.mark.xfail(
+    reason="OUT-4: files in a directory of set-up are not renamed",
+    raises=AssertionError,
+    strict=True,
+)
+def test_rewritten_file_with_a_process_id_in_a_fixed_directory_is_merged_once():
+    step = "write(f'{directory}/{os.getpid()}')"
+    original = RankProcess(PID_SETUP)
+    original.run_steps(step)
+    process = RankProcess(PID_SETUP, original=original)
+    process.restore(original.save())
+    process.run_steps(step)
+    process.return_and_run(MERGE)
+    assert process.evaluate("result") == b"data"
+
+
 FIXED_NAME_SETUP = "prefix = tempfile.gettempdir() + '/frame'"
 REMOVAL_SETUPS = {
     "uuid": FLAT_STAMP_SETUP,

@@ -161,6 +161,7 @@ class FileLedger:
             self._observe_open(request, self._scope.follow_links(paths[0]), proceed)
             return
         self._expiry_times.clear()
+        is_source_created = False
         for index, path in reversed(list(enumerate(paths))):
             if not self._scope.includes(_get_scope_path(request, path)):
                 continue
@@ -192,8 +193,9 @@ class FileLedger:
             if request.action == "remove" or index:
                 self._directories.remove_path(real_path)
                 self._writes.remove(real_path, is_rename=index > 0)
+                is_source_created = self.temporary_files.pop_created_path(real_path)
             else:
-                self._observe_new_file(real_path)
+                self._observe_new_file(real_path, is_created=is_source_created)
                 self._check_input_write(path, real_path)
                 self._writes.overwrite(real_path, is_append=False, is_readable=False)
 
@@ -398,8 +400,9 @@ class FileLedger:
         if self.temporary_files.includes(real_path):
             self.temporary_files.observe_write(real_path, self._step, is_replaced=False)
 
-    def _observe_new_file(self, real_path: bytes) -> None:
+    def _observe_new_file(self, real_path: bytes, *, is_created: bool = True) -> None:
         self.temporary_files.mark_new_file(real_path, self._step)
+        self.temporary_files.mark_process_file(real_path, self._step, is_created=is_created)
         is_saved = self._scope.is_temporary(real_path) or self.temporary_files.is_private(real_path)
         if self._step > 0 and not (
             self._scope.is_compiled or is_saved or real_path in self._writes

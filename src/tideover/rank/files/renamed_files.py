@@ -18,8 +18,7 @@ _TARGET_PREFIX = b"/./."
 
 def mark_earlier_path(earlier_path: bytes, path: bytes) -> bool:
     """Mark `earlier_path` as another name of `path`, and create it. Return the success."""
-    with contextlib.suppress(OSError):
-        os.removexattr(path, _ATTRIBUTE_NAME, follow_symlinks=False)
+    remove_mark(path)
     previous_path = read_current_path(earlier_path)
     if previous_path == path:
         return True
@@ -37,6 +36,12 @@ def mark_earlier_path(earlier_path: bytes, path: bytes) -> bool:
     except OSError:
         return False
     return True
+
+
+def remove_mark(path: bytes) -> None:
+    """Undo `mark_earlier_path` for the file `path`, so that a glob finds it."""
+    with contextlib.suppress(OSError):
+        os.removexattr(path, _ATTRIBUTE_NAME, follow_symlinks=False)
 
 
 def read_current_path(earlier_path: bytes) -> bytes:

@@ -18,11 +18,12 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
+import xxhash
 
 from tideover.errors import ProgramError
 from tideover.rank.files.file_origins import FileOrigins
 from tideover.rank.files.offsets.native_streams import has_random_access_format
-from tideover.rank.files.renamed_files import mark_earlier_path, read_current_path
+from tideover.rank.files.renamed_files import mark_earlier_path, read_current_path, remove_mark
 from tideover.rank.files.scope import FileScope
 from tideover.rank.files.setup_identifiers import (
     Identifiers,
@@ -117,6 +118,7 @@ class TemporaryFiles:
         self._pending_roots: list[SavedRoot] = []
         self._shared_setup_files: dict[bytes, _SavedFile] = {}
         self._pending_removals: list[SavedRoot] = []
+        self._created_paths: set[bytes] = set()  # By this process's steps, in shared directories.
         self._lost_target = b""  # Of the rename that is being observed.
         self._unnamed_file_directories: set[bytes] = set()
         self.has_setup_copies = False  # `pair_setup_files` has marked an earlier process's file.
@@ -209,6 +211,55 @@ class TemporaryFiles:
             is_unique = not root.saved.is_shared and root.saved.path == path
             if is_unique or has_current_time(os.path.basename(path)):
                 self._origins.add_value(path, "step", step)
+
+    def mark_process_file(self, path: bytes, step: int, *, is_created: bool) -> None:
+        """Note the `step` that creates a file in a shared directory with this process's identifier.
+
+        Without `is_created`, the file comes from another path, and may be another process's.
+        """
+        if not is_created:
+            self._created_paths.discard(path)
+        elif step > 0 and (root := self._find_shared_directory(path)) and not os.path.lexists(path):
+            self._created_paths.add(path)
+            if digest := self._hash_identifiers(path.removeprefix(root.saved.path)):
+                self._origins.add_value(path, _format_step_attribute(path), step)
+                self._origins.add_value(path, "identifiers", digest)
+
+    def pop_created_path(self, path: bytes) -> bool:
+        """Observe the removal or renaming of `path`. Return whether a step here has created it."""
+        is_created = path in self._created_paths
+        self._created_paths.discard(path)
+        return is_created
+
+    def _find_shared_directory(self, path: bytes) -> _Root | None:
+        """Return the root of `path` if that is a temporary directory that set-up has named."""
+        root = self._find_root(path)
+        is_shared = root and root.saved.key and root.saved.is_shared and root.saves_contents
+        return root if is_shared and self._scope.is_temporary(path) else None
+
+    def _hash_identifiers(self, name: bytes) -> int:
+        """Return a hash of this process's id and identifiers in `name`, or 0 if it has none."""
+        identifiers = sorted(select_identifiers(self.identifiers, [name])[name].values())
+        if re.search(rb"(?<![0-9])0*%d(?![0-9])" % self._pid, name):
+            identifiers.append(b"%d" % self._pid)
+        return xxhash.xxh3_64_intdigest(b"/".join(identifiers)) if identifiers else 0
+
+    def _remove_lost_process_files(self) -> None:
+        """Remove an earlier process's files of `mark_process_file` that lost steps created."""
+        for root in self._roots.values():
+            is_shared = self._find_shared_directory(root.saved.path) is root
+            for directory, directory_names, names in os.walk(root.saved.path) if is_shared else ():
+                directory_names[:] = [
+                    name for name in directory_names if directory + b"/" + name not in self._roots
+                ]
+                for path in (directory + b"/" + name for name in names):
+                    step = self._origins.read_value(path, _format_step_attribute(path))
+                    if step is None or step < self._restored_step or self._scope.is_exempt(path):
+                        continue
+                    digest = self._hash_identifiers(path.removeprefix(root.saved.path))
+                    if digest != self._origins.read_value(path, "identifiers"):
+                        with contextlib.suppress(OSError):
+                            os.remove(path)
 
     def _remove_lost_files(self) -> None:
         """Remove those of `mark_new_file` that are newer than the piece. A shadow keeps its own."""
@@ -358,7 +409,11 @@ class TemporaryFiles:
             if len(own_paths) != len(original_series[key]):
                 continue
             for original, path in zip(original_series[key], own_paths, strict=True):
-                if os.path.isfile(original) and os.path.isfile(path) and not self.includes(path):
+                root = self._find_shared_directory(path)
+                is_restored = self.includes(path) and not (
+                    root and root is self._find_root(original)
+                )
+                if os.path.isfile(original) and os.path.isfile(path) and not is_restored:
                     self._own_setup_paths[original] = path
                     self.has_setup_copies = True
                     mark_earlier_path(path, read_current_path(original) or original)
@@ -367,11 +422,18 @@ class TemporaryFiles:
         """Note that no other process runs this rank's steps any more."""
         if self._is_restored and not self._scope.is_compiled:
             self._remove_lost_files()
+            self._remove_lost_process_files()
         self._has_started_steps = True
+        changed_paths = {root.path + name for root in self._pending_roots for name in root.files}
         while self._own_setup_paths:
             original, path = self._own_setup_paths.popitem()
             # Otherwise later files keep their names too, and the order of the series must hold.
-            if any(item in path and item not in original for item in self._list_identifiers()):
+            is_renamed = any(
+                item in path and item not in original for item in self._list_identifiers()
+            )
+            if self.includes(path) and (not is_renamed or read_current_path(path) in changed_paths):
+                remove_mark(path)  # Each of the two files may have data that the other lacks.
+            elif is_renamed:
                 self.merges.add_earlier_path(original, path, is_marked=True)
         pending_roots, self._pending_roots = self._pending_roots, []
         renamed_roots = [
@@ -593,6 +655,11 @@ class TemporaryFiles:
             "library keeps open or that steps use through an earlier process's path. Write it "
             "below job.output_directory" + self._scope.describe_exemption(directory)
         )
+
+
+def _format_step_attribute(path: bytes) -> str:
+    """The name depends on `path`, so that a renamed, linked or copied file has no such value."""
+    return f"step.{xxhash.xxh3_64_hexdigest(path)}"
 
 
 def _get_file_type(saved: SavedRoot) -> str:
