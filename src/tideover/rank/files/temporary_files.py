@@ -425,13 +425,18 @@ class TemporaryFiles:
             self._remove_lost_process_files()
         self._has_started_steps = True
         changed_paths = {root.path + name for root in self._pending_roots for name in root.files}
+        diverged_paths = {
+            path
+            for original, path in self._own_setup_paths.items()
+            if changed_paths & {original, read_current_path(original)}
+        }
         while self._own_setup_paths:
             original, path = self._own_setup_paths.popitem()
             # Otherwise later files keep their names too, and the order of the series must hold.
             is_renamed = any(
                 item in path and item not in original for item in self._list_identifiers()
             )
-            if self.includes(path) and (not is_renamed or read_current_path(path) in changed_paths):
+            if self._find_shared_directory(path) and (path in diverged_paths or not is_renamed):
                 remove_mark(path)  # Each of the two files may have data that the other lacks.
             elif is_renamed:
                 self.merges.add_earlier_path(original, path, is_marked=True)
