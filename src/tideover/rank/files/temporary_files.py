@@ -416,7 +416,9 @@ class TemporaryFiles:
                 if os.path.isfile(original) and os.path.isfile(path) and not is_restored:
                     self._own_setup_paths[original] = path
                     self.has_setup_copies = True
-                    mark_earlier_path(path, read_current_path(original) or original)
+                    # A second mark would also hide the first original, which may have changed.
+                    if not (root and read_current_path(path)):
+                        mark_earlier_path(path, read_current_path(original) or original)
 
     def start_steps(self) -> None:
         """Note that no other process runs this rank's steps any more."""
