@@ -60,7 +60,8 @@ os.makedirs(directory := tempfile.gettempdir() + "/frames", exist_ok=True)
 """,
         step="""
         if step % 5 == 1:
-            np.save(f"{directory}/rank{comm.rank}_{step:04d}_{os.getpid()}.npy", step)
+            for _ in range(2):  # The second open waits until the monitor has marked the file.
+                np.save(f"{directory}/rank{comm.rank}_{step:04d}_{os.getpid()}.npy", step)
         delay_rank_one(step)
         """,
         end="""

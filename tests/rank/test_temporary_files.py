@@ -449,6 +449,7 @@ def run_stamped_steps(setup, *, has_same_disk):
         process.run_steps(*steps[start : start + 2])
         piece = process.save()
         process.run_steps(steps[start + 2])
+        process.save()  # The monitor has written the attributes when it replies.
         process = (
             RankProcess(setup, original=process)
             if has_same_disk
