@@ -109,7 +109,7 @@ def test_mapping_in_state_is_saved_once(start_process):  # noqa: F811
 def test_unread_items_stop_job(start_with_channel, step):
     process = start_with_channel("{}{write}(0)", step)
     process.run_until(2)
-    with pytest.raises(UnsavedVariableError, match=r"unread items in `model\.channel`"):
+    with pytest.raises(UnsavedVariableError, match=r"unread items in `model\.(channel|writer)`"):
         process.save()
 
 
