@@ -86,6 +86,15 @@ def test_shared_object_is_restored(start_process, name, checkpoint_step):  # noq
         assert process.run_until(6) == expected
 
 
+@pytest.mark.xfail(reason="HID-85: a semaphore's count is not saved", strict=True)
+def test_other_shared_object_is_restored(start_process):  # noqa: F811
+    step = "shared.release()\nstate['u'] += shared.get_value()"
+    original = start_process(source := build_source(IMPORTS + "shared = mp.Semaphore(0)", step))
+    original.run_until(3)
+    (replacement := start_process(source)).restore(original.save())
+    assert replacement.run_until(6) == original.run_until(6)
+
+
 def test_segment_that_step_closes_is_not_read(start_process):  # noqa: F811
     setup = IMPORTS + SAVED["array on a segment"][0]
     process = start_process(build_source(setup, "if step == 1: segment.close()"))

@@ -12,6 +12,7 @@ import itertools
 import logging
 import queue
 import sys
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -36,6 +37,7 @@ from tideover.rank.outside.cache_constants import (
 )
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
 from tideover.rank.outside.child_inputs import compute_child_digests
+from tideover.rank.outside.collecting_workers import describe_collection
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.dependencies import compute_dependency_digest
 from tideover.rank.outside.extension_objects import create_extension_contents
@@ -71,6 +73,7 @@ from tideover.rank.outside.placeholders import (
     UnsavableError,
     enable_recomputation,
 )
+from tideover.rank.outside.process_channels import ProcessChannels
 from tideover.rank.outside.process_values import is_waiting_thread
 from tideover.rank.outside.queue_threads import QueueThreads
 from tideover.rank.outside.repeated_blocks import RepeatedBlocks
@@ -83,6 +86,7 @@ from tideover.rank.outside.search import (
     weaken_file_owner,
 )
 from tideover.rank.outside.setup_values import copy_constant, keep_current_text
+from tideover.rank.outside.shared_contents import create_shared_contents
 from tideover.rank.outside.syntax import get_key
 from tideover.rank.outside.unsavable import (
     CurrentItem,
@@ -167,6 +171,8 @@ class OutsideVariables:
             self._native_memory = NativeMemory(
                 loader, variables, output_directory, report, is_strict=is_strict
             )
+        # This waits for the workers, which may still be changing shared memory.
+        self._workers = WorkerProcesses(output_directory, report, is_strict=is_strict)
         self._search = search = Search(advance, output_directory)
         self._holders, self._objects = search.holders, search.objects
         roots = search.add_new_modules(sys.modules.copy())
@@ -182,7 +188,10 @@ class OutsideVariables:
         self._setup_variables = list(self._setup_values.list_variables(self._holders))
         self._child_digests = self._compute_child_digests()
         record_factorizations()
-        self._workers = WorkerProcesses(output_directory, report, is_strict=is_strict)
+        objects = ((name, resolve_value(value)) for name, value in self._objects.items())
+        self._threads = weakref.WeakSet(threading.enumerate())
+        self._threads.discard(threading.current_thread())
+        self._channels = ProcessChannels(objects if is_strict else ())
         self.late_variables = LateVariables(search, output_directory)
 
     def _add_objects(
@@ -205,6 +214,9 @@ class OutsideVariables:
             roots = [*search.add_worker_locals(), *search.add_logger_filters()]
             search.walk(roots, state_ids, list(objects.values()))
             self._holders += [*create_frozen_contents(objects), *create_extension_contents(search)]
+            shared = list(create_shared_contents(search, (item.base for item in encoder.arrays)))
+            self._holders += shared
+            self._has_shared_contents = bool(shared)
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})
         values = (x for x in map(resolve_value, objects.values()) if type(x) not in (tuple, list))
@@ -322,6 +334,9 @@ class OutsideVariables:
         """Call before a capture or a restore, since a thread may have taken an item of a queue."""
         if self._native_memory:
             self._native_memory.wait_for_threads()
+        self._channels.wait_for_readers()
+        if self._has_shared_contents:
+            self._workers.wait_until_idle()
         holders = self._list_queue_holders()
         for thread, source in self._queue_threads.wait([holder.owner for holder in holders]):
             for holder in holders:
@@ -452,6 +467,8 @@ class OutsideVariables:
             handles.start_piece()
         if self.are_unchanged:
             self._check_future_changes(encoder)
+        workers = self._workers.save()  # This waits for their replies.
+        self._check_channels()
         changed = self.list_changed(state_arrays)
         self._check_transactions(changed)
         nodes: dict[Variable, Any] = {}
@@ -539,7 +556,7 @@ class OutsideVariables:
             "is_unverified": self.is_unverified,
             "graph": encoder.graph.finish(),
             "native_memory": self._save_native_memory(),
-            "workers": self._workers.save(),
+            "workers": workers,
         }
         return encode_state(fields)
 
@@ -639,6 +656,10 @@ class OutsideVariables:
         `is_import`: the record is from another job, whose program may use its variables otherwise.
         """
         self._errors.clear()
+        if not self.are_unchanged:
+            self._workers.wait_until_idle()
+            if name := self._channels.find_unsaved_channel():
+                raise RelaunchRequiredError(f"steps have left unread items in {format_name(name)}")
         if not data:
             self.is_unverified = not is_import
             return
@@ -1037,6 +1058,24 @@ class OutsideVariables:
                 variable.identifier
             ):
                 self._refuse_loss(variable, "some steps assign", "a value that cannot be saved")
+
+    def _check_channels(self) -> None:
+        if name := self._channels.find_unsaved_channel():
+            self._refuse(
+                f"steps leave unread items in {format_name(name)}, and no checkpoint can hold the "
+                "items of a queue or a pipe of multiprocessing. Read each reply in the step that "
+                "requests it, or keep the results of Pool.apply_async in a list"
+            )
+        for thread in self._threads.intersection(threading.enumerate()):
+            if message := describe_collection(self._search.trees, thread):
+                self._refuse(f"in the thread {thread.name!r}, {message}")
+        for name in self._channels.child_names:
+            if name not in self._reported_labels:
+                self._reported_labels.add(name)
+                self._report(
+                    f"checkpoints omit what the child process {format_name(name)} has received. "
+                    "Keep in the state whatever it carries between steps"
+                )
 
     def _check_transactions(self, changed: list[Variable]) -> None:
         """A restore commits the open transaction of a database in memory."""

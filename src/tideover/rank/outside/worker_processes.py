@@ -107,6 +107,10 @@ class WorkerProcesses:
             if worker.start_index in sections:
                 self._request(worker, "restore", sections[worker.start_index].tobytes())
 
+    def wait_until_idle(self) -> None:
+        """Wait until each worker waits for a request, or for the timeout."""
+        self._wait_for_workers()
+
     def _wait_for_workers(self) -> list[_Worker]:
         """A replica of the rank has none."""
         if os.getpid() != self._pid or not self._workers:

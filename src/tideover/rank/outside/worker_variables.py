@@ -27,6 +27,7 @@ from tideover.mpi.creations import RelaunchRequiredError
 from tideover.output.worker_activity import Activity, get_activity, get_own_process_activity
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.outside.caches import Guard
+from tideover.rank.outside.collecting_workers import describe_collection
 from tideover.rank.outside.frame_locals import get_locals, put_locals, walk_frames
 from tideover.rank.outside.frozen_values import list_code_names
 from tideover.rank.outside.graph_origins import GraphOrigins
@@ -118,6 +119,8 @@ class WorkerVariables:
         self._search = search = Search(None, output_directory)
         modules = [module for _, _, module in search.add_new_modules(sys.modules.copy())]
         thread = threading.main_thread()
+        if message := describe_collection(search.trees, thread):
+            raise UnsavedVariableError(message)
         functions = list_running_loops(search.trees, thread)
         if get_activity(thread) is not Activity.AWAITING_ITEM:
             # The inner frames of a process that polls depend on the time.

@@ -1,0 +1,12 @@
+# HID-85: shared memory and a manager's containers were not saved
+
+- **Found by.** An independent tester (a language model).
+- **Symptom.** After a reclaim a `multiprocessing.Value`, `Array` or `Event`, an array on `SharedMemory` or an anonymous `mmap`, a `Manager`'s
+  container and an `asyncio.Queue` had their content from step 0. A frame counter made later snapshots overwrite earlier ones, with exit code 0.
+- **Cause.** The search skipped every mapping, and all objects of `multiprocessing` and `asyncio`.
+- **Fix.** Each has a holder, which is read and written once the workers wait. A mapping is saved as a whole, unless the state covers it.
+- **Cost.** Each checkpoint hashes writable anonymous mappings and segments, and copies the other objects to compare them.
+- **Test.** `test_shared_object_is_restored` in `tests/rank/test_shared_objects.py`.
+- **Still open.** A segment that the rank has only attached may belong to another rank or program, so a restore must not write it. A
+  `Semaphore`'s count and a class that the program registers with a manager are not saved either; no fix was attempted. Test:
+  `test_other_shared_object_is_restored`.
