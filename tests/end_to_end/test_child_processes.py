@@ -55,6 +55,7 @@ def test_children_are_terminated_and_the_rank_is_not(job):
     assert agent.wait() == 0
     assert agent.stdout == f"{[-15, -2, -15] * 2}\n"
     assert "signal" not in agent.stderr
+    assert "Exception ignored in audit hook" not in agent.stderr
 
 
 def test_ctrl_c_in_the_terminal_of_an_agent_does_not_reach_children(job):

@@ -21,5 +21,5 @@ def add_audit_handler(handler: _Handler) -> None:
 
 def _dispatch_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event != "builtins.id":
-        for handler in _handlers:
+        for handler in _handlers or ():  # The interpreter sets it to None when it exits.
             handler(event, arguments)
