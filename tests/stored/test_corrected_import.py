@@ -1,7 +1,10 @@
 """A job from `--restart-from` whose program is corrected before it has saved a step (TOOL-19)."""
 
-from tests.sandbox.harness import require_precondition
+import pytest
+
+from tests.sandbox.harness import require_precondition, wait_until
 from tests.sandbox.jobs import require_success
+from tideover.node.ranks.restore_check import _decode_digests
 
 WRONG_STEP = """
 state["u"] += 1
@@ -57,3 +60,27 @@ def test_import_of_a_replaced_source_is_refused(sandbox):
     assert launcher.wait_for_exit() == 1
     assert "an earlier job of that name" in launcher.stderr_path.read_text()
     sandbox.assert_output(sandbox.start_launcher(*options, "--fresh"), expected)
+
+
+def list_checkpoint_steps(sandbox):
+    paths = sandbox.store.glob("job/digests/*/0")
+    return [x.checkpoint_step for path in paths for x in _decode_digests(path.read_bytes()).digests]
+
+
+@pytest.mark.xfail(reason="TOOL-19", raises=AssertionError, strict=False)
+def test_corrected_input_of_a_killed_job_is_accepted(sandbox):
+    path = sandbox.current_directory / "rate.txt"
+    setup, step = 'rate = int(open("rate.txt").read())', 'state["u"] += rate'
+    options = ("--spares=0", "--checkpoint-interval=1s", "--store-interval=1h")
+    path.write_text("1")
+    sandbox.write_program(setup, step, step_count=5)
+    require_success(sandbox.start_launcher(*options, "--job=source"), "the source finishes")
+    sandbox.write_program(setup, step, step_count="10 if rate == 1 else 10**9")
+    expected = sandbox.run_reference()
+    path.write_text("2")
+    sandbox.start_launcher(*options, "--restart-from=source")
+    has_commit = wait_until(lambda: len(set(list_checkpoint_steps(sandbox))) > 2)
+    require_precondition(has_commit, "the job takes checkpoints in memory")
+    sandbox.kill_processes()
+    path.write_text("1")
+    sandbox.assert_output(sandbox.start_launcher(*options, "--restart-from=source"), expected)
