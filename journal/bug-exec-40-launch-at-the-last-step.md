@@ -40,3 +40,14 @@
 - **Tests:** `test_short_run_repeats_its_last_steps_after_a_crash_in_its_exit`,
   `test_unchecked_output_of_a_launch_at_the_last_step_is_not_published`,
   `test_short_run_without_an_earlier_checkpoint_survives_a_crash_in_its_exit` (expected to fail)
+
+## Other options turned the fix off
+
+- **Found by:** An independent tester (a language model).
+- **Symptom:** With `--ignore-check lost-output` or `--ignore-divergence`, the wrong final output had exit code 0 and no warning.
+- **Cause:** The launch at the last step shared its condition with the check of overwritten files.
+- **Fix:** Only `--ignore-check restart` turns it off. `lost-output` exempts only a history file that this launch overwrites.
+  A resume with `--ignore-divergence` had relied on that launch, so the option now turns a difference at the exit into a warning.
+- **Cost:** Such a resume repeats the last steps, or a short run. Without an earlier checkpoint it can also need `--ignore-check restart`.
+- **Tests:** `test_long_run_repeats_its_last_steps_with_other_checks_off`, `test_short_run_repeats_its_last_steps_with_other_checks_off`,
+  `test_launch_at_the_last_step_is_checked_apart_from_an_accepted_loss`, `test_difference_at_the_exit_of_a_long_run_can_be_accepted`

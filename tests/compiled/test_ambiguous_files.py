@@ -297,3 +297,52 @@ def test_short_run_without_an_earlier_checkpoint_survives_a_crash_in_its_exit(sa
 def test_short_run_prints_the_lines_of_its_repeated_exit(sandbox):
     prepare_crash_in_exit(sandbox)
     assert run_with_resume(sandbox).stdout_path.read_text().count("has total") == 2
+
+
+LOST_OUTPUT_OPTIONS = ("--ignore-check", "lost-output")
+with_accepting_options = pytest.mark.parametrize(
+    "options", [LOST_OUTPUT_OPTIONS, ("--ignore-divergence",)], ids=["lost_output", "divergence"]
+)
+
+
+@with_accepting_options
+def test_long_run_repeats_its_last_steps_with_other_checks_off(sandbox, options):
+    crash_path = sandbox.root / "tmp" / "crash"
+    end = f'if (!rank && !rmdir("{crash_path}")) _exit(1); u += total;'
+    expected = prepare_extension(sandbox, end=end)
+    crash_path.mkdir()
+    sandbox.assert_output(run_job(sandbox, *EXTENSION_OPTIONS, *options), expected)
+
+
+@with_accepting_options
+def test_short_run_repeats_its_last_steps_with_other_checks_off(sandbox, options):
+    expected = prepare_crash_in_exit(sandbox)
+    sandbox.assert_output(run_with_resume(sandbox, *options), expected)
+
+
+def test_difference_at_the_exit_of_a_long_run_can_be_accepted(sandbox):
+    prepare_extension(sandbox, setup="double sum = 0;", step="sum += u;", end="u = sum;")
+    assert_error(run_job(sandbox, *EXTENSION_OPTIONS), "resume with --ignore-divergence")
+    launcher = run_job(sandbox, *EXTENSION_OPTIONS, "--ignore-divergence")
+    assert launcher.returncode == 0, launcher.describe_result()
+    assert "--ignore-divergence accepts" in launcher.stderr_path.read_text()
+
+
+@pytest.mark.parametrize("use", ["u += total;", ""], ids=["diagnostic", "exact"])
+def test_launch_at_the_last_step_is_checked_apart_from_an_accepted_loss(sandbox, use):
+    gate_path = sandbox.root / "gate"
+    end = f"""
+    puts("waiting"), fflush(stdout);
+    while (total && !access("{gate_path}", F_OK)) usleep(10000);
+    if (!rank && !total) fclose(fopen("log", "w"));
+    {use}
+    """
+    step = r'if (!rank) fprintf(file = fopen("log", "a"), "%a\n", u), fclose(file);'
+    build_client_model(sandbox, step=step, end=end)
+    gate_path.touch()
+    launcher = start_job(sandbox, *LOST_OUTPUT_OPTIONS)
+    assert wait_until(lambda: "waiting" in launcher.stdout_path.read_text())
+    kill_nodes(sandbox, [item for item in sandbox.wait_for_step(1)["nodes"] if 0 in item["ranks"]])
+    gate_path.unlink()
+    assert launcher.wait_for_exit() == (1 if use else 0), launcher.describe_result()
+    assert ("differ at the exit: 'final." in launcher.stderr_path.read_text()) == bool(use)

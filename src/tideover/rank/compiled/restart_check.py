@@ -119,7 +119,7 @@ class RestartCheck:
                 f"the job has ended at the earlier --final-step {self._runner.step}; a new --job "
                 "can continue with --restart-from"
             )
-        if not self._runner.boundary_count and self._checks_output and self._is_run_long:
+        if not self._runner.boundary_count and self._runner.files.has_trials and self._is_run_long:
             raise NoStepError(_NO_STEP_MESSAGE)
 
     def handle_exit(self) -> None:
@@ -171,9 +171,11 @@ class RestartCheck:
     def _check_ambiguous_files(self) -> None:
         runner, directory = self._runner, self._runner.files.run_directory
         paths, copies = self._list_ambiguous_paths()
-        exit_paths = self._select_checked_paths(
-            runner.files.exit_tails.keys() - directory.list_restart_paths(runner.step)
-        )
+        exit_paths = {
+            path
+            for path in runner.files.exit_tails.keys() - directory.list_restart_paths(runner.step)
+            if runner.files.has_trials and not self._is_exempt_name(path)
+        }
         trial = None
         if self._plan_whole_run(paths | copies | exit_paths) == "repeat":
             if not self._specification.rank:
@@ -237,8 +239,11 @@ class RestartCheck:
         tail, own_root = self._runner.files.exit_tails.get(path), self._link.output.path
         with contextlib.suppress(OSError):
             if tail and trial.run_directory and is_intact(own_root, tail):
-                is_ambiguous = path in self._runner.files.list_ambiguous_paths()
+                ambiguous_paths = self._runner.files.list_ambiguous_paths()
+                is_ambiguous = self._checks_output and path in ambiguous_paths
                 return is_ambiguous or is_intact(trial.run_directory.path, tail)
+            if tail and tail.write_pattern in ("open", "appended"):  # The launch overwrote it.
+                return Check.LOST_OUTPUT not in self._specification.ignored_checks
         return True
 
     def _refuse_ambiguity(self, paths: set[str]) -> None:
@@ -317,6 +322,13 @@ class RestartCheck:
                     f"warning: a restart changes start-up messages or timers in {entries['log']!r}"
                 )
             if "differs" not in entries:
+                return first
+            if end_step is None and not self._specification.is_divergence_fatal:
+                if not self._specification.rank:
+                    print_message(
+                        f"warning: a restart changes {entries['differs']!r} at the exit, which "
+                        "--ignore-divergence accepts"
+                    )
                 return first
             self._link.wait_until(lambda: time.monotonic() > trial_time + _TRIAL_DISTANCE_SECONDS)
             if not (second := self._run_trial(start, end_step, timeout_seconds)):
