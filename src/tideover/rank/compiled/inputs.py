@@ -1,6 +1,7 @@
 """Makes the files of `--input` appear in a model's working directory."""
 
 import contextlib
+import hashlib
 import os
 import re
 import shutil
@@ -104,6 +105,18 @@ class InputSupply:
         names = states.keys() - self._unchecked_names
         tree = {name: original.lstat() for name in names if (original := self.locate(name))}
         return record_hard_links(states, find_hard_links(tree))
+
+    def compute_digest(self, name: str, state: InputState) -> str:
+        """Identify the content of the input `name`. The result is empty if it is unreadable."""
+        if state.link_target:
+            return f"link:{state.link_target}"
+        with contextlib.suppress(OSError):
+            if (path := self.locate(name)) and path.is_dir():
+                return "directory"
+            if path and path.is_file():  # For `dir_fd`, see `_copy_unchecked_input`.
+                with open(os.open(path, os.O_RDONLY, dir_fd=-1), "rb") as file:
+                    return hashlib.file_digest(file, "sha256").hexdigest()
+        return ""
 
     def add_input(
         self, root: Path, name: str, state: InputState, *, may_link: bool = True

@@ -166,6 +166,10 @@ class ModelFiles:
         self.run_directory.synchronize(f"written-{step}")
         self.record_history(model, step)
 
+    def record_last_step(self) -> None:
+        """Call after `write_restart` at the job's last step."""
+        self._history.evidence.last_step_paths = self.sampler.list_recent_paths()
+
     def create_sections(
         self, step: int, *, is_beginning: bool, is_final: bool, startup_searches: tuple[bytes, ...]
     ) -> tuple[OutputSnapshot, RestartSection]:
@@ -192,6 +196,7 @@ class ModelFiles:
             tuple(sorted(self.run_directory.list_edited_inputs())),
             self.run_directory.launch_paths,
             self._outside_directory.record,
+            dict(self.run_directory.removed_inputs),
         )
         return output, RestartSection(index, self._get_roots())
 
@@ -208,6 +213,7 @@ class ModelFiles:
         # The job that `--restart-from` extends had other inputs.
         is_import = 0 < piece.header.step == self._specification.imported_step
         self.run_directory.input_states = None if is_import else index.inputs
+        self.run_directory.removed_inputs = index.removed_inputs
         if is_import:
             restart_paths = self.run_directory.list_restart_paths(piece.header.step)
             for path in set(index.edited_inputs) - restart_paths:
@@ -219,11 +225,9 @@ class ModelFiles:
         self.restart_check = "early" if is_import else index.restart_check
         self.run_seconds = index.run_seconds
         self.variables = None if is_import else index.variables
-        self._history.evidence = evidence = index.evidence
-        if is_import:  # The extended run may replace what the source wrote at its last step.
-            evidence.is_complete = True
-            evidence.rewritten_paths.update(self._history.tails)
-            evidence.harmless_patterns.update(map(create_name_pattern, self._history.tails))
+        self._history.evidence = index.evidence
+        if is_import:
+            self._exempt_source_files(is_final=index.is_final)
         return index
 
     def record_exit(self, step: int) -> None:
@@ -236,6 +240,16 @@ class ModelFiles:
         """Delete the client's files."""
         shutil.rmtree(self.restart_directory)
         self.restart_directory.mkdir()
+
+    def _exempt_source_files(self, *, is_final: bool) -> None:
+        """The extended run may replace or remove what the source wrote at its last step."""
+        evidence, paths = self._history.evidence, set(self._history.tails)
+        if evidence.is_complete:  # Otherwise any file may be from that step.
+            # A finished source has checked its ambiguous files after this checkpoint.
+            paths &= evidence.last_step_paths | self.list_ambiguous_paths() if is_final else set()
+        evidence.is_complete, evidence.last_step_paths = True, set()
+        evidence.rewritten_paths.update(paths)
+        evidence.harmless_patterns.update(map(create_name_pattern, paths))
 
     def _list_open_paths(self, model: ModelProcess | None) -> list[Path]:
         return model.list_writable_files([self._link.output.path]) if model else []

@@ -141,6 +141,8 @@ class ModelRunner:
         if self._settings.restart_marker:
             self.files.check_open_files(model, boundary.step)
         self.files.observe_boundary(boundary.step, is_restart=is_first and not self.is_beginning)
+        if not boundary.is_final:
+            self.files.sampler.clear_recent_paths()
         if self.is_beginning and not self._settings.shared_directory:
             # The first checkpoint then already shows which files grow.
             self.files.record_history(model, boundary.step)
@@ -191,6 +193,8 @@ class ModelRunner:
         """Have the model write the restart files of its boundary."""
         with self._measure_run_time():
             self.files.write_restart(self._model, self.step)
+        if self.is_final:
+            self.files.record_last_step()
         self._watch.raise_refusal()
         self.is_written = True
         self.written_steps.add(self.step)

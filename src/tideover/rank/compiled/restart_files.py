@@ -78,6 +78,7 @@ class RestartIndex(msgspec.Struct, frozen=True):
     outside_directory: OutsideDirectoryRecord = msgspec.field(
         default_factory=OutsideDirectoryRecord
     )
+    removed_inputs: dict[str, str] = {}  # See `RunDirectory`.
 
 
 def describe_files(

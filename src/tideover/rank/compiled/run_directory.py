@@ -45,6 +45,7 @@ class RunDirectory:
 
     Attributes:
         input_states: The inputs that the model has not removed; None before the first launch.
+        removed_inputs: `InputSupply.compute_digest` of the others, also of an imported job's.
         launch_paths: The directory's paths at the job's launches. The latest one is last.
     """
 
@@ -69,6 +70,7 @@ class RunDirectory:
         self.copies = RestartCopies(parent / (f"{path.name}-copies" if path else "copies"))
         self._present_names: set[str] = set()
         self.input_states: dict[str, InputState] | None = None
+        self.removed_inputs: dict[str, str] = {}
         self.launch_paths: tuple[bytes, ...] = ()
 
     @property
@@ -227,6 +229,11 @@ class RunDirectory:
         root = self.path
         if self.input_states is None:
             states = self._supply.list_states(root)
+            for name in states.keys() & self.removed_inputs.keys():
+                if self._supply.compute_digest(name, states[name]) == self.removed_inputs[name]:
+                    del states[name]
+                else:
+                    del self.removed_inputs[name]
             # A saved file has replaced the input of its name.
             hard_links = {
                 name: state.first_path
@@ -259,6 +266,9 @@ class RunDirectory:
         self._record_present_inputs()
         self._present_names &= previous_names
         if self.input_states and (removed_names := previous_names - self._present_names):
+            for name in removed_names & self.input_states.keys():
+                if digest := self._supply.compute_digest(name, self.input_states[name]):
+                    self.removed_inputs[name] = digest
             self.input_states = {
                 name: item for name, item in self.input_states.items() if name not in removed_names
             }

@@ -32,6 +32,7 @@ class EvidenceRecord(msgspec.Struct):
         harmless_patterns: `create_name_pattern` of files that a step removed or a restart kept.
         updated_paths: The files in which a process has changed its own flushed content.
         returned_paths: Removed by a restart's first boundary, written again, and not yet checked.
+        last_step_paths: At the job's last step, `WriteSampler.list_recent_paths`.
     """
 
     is_complete: bool = True
@@ -40,6 +41,7 @@ class EvidenceRecord(msgspec.Struct):
     harmless_patterns: set[str] = set()
     updated_paths: set[str] = set()
     returned_paths: set[str] = set()
+    last_step_paths: set[str] = set()
 
 
 class WriteSampler:
@@ -52,6 +54,7 @@ class WriteSampler:
         self._root, self._record, self._transient_paths = root, record, transient_paths
         self._signatures: dict[str, tuple[int, ...]] = {}
         self._own_tails: dict[str, FileTail] = {}
+        self._recent_paths: set[str] = set()
         self._due_time = 0.0
         self._take_changes()
 
@@ -91,18 +94,32 @@ class WriteSampler:
                 self._transient_paths.add(path)
             patterns.add(pattern)
 
-    def _take_changes(self) -> tuple[dict[str, int], set[str]]:
-        """Return the sizes of the changed files, and the removed files."""
+    def clear_recent_paths(self) -> None:
+        """Call at each boundary that a step follows, after any sample."""
+        self._recent_paths.clear()
+
+    def list_recent_paths(self) -> set[str]:
+        """Return the files that have changed since the last sample before `clear_recent_paths`."""
+        return self._recent_paths | {
+            path
+            for path, status in self._list_files().items()
+            if get_signature(status) != self._signatures.get(path)
+        }
+
+    def _list_files(self) -> dict[str, os.stat_result]:
         tree = {}
         for parent, _, names in os.walk(self._root):
             for path in (f"{parent}/{name}" for name in names):
                 with contextlib.suppress(FileNotFoundError):  # Another process has removed it.
                     tree[path.removeprefix(f"{self._root}/")] = os.lstat(path)
-        previous = self._signatures
-        self._signatures = current = {
-            path: get_signature(item) for path, item in tree.items() if stat.S_ISREG(item.st_mode)
-        }
-        paths = (path for path in current if current[path] != previous.get(path))
+        return {path: item for path, item in tree.items() if stat.S_ISREG(item.st_mode)}
+
+    def _take_changes(self) -> tuple[dict[str, int], set[str]]:
+        """Return the sizes of the changed files, and the removed files."""
+        tree, previous = self._list_files(), self._signatures
+        self._signatures = current = {path: get_signature(item) for path, item in tree.items()}
+        paths = [path for path in current if current[path] != previous.get(path)]
+        self._recent_paths.update(paths)
         return {path: tree[path].st_size for path in paths}, previous.keys() - current.keys()
 
     def _compare_tails(self, sizes: dict[str, int], *, is_flushed: bool) -> None:
