@@ -9,7 +9,7 @@
 - **Open:** A record of the source's last step, such as the mean of a one-year job. Its loss has the same calls as the replacement of a final
   file, so without the exemption every ordinary extension would stop. A run from the beginning could decide, but an extension may have another
   program and inputs, and is usually long. An append that follows the overwrite is reported.
-- **Open:** An overwrite before the extension's first marker or client call. It counts as start-up output unless another restart shows otherwise.
+- **Open:** An overwrite before the extension's first marker or client call. It counts as start-up output unless a trial or another restart shows otherwise.
 - **Tests:** `test_extension_that_overwrites_an_earlier_record_of_the_source_stops`, `test_extension_may_replace_the_files_of_the_last_step`;
   expected to fail: `test_extension_keeps_a_record_of_the_last_step_of_the_source`,
   `test_extension_keeps_a_record_that_its_first_marker_interval_overwrites`

@@ -28,11 +28,11 @@ def run_segment(sandbox, uses_client, step_count, step, *options):
     return run_job(sandbox, *options)
 
 
-def run_extension(sandbox, uses_client, step, *options):
-    """Run 40 steps as the source, and return the launcher of the job that extends it to 80."""
+def run_extension(sandbox, uses_client, step, *options, step_count=80):
+    """Run 40 steps as the source, and return the launcher of the job that extends it."""
     source = run_segment(sandbox, uses_client, 40, step, *options, "--job", "source")
     assert source.returncode == 0, source.describe_result()
-    return run_segment(sandbox, uses_client, 80, step, *options, "--restart-from", "source")
+    return run_segment(sandbox, uses_client, step_count, step, *options, "--restart-from", "source")
 
 
 @with_modes
@@ -91,5 +91,6 @@ def test_extension_keeps_a_record_of_the_last_step_of_the_source(sandbox):
 
 @pytest.mark.xfail(reason="EXEC-54: the first marker interval counts as start-up", strict=True)
 def test_extension_keeps_a_record_that_its_first_marker_interval_overwrites(sandbox):
-    launcher = run_extension(sandbox, False, create_history_step(1, 50))
+    """An extension with one marker has no trial."""
+    launcher = run_extension(sandbox, False, create_history_step(1, 50), step_count=60)
     sandbox.assert_output_or_error(launcher, run_reference(sandbox), "history")
