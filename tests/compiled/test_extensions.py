@@ -60,7 +60,8 @@ def create_history_step(first_step, second_step=70):
     """The first write of each process replaces the file."""
     return f"""
     static const char *mode = "w";
-    if (!rank && (step == {first_step} || step == {second_step})) WRITE("history", mode), mode = "a";
+    if (!rank && (step == {first_step} || step == {second_step}))
+        WRITE("history", mode), mode = "a";
     """
 
 
