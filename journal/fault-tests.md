@@ -145,6 +145,7 @@ steps, workloads and assertions are unchanged.
 |---|---|---|
 | In one CI run, two cases of `test_guard_decides_whether_to_write` could not connect to MinIO. | With port 0, MinIO releases a free port and binds it later. Another process had taken it, and MinIO ran on without a listener. Beside 3,000 changing listeners, 8 of 15 starts failed. | A bound socket reserves the port, and none of 15 starts failed. `TcpProxy` had the same race, and reserves its port too. |
 | With pauses of 0.3 s, three property tests raised `DeadlineExceeded`. | Eleven tests had Hypothesis's defaults: 200 ms per example, and new examples in each run. | They have no deadline and fixed examples, like the others. They passed with a limit of 8,000 random examples each. |
+| In a shuffled run, five cases of `test_background_writers.py` timed out. | They waited for a mock server's thread that an earlier test had left in the process. Work stealing can give that order. | The tests in `tests/output` see only their own threads. |
 
 The tests of EXEC-32 need their two signals within the job's wait of 1 s. With eight workers on two cores, the longest gap in 60 runs was
 0.26 s, of which 0.2 s are intended. They are unchanged.
