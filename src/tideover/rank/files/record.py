@@ -48,6 +48,8 @@ class WriteRecord(msgspec.Struct):
         step_files: For a hash of each path that later steps wrote, the last step, or `APPENDED`.
         has_late_effects: After its last step, a compiled model wrote one, or started a program
             that made a connection.
+        temporary_locations: For each temporary file with a fixed name that set-up has created
+            and kept, the identity of its machine and directory.
     """
 
     setup_paths: set[bytes] = set()
@@ -55,6 +57,7 @@ class WriteRecord(msgspec.Struct):
     scratch_paths: set[bytes] = set()
     step_files: dict[int, int] = {}
     has_late_effects: bool = False
+    temporary_locations: dict[bytes, bytes] = {}
 
 
 class PresenceRecord(msgspec.Struct):

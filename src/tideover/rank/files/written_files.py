@@ -5,6 +5,7 @@ original still computes. Paths are real paths, and "set-up" includes step 0.
 """
 
 import os
+from pathlib import Path
 
 from tideover.console import print_message
 from tideover.errors import ProgramError
@@ -67,6 +68,8 @@ class WrittenFiles:
             self.record.truncated_paths.add(path)
         if self.is_unique(path) or (is_readable and self._step == 0):
             self.record.scratch_paths.add(path)
+        elif self._scope.is_temporary(path):
+            self.record.temporary_locations[path] = _read_location(path)
 
     def is_erased(self, path: bytes) -> bool:
         """Return whether another process's set-up would erase what this step appends to `path`."""
@@ -102,6 +105,7 @@ class WrittenFiles:
         self._unique_paths.discard(path)
         if self._step <= 0:
             self._removed_paths.add(path)
+            self.record.temporary_locations.pop(path, None)
         self.record.step_files.pop(hash_path(path), None)
 
     def is_scratch(self, path: bytes) -> bool:
@@ -166,6 +170,11 @@ class WrittenFiles:
             return
         if path in self._original.scratch_paths:
             raise self._create_conflict_error(path)
+        # A step of the original has removed this file, and would find it again.
+        location = self._original.temporary_locations.get(path)
+        is_removed = location and path not in self._removed_paths and not os.path.lexists(path)
+        if is_removed and location == _read_location(path):
+            raise self._create_conflict_error(path)
         if not is_destructive or not os.path.isfile(path) or os.path.islink(path):
             return
         # Any other file has content from the original's later steps.
@@ -207,3 +216,13 @@ class WrittenFiles:
             "what later code adds to it. Write it below job.output_directory"
             + self._scope.describe_exemption(path)
         )
+
+
+def _read_location(path: bytes) -> bytes:
+    """Return a value that is equal for two processes only if `path` is one file for them."""
+    try:
+        status = os.stat(os.path.dirname(path))
+    except OSError:
+        return b""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
+    return b"%s %d %d" % (boot_id, status.st_dev, status.st_ino)
