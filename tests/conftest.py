@@ -11,6 +11,7 @@ import pytest
 
 import tideover
 from tests.end_to_end.harness import RANK_VARIABLES, JobDriver
+from tests.isolation import CHILD_VARIABLE, run_isolated_test
 from tests.sandbox.harness import Sandbox
 from tests.sandbox.loopback_s3 import S3Endpoint
 
@@ -57,6 +58,16 @@ def pytest_configure(config):
     # Where PYTHONDONTWRITEBYTECODE is set, every command would compile the package again.
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(Path(tideover.__file__).parent, quiet=1)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    """A test with a `sandbox` already runs its program in other processes."""
+    is_isolated = pyfuncitem.get_closest_marker("isolated") and "sandbox" not in pyfuncitem.funcargs
+    if not is_isolated or CHILD_VARIABLE in os.environ:
+        return None
+    run_isolated_test(pyfuncitem)
+    return True
 
 
 def pytest_collection_finish():
