@@ -9,3 +9,7 @@
   they are pickles, which no checkpoint holds.
 - **Cost.** A checkpoint waits for a worker's backlog. A program whose unread items are harmless needs `--ignore-check variables`.
 - **Test.** `test_unread_items_stop_job` and the two tests after it in `tests/rank/test_shared_objects.py`.
+- **Still open.** An independent tester (a language model) showed that harmless items stop the job too: acknowledgements, a monitor's samples
+  and tokens. The stop stays, since nothing tells them from results, whose loss was silent. Test: `test_harmless_object_is_accepted`.
+- **A hang of the tests.** One run of that file hung beyond its timeout; the cause was not identified. The tests forked managers and left
+  feeder threads and a resource tracker in the pytest worker. Each now runs in a new interpreter, whose process group is killed (`tests/isolation.py`).

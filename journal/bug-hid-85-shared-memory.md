@@ -10,3 +10,5 @@
 - **Still open.** A segment that the rank has only attached may belong to another rank or program, so a restore must not write it. A
   `Semaphore`'s count and a class that the program registers with a manager are not saved either; no fix was attempted. Test:
   `test_other_shared_object_is_restored`.
+- **Regression, fixed.** An independent tester (a language model) found that a `ctypes` object without a `__dict__` failed the job. Test:
+  `test_structure_without_dictionary_is_accepted`.

@@ -13,3 +13,6 @@
   from set-up that has not yet been seen to wait for an item is taken for a timer while it sleeps, and for a server after 30 s in a task.
   No fix was tried for these.
 - **Tests.** `tests/output/test_task_waits.py`, of which two are expected to fail.
+- **Regression, fixed.** A developer found that a worker process with an open output file hung the job instead of stopping it after 30 s:
+  the CPU time of its answers counted as progress. Each answer now has its thread's CPU time, which the wait subtracts. Test:
+  `test_answers_of_worker_process_are_no_progress`.

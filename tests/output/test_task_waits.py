@@ -1,8 +1,10 @@
 """A background writer that waits for a child process or for a pool's task is still at work."""
 
 import contextlib
+import itertools
 import multiprocessing
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -15,8 +17,11 @@ from tests.sandbox.fault_runs import assert_survives_reclaim
 from tests.sandbox.harness import wait_until
 from tideover.errors import ProgramError
 from tideover.output import background_writers
-from tideover.output.background_writers import wait_for_background_writers
+from tideover.output.background_writers import measure_cpu_seconds, wait_for_background_writers
 from tideover.output.worker_activity import Activity, get_activity, get_process_activity
+from tideover.rank.outside import worker_processes
+
+pytestmark = pytest.mark.isolated
 
 CONTEXT = multiprocessing.get_context("fork")
 IS_OPEN = pytest.mark.xfail(reason="OUT-9", raises=pytest.fail.Exception)
@@ -126,3 +131,32 @@ def test_worker_process_that_waits_for_its_pool_survives_reclaim(sandbox):
     step = "if step % 10 == 0: requests.put(step)"
     sandbox.write_program(setup=setup, step=step, end="requests.put(None)\nwriter.join()")
     assert_survives_reclaim(sandbox, "--takeover", "copy")
+
+
+def test_answers_of_worker_process_are_no_progress(monkeypatch, workers):
+    """Each answer uses more CPU time than a writer needs for progress."""
+
+    def get_slow_activity(*_):
+        start_seconds = time.thread_time()
+        while time.thread_time() - start_seconds < 2 * background_writers.MIN_CPU_SECONDS:
+            pass
+        return Activity.AWAITING_TASK
+
+    def describe_writer():
+        assert next(poll_counts) < 4, "the wait continues without progress"
+        return workers.describe_worker()
+
+    poll_counts = itertools.count()
+    monkeypatch.setattr(background_writers, "TIMEOUT_SECONDS", -1)
+    monkeypatch.setattr(background_writers, "measure_cpu_seconds", measure_cpu_seconds)
+    monkeypatch.setattr(workers, "exempt_timers", lambda _: False)
+    monkeypatch.setattr(worker_processes, "daemon_workers", workers)
+    monkeypatch.setattr(worker_processes, "is_own_module", lambda _: True)
+    monkeypatch.setattr(worker_processes.WorkerVariables, "get_activity", get_slow_activity)
+    monkeypatch.setattr(
+        background_writers, "get_process_activity", lambda _: Activity.AWAITING_ITEM
+    )
+    worker_processes.connect_worker_processes()
+    CONTEXT.Process(target=signal.pause, name="writer").start()
+    with pytest.raises(ProgramError, match="'writer' is still at work"):
+        background_writers.wait_for_writers(describe_writer)

@@ -1,7 +1,5 @@
 """What a rank shares with its child processes is saved, or stops the job."""
 
-import multiprocessing
-
 import pytest
 
 from tests.rank.test_library_contents import build_source
@@ -9,6 +7,8 @@ from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
 from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import UnsavedVariableError
+
+pytestmark = pytest.mark.isolated
 
 IMPORTS = "import asyncio, mmap, multiprocessing as mp, multiprocessing.shared_memory\n"
 MANAGER = "manager = mp.get_context('fork').Manager()\n"
@@ -50,15 +50,6 @@ CHANNELS = {
     "one-way Pipe": ("channel, writer = mp.Pipe(False)", "writer.send", "channel.recv"),
     "managed queue": (MANAGER + "channel = manager.Queue()", "channel.put", "channel.get"),
 }
-
-
-@pytest.fixture(autouse=True)
-def end_managers():
-    others = set(multiprocessing.active_children())
-    yield
-    for child in set(multiprocessing.active_children()) - others:
-        child.kill()
-        child.join()
 
 
 @pytest.fixture
@@ -216,3 +207,24 @@ def test_worker_that_collects_within_expression_stops_job(sandbox, start, expres
     launcher = sandbox.start_launcher("--spares", 0)
     assert launcher.wait_for_exit() == 1, launcher.describe_result()
     assert "collect_rows collects items" in launcher.stderr_path.read_text()
+
+
+def test_structure_without_dictionary_is_accepted(start_process):  # noqa: F811
+    setup = "import ctypes\nclass Point(ctypes.Structure): __slots__ = ()\npoint = Point()"
+    start_process(build_source(setup, "pass")).save()
+
+
+HARMLESS = {
+    "HID-84": ("slots = mp.Queue()\nslots.put(0)", "slots.put(slots.get())"),
+    "HID-85": (MANAGER + "shared = manager.dict(lock=manager.Lock())", "shared[0] = step"),
+}
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(x, marks=pytest.mark.xfail(reason=x, strict=True)) for x in HARMLESS]
+)
+def test_harmless_object_is_accepted(start_process, name):  # noqa: F811
+    setup, step = HARMLESS[name]
+    process = start_process(build_source(IMPORTS + setup, step))
+    process.run_until(2)
+    process.save()

@@ -51,6 +51,7 @@ class DaemonWorkers:
 
     Attributes:
         request_activity: Returns a process's own report of its activity, or None without one.
+        report_cpu_seconds: The CPU time of the threads that send those reports, by process id.
     """
 
     def __init__(self) -> None:
@@ -60,6 +61,7 @@ class DaemonWorkers:
         self._periodic_writers: weakref.WeakSet[Any] = weakref.WeakSet()
         self._server_workers: weakref.WeakSet[Any] = weakref.WeakSet()
         self.request_activity: Callable[[Any], Activity | None] = lambda _: None
+        self.report_cpu_seconds: dict[int, float] = {}
         self._write_times: weakref.WeakKeyDictionary[Any, float] = weakref.WeakKeyDictionary()
         self._pid = os.getpid()
         self._has_child_written: mmap.mmap | bytearray = bytearray(1)
@@ -244,6 +246,7 @@ def wait_for_writers(describe_writer: Callable[[], str | None]) -> None:
                 continue
             previous_seconds = cpu_seconds
             cpu_seconds = measure_cpu_seconds([os.getpid()]) - time.thread_time()
+            cpu_seconds -= sum(daemon_workers.report_cpu_seconds.values())
             if cpu_seconds - previous_seconds < MIN_CPU_SECONDS:
                 raise ProgramError(
                     f"{writer} is still at work after the end of its step, and has made no "

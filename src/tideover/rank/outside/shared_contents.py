@@ -105,7 +105,9 @@ def _is_anonymous(array: Array) -> bool:
 def _find_access(value: Any) -> ContentAccess | None:
     if is_instance_of(value, "multiprocessing.sharedctypes", "SynchronizedBase") or (
         issubclass(type(value), ctypes.Array.__bases__)
-        and is_instance_of(vars(value).get("_wrapper"), "multiprocessing.heap", "BufferWrapper")
+        and is_instance_of(
+            getattr(value, "__dict__", {}).get("_wrapper"), "multiprocessing.heap", "BufferWrapper"
+        )
     ):
         return ContentAccess(_get_bytes, _put_bytes, operator.eq)
     if is_instance_of(value, "multiprocessing.synchronize", "Event"):

@@ -11,6 +11,7 @@ import multiprocessing
 import os
 import signal
 import threading
+import time
 import weakref
 from collections import Counter
 from collections.abc import Callable
@@ -182,7 +183,8 @@ def _call_method(worker: _Worker, method_name: str, argument: object) -> Any:
             raise TimeoutError(_TIMEOUT_MESSAGE)
         worker.connection.send((method_name, argument))
         _wait_for_answer(worker)
-        return worker.connection.recv()
+        answer, daemon_workers.report_cpu_seconds[worker.pid] = worker.connection.recv()
+        return answer
 
 
 def _wait_for_answer(worker: _Worker) -> None:
@@ -210,7 +212,7 @@ def _serve_requests(connection: Any) -> None:
     variables = WorkerVariables()
     with connection, contextlib.suppress(EOFError, OSError):
         while True:
-            connection.send(_answer_request(variables, *connection.recv()))
+            connection.send((_answer_request(variables, *connection.recv()), time.thread_time()))
 
 
 def _answer_request(variables: WorkerVariables, method_name: str, argument: object) -> object:
