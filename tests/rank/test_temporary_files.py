@@ -650,15 +650,21 @@ REMOVAL_SETUPS = {
 }
 
 
+def replace_after_removal(setup, original):
+    """A replay may not create a removed file with a fixed name, so that rank is relaunched."""
+    if setup != FIXED_NAME_SETUP:
+        return RankProcess(setup, "write(prefix)", original)
+    with pytest.raises(ProgramError, match="original process may be using"):
+        RankProcess(setup, "write(prefix)", original)
+    return RankProcess(setup, "write(prefix)")
+
+
 @pytest.mark.parametrize("name", REMOVAL_SETUPS)
 def test_removed_file_of_the_first_step_is_absent_after_a_restore(name):
     process = original = RankProcess(REMOVAL_SETUPS[name], "write(prefix)")
     original.run_steps("os.remove(prefix)")
     for _ in range(2):
-        piece, process = (
-            process.save(),
-            RankProcess(REMOVAL_SETUPS[name], "write(prefix)", original),
-        )
+        piece, process = process.save(), replace_after_removal(REMOVAL_SETUPS[name], original)
         process.restore(piece)
         process.run_steps("")
         assert not any(names for _, _, names in os.walk(tempfile.gettempdir()))
@@ -670,7 +676,7 @@ def test_file_of_the_first_step_is_restored_if_a_lost_step_has_removed_it(name):
     original.run_steps("")
     piece = original.save()
     original.run_steps("os.remove(prefix)")
-    process = RankProcess(REMOVAL_SETUPS[name], "write(prefix)", original)
+    process = replace_after_removal(REMOVAL_SETUPS[name], original)
     process.restore(piece)
     process.run_steps("os.remove(prefix)")
 
@@ -688,8 +694,8 @@ def test_glob_misses_a_file_of_the_first_step_that_is_removed_after_a_restore(na
 def test_restore_keeps_a_removed_file_that_was_written_again():
     original = RankProcess(FIXED_NAME_SETUP, "write(prefix)")
     original.run_steps("os.remove(prefix)")
-    process = RankProcess(FIXED_NAME_SETUP, "write(prefix)", original)
     piece = original.save()
+    process = replace_after_removal(FIXED_NAME_SETUP, original)
     original.run_steps("Path(prefix).write_text('the content of a later step')")
     process.restore(piece)
     assert os.listdir(tempfile.gettempdir()) == ["frame"]

@@ -11,6 +11,7 @@ from tideover.console import print_message
 from tideover.errors import ProgramError
 from tideover.rank.files.record import APPENDED, WriteRecord, hash_path
 from tideover.rank.files.scope import FileScope
+from tideover.system_calls import read_birth_time
 
 _OUTSIDE = "outside job.output_directory"
 # Up to this step an error costs little. Later, a log that set-up erases is copied instead.
@@ -221,8 +222,8 @@ class WrittenFiles:
 def _read_location(path: bytes) -> bytes:
     """Return a value that is equal for two processes only if `path` is one file for them."""
     try:
-        status = os.stat(os.path.dirname(path))
+        status = os.stat(directory := os.path.dirname(path))
     except OSError:
         return b""
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
-    return b"%s %d %d" % (boot_id, status.st_dev, status.st_ino)
+    return b"%s %d %d %d" % (boot_id, status.st_dev, status.st_ino, read_birth_time(directory))
