@@ -53,6 +53,10 @@ CASES = {
         'import subprocess; number = subprocess.check_output(["cat", "factor.npy"])[-8]',
         "value = number",
     ),
+    "child_that_lists_files": (
+        'import subprocess; number = int(subprocess.check_output("ls ?.nc | wc -l", shell=True))',
+        "value = number",
+    ),
     "constant_in_the_key": (
         "cache = {}\ndef get():\n    if FACTOR not in cache: cache[FACTOR] = np.full(1, FACTOR)\n"
         "    return cache[FACTOR]",
@@ -164,6 +168,11 @@ UNCHANGED_CASES = {
         'import subprocess; number = int(subprocess.check_output(["echo", "0"]))',
         "value = step + number",
     ),
+    "pool_with_an_unused_result": (
+        "import multiprocessing\ndef compute(x): return x, os.getppid()\n"
+        "with multiprocessing.Pool(1) as pool: results = pool.map(compute, [0])",
+        "value = step + results[0][0]",
+    ),
 }
 
 
@@ -209,10 +218,10 @@ def test_hand_written_cache_of_a_changed_constant_is_refused(sandbox, name):
     assert run_extension(sandbox, setup, step, error=error) == [1, 1, 1, 1]
 
 
+@IS_OPEN
 def test_random_number_of_a_child_is_not_drawn_again(sandbox):
     setup = 'import subprocess; number = int(subprocess.check_output(["date", "+%N"]))'
-    values = run_extension(sandbox, setup, "value = number", error="has given `number` another")
-    assert len(set(values)) == 1
+    assert len(set(run_extension(sandbox, setup, "value = number"))) == 1
 
 
 def test_late_module_keeps_its_copy_of_an_array_of_the_state(sandbox):

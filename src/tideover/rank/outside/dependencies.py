@@ -44,8 +44,8 @@ def compute_dependency_digest(wrapper: Any, state: Any, output_directory: Path) 
         return 0
     names = {x for x in _list_reached_values(entries[::2], set(), None) if type(x) is str}
     # `sys.argv` has the number of steps, which every extension changes.
-    values = list_dependencies([wrapper, *entries[::2]], names, sys.argv)
-    return 0 if id(state) in map(id, values) else hash_values(values, output_directory)
+    values = _list_dependencies([wrapper, *entries[::2]], names, sys.argv)
+    return 0 if id(state) in map(id, values) else _hash_values(values, output_directory)
 
 
 def _is_stateful(result: Any) -> bool:
@@ -62,7 +62,7 @@ def _is_stateful(result: Any) -> bool:
 def compute_import_digest(module_names: list[str], state: Any, output_directory: Path) -> int:
     """Hash the scalars of other modules, outside `state`, that these modules' sources name."""
     values = list_import_inputs(module_names, state)
-    return hash_values([x for x in values if type(x) is not np.ndarray], output_directory)
+    return _hash_values([x for x in values if type(x) is not np.ndarray], output_directory)
 
 
 def list_import_inputs(module_names: list[str], state: Any) -> list[Any]:
@@ -77,17 +77,17 @@ def list_import_inputs(module_names: list[str], state: Any) -> list[Any]:
         if name.rpartition(".")[2] in names and name not in module_names
         if name == "sys" or is_own_module(name)
     ]
-    return list_dependencies(modules, names - {"__file__"}, state)
+    return _list_dependencies(modules, names - {"__file__"}, state)
 
 
-def list_dependencies(roots: list[Any], names: set[str], excluded: Any) -> list[Any]:
+def _list_dependencies(roots: list[Any], names: set[str], excluded: Any) -> list[Any]:
     """Return `roots`, and what they reach through `names`, other than through `excluded`."""
     # An object can precede the code that names its attributes, so the first pass collects names.
     _list_reached_values(list(roots), names, excluded)
     return _list_reached_values(list(roots), names, excluded)
 
 
-def hash_values(values: list[Any], output_directory: Path) -> int:
+def _hash_values(values: list[Any], output_directory: Path) -> int:
     """Hash the code, arrays, texts and numbers among `values`."""
     hasher = xxhash.xxh3_64()
     for value in values:

@@ -47,7 +47,6 @@ class SetupValues:
         nodes = [item for tree in trees for item in _walk_scopes(tree)]
         self._functions: defaultdict[str, list[ast.FunctionDef]] = defaultdict(list)
         self._targets: defaultdict[_Name, set[_Name]] = defaultdict(set)
-        self._expressions: defaultdict[_Name, list[ast.AST]] = defaultdict(list)  # By target.
         self._members: set[str] = set()  # The attributes and keys that the program assigns.
         self._timestamps: set[str] = set()
         self._start_times: set[str] = set()
@@ -160,41 +159,13 @@ class SetupValues:
     def is_result_of_child(self, variable: Variable) -> bool:
         """Return whether only a child process affects `variable`, so that a new job computes it."""
         others = self._find_reached(_CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS - _CHILD_FUNCTIONS)
-        return others.isdisjoint(self.list_names(variable))
-
-    def list_names(self, variable: Variable) -> set[str]:
-        """Return the identifiers and keys by which the source knows `variable` and its items."""
         item_names = self._list_items(variable)[1] if variable.has_items else []
-        return {variable.identifier, _get_key(variable.holder), *item_names}
+        return others.isdisjoint([variable.identifier, _get_key(variable.holder), *item_names])
 
     @functools.cached_property
     def process_identifiers(self) -> set[str]:
         """Those whose values may differ in each process, start times included."""
         return self._find_reached(_CLOCK_FUNCTIONS | _PROCESS_FUNCTIONS)
-
-    @functools.cached_property
-    def _sources(self) -> dict[_Name, set[_Name]]:
-        sources = defaultdict(set)
-        for source, targets in self._targets.items():
-            for target in targets:
-                sources[target].add(source)
-        return sources
-
-    def list_source_expressions(self, variable: Variable) -> tuple[list[ast.AST], bool]:
-        """Return those that flow into `variable`, and whether a function reads the command line."""
-        identifiers = self.list_names(variable)
-        pending = [name for name in self._expressions if name[0] in identifiers]
-        reached = set(pending)
-        for name in pending:  # The list grows.
-            pending += (sources := self._sources.get(name, set()) - reached)
-            reached |= sources
-        has_local_arguments = any(
-            source[0] in ("argv", "parse_args()", "parse_known_args()")
-            for name in reached
-            if name[1]
-            for source in self._sources.get(name, ())
-        )
-        return [x for name in reached for x in self._expressions.get(name, ())], has_local_arguments
 
     def list_local_keys(self, variable: Variable) -> list[Any]:
         """Return the keys of the items of a container that each process keeps."""
@@ -295,8 +266,6 @@ class SetupValues:
 
     def _add_flow(self, source: ast.AST, scope: _Scope, targets: list[_Name]) -> None:
         """A duration only feeds a timer. One member of an object does not affect the others."""
-        for target in targets:
-            self._expressions[target].append(source)
         pending = [source] if targets else []
         for node in pending:  # The list grows.
             match node:

@@ -36,7 +36,6 @@ from tideover.rank.outside.cache_constants import (
     list_cache_inputs,
 )
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
-from tideover.rank.outside.child_inputs import compute_child_digests
 from tideover.rank.outside.collecting_workers import describe_collection
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.dependencies import compute_dependency_digest
@@ -87,7 +86,6 @@ from tideover.rank.outside.search import (
 )
 from tideover.rank.outside.setup_values import copy_constant, keep_current_text
 from tideover.rank.outside.shared_contents import create_shared_contents
-from tideover.rank.outside.syntax import get_key
 from tideover.rank.outside.unsavable import (
     CurrentItem,
     Invalidation,
@@ -186,7 +184,6 @@ class OutsideVariables:
         encoder.graph.record_origins(self._list_graph_roots())
         self._setup_values = search.analyze_setup()
         self._setup_variables = list(self._setup_values.list_variables(self._holders))
-        self._child_digests = self._compute_child_digests()
         record_factorizations()
         objects = ((name, resolve_value(value)) for name, value in self._objects.items())
         self._threads = weakref.WeakSet(threading.enumerate())
@@ -531,7 +528,6 @@ class OutsideVariables:
                 for x in own_changes
                 if x in nodes and (digests := self._compute_constant_digests(x))
             },
-            "children": {x.label: self._child_digests.get(x.label) for x in setup_nodes},
             "omitted": [variable.label for variable in omitted],
             "constants": {item.label: describe_constants(item) for item in nodes if not item.key},
             "initial": [
@@ -684,7 +680,7 @@ class OutsideVariables:
         saved_labels -= {
             item.label
             for item in (changed if is_import else ())
-            if item.label in record.get("setup", ()) and self._is_new_child_result(item, record)
+            if item.label in record.get("setup", ()) and self._setup_values.is_result_of_child(item)
         }
         unsaved = [item for item in changed if item.label not in saved_labels]
         caches = [item for item in changed if item.label in record.get("caches", ())]
@@ -783,31 +779,6 @@ class OutsideVariables:
                             f"has another value. Make {name} a part of the cache's key or condition"
                         )
 
-    def _compute_child_digests(self) -> dict[str, tuple[int, int]]:
-        """Return `compute_child_digests` for the results of set-up's children that steps use."""
-        values, search = self._setup_values, self._search
-        variables = list(filter(values.is_result_of_child, self._setup_variables))
-        step_names = set(map(get_key, search.code.step_nodes if variables else ())) - {""}
-        return {
-            x.label: compute_child_digests(x, values, search, self._state, self._output_directory)
-            for x in variables
-            if any(map(search.usage.may_affect_results, step_names & values.list_names(x)))
-        }
-
-    def _is_new_child_result(self, variable: Variable, record: dict[str, Any]) -> bool:
-        """Return whether an import keeps this set-up's value. Refuse one without new inputs."""
-        if not self._setup_values.is_result_of_child(variable):
-            return False
-        own = self._child_digests.get(variable.label)
-        saved = record.get("children", {}).get(variable.label)
-        if not (own and saved and own[0] == saved[0] and own[1] != saved[1]):
-            return True
-        self._refuse_import(
-            f"a child process of set-up has given {variable} another value than in the source, "
-            "with no visible change of its inputs. Assign the value that the new steps must use"
-        )
-        return False
-
     def _refuse_import(self, message: str) -> None:
         if self._is_strict:
             raise ProgramError(
@@ -897,7 +868,7 @@ class OutsideVariables:
                 ):
                     value = merge_constants(variable, value, constants)
                 if is_import and label in record.get("setup", ()):
-                    if self._is_new_child_result(variable, record):
+                    if self._setup_values.is_result_of_child(variable):
                         continue
                     value = keep_current_text(variable, value)
                 if is_import and not variable.key:
