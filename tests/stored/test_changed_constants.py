@@ -82,6 +82,7 @@ OPEN_CASES = {
         "value = get()",
     ),
     "cached_partial": ("get = functools.cache(functools.partial(max, FACTOR, 0))", "value = get()"),
+    "conditional_read": ("cache = {}", 'value = cache.setdefault("a", FACTOR if os.sep else 0)'),
     "cached_dict": ("@functools.cache\ndef get(): return dict(a=FACTOR)", 'value = get()["a"]'),
     "large_array": ("array = np.full(5000, FACTOR)", "array[1] += 1; value = array[0]"),
 }
@@ -160,6 +161,25 @@ UNCHANGED_CASES = {
         "cache, PATH = {}, f'{FACTOR}/a.npy'",
         'value = cache.setdefault("a", np.load(PATH))[step]',
     ),
+    "parameter_with_the_name_of_a_constant": (
+        "n, cache = FACTOR, {}\ndef compute(n): return np.arange(n)\ndef get(month):\n"
+        "    if month not in cache: cache[month] = compute(9)\n    return cache[month]",
+        "value = get(0)[step]",
+    ),
+    "key_of_another_dict": (
+        "config, cache = dict(time=dict(n=FACTOR), grid=dict(n=9)), {}",
+        'value = cache.setdefault(0, np.arange(config["grid"]["n"]))[step]',
+    ),
+    "attribute_of_another_object": (
+        "class Schedule: pass\nclass Grid:\n    @functools.cached_property\n"
+        "    def x(self): return np.arange(self.end)\n"
+        "schedule, grid = Schedule(), Grid(); schedule.end, grid.end = FACTOR, 9",
+        "value = grid.x[min(step, 9 * schedule.end)]",
+    ),
+    "argument_that_is_only_printed": (
+        "cache = {}\ndef compute(n): text = str(n); print(text); return np.arange(9)",
+        "value = cache.setdefault(0, compute(FACTOR))[step]",
+    ),
     "history": (
         "history = {}",
         'history.setdefault(step, FACTOR * len(state["values"])); value = len(history) + 1',
@@ -181,9 +201,10 @@ def test_new_steps_continue_what_the_source_has_changed(sandbox, name):
     assert run_extension(sandbox, *UNCHANGED_CASES[name]) == [2, 3, 4, 5]
 
 
-def test_changed_array_of_an_outdated_cache_is_not_reset(sandbox):
-    setup = "@functools.cache\ndef get(): print(FACTOR); return np.ones(1)"
-    step, error = "get()[0] += 1; value = get()[0]", "an array that `get` has cached"
+@pytest.mark.parametrize("kind", ["np.array", "np.ma.masked_array", "xarray.DataArray"])
+def test_changed_array_of_an_outdated_cache_is_not_reset(sandbox, kind):
+    setup = f"import xarray\n@functools.cache\ndef get(): print(FACTOR); return {kind}([1.0])"
+    step, error = "total = get(); total += 1; value = total[0]", "an array that `get` has cached"
     assert run_extension(sandbox, setup, step, error=error) == [2, 3, 4, 5]
 
 
@@ -202,6 +223,22 @@ HAND_WRITTEN_CACHES = {
         "    return cache[month]",
         "value = get(step // 30)[0]",
         "`cache` from `PATH`",
+    ),
+    "method": (
+        "class Model:\n    def compute(self, config): return np.full(1, config['a'])\n"
+        "    def get(self, month):\n        if month not in self.cache:\n"
+        "            table = self.compute(self.config); self.cache[month] = table\n"
+        "        return self.cache[month]\n"
+        "model = Model(); model.cache, model.config = {}, dict(a=FACTOR)",
+        "value = model.get(0)[0]",
+        "`model.cache` from `model.config['a']`",
+    ),
+    "closure": (
+        "def create_reader(scale):\n    cache = {}\n    def read(month):\n"
+        "        if month not in cache: cache[month] = np.full(1, scale)\n"
+        "        return cache[month]\n    return read\nread = create_reader(FACTOR)",
+        "value = read(0)[0]",
+        "`cache` from `scale`",
     ),
     "property": (
         "class Model:\n    @functools.cached_property\n"

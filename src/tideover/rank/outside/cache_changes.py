@@ -1,5 +1,6 @@
 """Notices that steps write into an array that a `functools.cache` function has returned."""
 
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Any
@@ -65,5 +66,10 @@ def _iterate_arrays(results: Iterable[Any]) -> Iterator[Array]:
     for result in results:
         if issubclass(type(result), tuple):
             yield from _iterate_arrays(islice(tuple.__iter__(result), MAX_ITEM_COUNT))
-        elif type(result) is np.ndarray and result.dtype.kind in "biufc" and is_writeable(result):
-            yield result
+        elif issubclass(type(result), np.ndarray):
+            if result.dtype.kind in "biufc" and is_writeable(result):
+                yield result
+        elif (xarray := sys.modules.get("xarray")) and type(result) is getattr(
+            xarray, "DataArray", None
+        ):
+            yield from _iterate_arrays([result.variable._data])  # `data` would load a lazy array.

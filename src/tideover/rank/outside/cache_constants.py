@@ -28,8 +28,8 @@ def has_numeric_data(value: Any, depth: int = 0) -> bool:
     return kind in (int, float, complex) or str(kind.__module__).partition(".")[0] in _DATA_PACKAGES
 
 
-def list_cache_inputs(identifier: str, code: StepCode) -> list[tuple[set[str], set[str]]]:
-    """For each block that fills `identifier` once per key, return its inputs and its key's."""
+def list_cache_guards(identifier: str, code: StepCode) -> list[Guard]:
+    """Return the blocks that fill `identifier` once per key."""
     if identifier in code.accumulated:
         return []
     guards = [
@@ -44,7 +44,7 @@ def list_cache_inputs(identifier: str, code: StepCode) -> list[tuple[set[str], s
         for guard in code.list_property_guards(identifier)
         if "cached_property" in map(get_identifier, guard.function.decorator_list)
     )
-    return [(guard.value_inputs, guard.tested) for guard in guards if guard.is_repeatable]
+    return [guard for guard in guards if guard.is_repeatable]
 
 
 def _list_setdefault_guards(identifier: str, code: StepCode) -> Iterator[Guard]:
@@ -63,27 +63,38 @@ def _list_setdefault_guards(identifier: str, code: StepCode) -> Iterator[Guard]:
 def compute_constant_digests(
     names: set[str], excluded_names: set[str], holders: list[Holder], output_directory: Path
 ) -> dict[str, int]:
-    """Hash by expression the numbers and texts that `names` had after step 0."""
+    """Hash the numbers and texts that `names` had after step 0.
+
+    The result includes unrelated variables with these identifiers, which `CacheReads` excludes.
+    """
     digests = {}
     for holder in holders:
         if holder.package or type(holder.owner) is np.ndarray:
             continue
-        variable, items = Variable(holder, WHOLE), list[tuple[str, str, Any]]()
+        variable, items = Variable(holder, WHOLE), list[tuple[str, Any]]()
         if isinstance(holder, Namespace):
             is_module = issubclass(type(holder.owner), types.ModuleType)
             if is_module or holder.identifier in names or "self" in names:
-                items = [(key, f"{holder.name}.{key}", x) for key, x in holder.list_items()]
+                items = holder.list_items()
         elif type(holder.owner) is types.CellType:
-            items = [(holder.identifier, holder.name, x) for x in holder.get_initial(WHOLE)]
+            items = [(holder.identifier, x) for x in holder.get_initial(WHOLE)]
         elif variable.has_items and type(holder.owner) is dict:
             content = holder.get_initial(WHOLE)
             pairs = zip(content[::2], content[1::2], strict=True)
-            items = [(key, f"{holder.name}[{key!r}]", x) for key, x in pairs if type(key) is str]
-        for key, expression, value in items:
+            items = [(key, x) for key, x in pairs if type(key) is str]
+        for key, value in items:
             is_input = key in names and key not in excluded_names
             if is_input and (constant := _normalize_constant(value, output_directory)) is not None:
-                digests[format_name(expression)] = compute_value_digest(constant)
+                digests[format_constant_name(holder, key)] = compute_value_digest(constant)
     return digests
+
+
+def format_constant_name(holder: Holder, key: str) -> str:
+    """Return the expression for an attribute, a closure's variable or an item of a dict."""
+    if isinstance(holder, Namespace):
+        return format_name(f"{holder.name}.{key}")
+    is_cell = type(holder.owner) is types.CellType
+    return format_name(holder.name if is_cell else f"{holder.name}[{key!r}]")
 
 
 def _normalize_constant(value: Any, output_directory: Path) -> Any:

@@ -33,9 +33,10 @@ from tideover.rank.outside.cache_changes import CacheChanges
 from tideover.rank.outside.cache_constants import (
     compute_constant_digests,
     has_numeric_data,
-    list_cache_inputs,
+    list_cache_guards,
 )
 from tideover.rank.outside.cache_entries import resolve_cache_entries, select_cache_entries
+from tideover.rank.outside.cache_reads import CacheReads
 from tideover.rank.outside.collecting_workers import describe_collection
 from tideover.rank.outside.constants import describe_constants, merge_constants
 from tideover.rank.outside.dependencies import compute_dependency_digest
@@ -756,11 +757,11 @@ class OutsideVariables:
             digests = self._constant_digests.setdefault(key, {})
             excluded_names = code.assigned | self._setup_values.process_identifiers
             is_result = self._search.usage.may_affect_results(identifier)
-            for names, key_names in list_cache_inputs(identifier, code) if is_result else ():
-                if names.isdisjoint(self._list_state_names()):
+            for guard in list_cache_guards(identifier, code) if is_result else ():
+                if guard.value_inputs.isdisjoint(self._list_state_names()):
                     digests |= compute_constant_digests(
-                        names,
-                        excluded_names | key_names,
+                        guard.value_inputs,
+                        excluded_names | guard.tested,
                         self._list_holders(Holder),
                         self._output_directory,
                     )
@@ -769,11 +770,12 @@ class OutsideVariables:
     def _check_cache_constants(self, saved_digests: dict[str, dict[str, int]]) -> None:
         """Refuse a restored cache that this program would fill from another constant."""
         holders = self._index_holders()
+        reads = CacheReads(self._list_holders(Holder), self._search.code)
         for label, saved in saved_digests.items():
             with contextlib.suppress(KeyError, ReferenceError):
                 variable = _find_variable(holders, label)
                 for name, digest in self._compute_constant_digests(variable).items():
-                    if saved.get(name, digest) != digest:
+                    if saved.get(name, digest) != digest and name in reads.list_names(variable):
                         self._refuse_import(
                             f"the source's steps have computed {variable} from {name}, which now "
                             f"has another value. Make {name} a part of the cache's key or condition"
