@@ -25,7 +25,8 @@
   `DataArray` was still reset, and is now hashed like an array.
 - **Failed attempt:** To refuse a child's result that differs although its expressions, values and named files are equal. That stopped pools
   whose results are unordered or have timings, and children that read a changed file under a computed name. A rank cannot see what its
-  child reads, so nothing tells these from a random number. The check is removed, and an import takes the new result.
+  child reads, so nothing tells these from a random number. The check is removed, and an import takes the new result,
+  also an array of another shape, which it used to report as missing.
 - **Still open:** A cache that wraps a partial, which is not saved as a function's cache, or whose dataset differs only in its directory. A cached function that is kept, or takes its constant from `sys.argv` or a computed key; a hand-written cache in another
   form, or whose input is an array, a directory or edited code, or is read under a condition; a constant in a large array or a library's object that steps change.
   A cached array is reset if only the step that computed it has changed it, or its cache has over 256 entries. So are other objects of libraries,

@@ -53,6 +53,11 @@ CASES = {
         'import subprocess; number = subprocess.check_output(["cat", "factor.npy"])[-8]',
         "value = number",
     ),
+    "pool_result_of_another_shape": (
+        "import multiprocessing\n"
+        "with multiprocessing.Pool(1) as pool: table = np.array(pool.map(abs, range(FACTOR + 1)))",
+        "value = table[-1]",
+    ),
     "child_that_lists_files": (
         'import subprocess; number = int(subprocess.check_output("ls ?.nc | wc -l", shell=True))',
         "value = number",

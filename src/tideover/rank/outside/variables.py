@@ -855,7 +855,10 @@ class OutsideVariables:
         for label, node in record["values"].items():
             with self._report_missing_objects():
                 holder = (variable := find_variable(label)).holder
-                _check_layout(variable, node, is_resized=label in record.get("resized", ()))
+                is_setup = is_import and label in record.get("setup", ())
+                is_replaced = is_setup and self._setup_values.is_result_of_child(variable)
+                if not is_replaced:
+                    _check_layout(variable, node, is_resized=label in record.get("resized", ()))
                 is_missing = bool(variable.key) and holder.get_initial(variable.key) is UNBOUND
                 is_unknown = (
                     not holder.library_name and variable.key not in self._search.code.assigned
@@ -863,15 +866,15 @@ class OutsideVariables:
                 if is_import and is_missing and is_unknown and label in record.get("initial", ()):
                     raise KeyError(f"{holder.name}.{variable.key}")
                 value = decoder.decode(node)
+                if is_replaced:
+                    continue
                 constants = record.get("constants", {}).get(label) if is_import else None
                 if (
                     constants is not None
                     and label not in self.late_variables.state_dependent_labels
                 ):
                     value = merge_constants(variable, value, constants)
-                if is_import and label in record.get("setup", ()):
-                    if self._setup_values.is_result_of_child(variable):
-                        continue
+                if is_setup:
                     value = keep_current_text(variable, value)
                 if is_import and not variable.key:
                     value = select_imported_xarray(
