@@ -12,3 +12,9 @@
   `test_other_shared_object_is_restored`.
 - **Regression, fixed.** An independent tester (a language model) found that a `ctypes` object without a `__dict__` failed the job. Test:
   `test_structure_without_dictionary_is_accepted`.
+- **Regression, now a stop.** That tester also found wrong output: a restored `Event` woke the replacement's copy of a worker that a step had
+  ended, which wrote its file again. A checkpoint now stops the job if a worker has ended since step 0 and a shared object has changed. Killing
+  the copy was rejected without a trial, since it may hold a lock, and `Event.set` blocks on a killed waiter. Omitting the event would be
+  silently wrong if a step reads it. Test: `test_restore_does_not_wake_worker_that_had_ended`, of which one case is expected to fail.
+- **Cost of the stops.** Such a program, and one that changes a manager's container that holds another proxy, ran before. The content of a
+  proxy that only such a container holds is not saved.

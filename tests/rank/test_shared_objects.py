@@ -228,3 +228,27 @@ def test_harmless_object_is_accepted(start_process, name):  # noqa: F811
     process = start_process(build_source(IMPORTS + setup, step))
     process.run_until(2)
     process.save()
+
+
+ENDING_WORKER_SETUP = """
+import multiprocessing
+is_ready = multiprocessing.Event()
+def append_line():
+    is_ready.wait()
+    with open(output_directory / f"lines_{comm.rank}", "a") as file:
+        print("finished", file=file)
+(worker := multiprocessing.get_context("fork").Process(target=append_line, daemon=True)).start()
+"""
+
+
+@pytest.mark.parametrize(
+    "error_pattern",
+    [
+        pytest.param("has ended, and steps have changed `is_ready`", id="exact or stopped"),
+        pytest.param(None, id="exact", marks=pytest.mark.xfail(reason="HID-85")),
+    ],
+)
+def test_restore_does_not_wake_worker_that_had_ended(sandbox, error_pattern):
+    step = "if step == 5: is_ready.set(); worker.join()"
+    sandbox.write_program(setup=ENDING_WORKER_SETUP, step=step)
+    assert_survives_reclaim(sandbox, "--takeover", "copy", error_pattern=error_pattern)

@@ -214,7 +214,7 @@ class OutsideVariables:
             self._holders += [*create_frozen_contents(objects), *create_extension_contents(search)]
             shared = list(create_shared_contents(search, (item.base for item in encoder.arrays)))
             self._holders += shared
-            self._has_shared_contents = bool(shared)
+            self._shared_names = {holder.name for holder in shared}
         holders, names = self._holders[holder_count:], list(objects)[object_count:]
         self._aliases += _list_references(holders, state_ids - {id(self._state)})
         values = (x for x in map(resolve_value, objects.values()) if type(x) not in (tuple, list))
@@ -333,7 +333,7 @@ class OutsideVariables:
         if self._native_memory:
             self._native_memory.wait_for_threads()
         self._channels.wait_for_readers()
-        if self._has_shared_contents:
+        if self._shared_names:
             self._workers.wait_until_idle()
         holders = self._list_queue_holders()
         for thread, source in self._queue_threads.wait([holder.owner for holder in holders]):
@@ -469,6 +469,7 @@ class OutsideVariables:
         self._check_channels()
         changed = self.list_changed(state_arrays)
         self._check_transactions(changed)
+        self._check_ended_workers(changed)
         nodes: dict[Variable, Any] = {}
         obstacles: dict[Location, Any] = {}
         imported = dict.fromkeys(self._list_unchanged_late_variables(changed))
@@ -1052,6 +1053,15 @@ class OutsideVariables:
                     f"checkpoints omit what the child process {format_name(name)} has received. "
                     "Keep in the state whatever it carries between steps"
                 )
+
+    def _check_ended_workers(self, changed: list[Variable]) -> None:
+        """A replacement has such a worker again, and a restore of shared objects may wake it."""
+        shared = [item for item in changed if item.holder.name in self._shared_names]
+        if shared and (name := self._workers.find_ended_worker()):
+            self._refuse(
+                f"the worker process {name} has ended, and steps have changed {shared[0]}, so a "
+                "restore could repeat its last action. End it through a queue, or after job.run"
+            )
 
     def _check_transactions(self, changed: list[Variable]) -> None:
         """A restore commits the open transaction of a database in memory."""

@@ -50,7 +50,7 @@ _workers: weakref.WeakKeyDictionary[BaseProcess, _Worker] = weakref.WeakKeyDicti
 _recording_pids: set[int] = set()
 # A later answer of such a worker would be read as that of the next request.
 _timed_out_workers: set[_Worker] = set()
-_connection_lock = threading.Lock()
+_connection_lock = threading.RLock()
 
 
 def connect_worker_processes() -> None:
@@ -93,6 +93,7 @@ class WorkerProcesses:
         self._workers = [worker for worker in self._workers if sources[worker] is not None]
         counts = Counter(sources.values())
         self._competing_workers = [item for item in self._workers if counts[sources[item]] > 1]
+        self._running_workers = [item for item in sources if not _has_ended(item)]
 
     def save(self) -> dict[int, Array]:
         """Return the variables of the workers, by `start_index`."""
@@ -107,6 +108,11 @@ class WorkerProcesses:
         for worker in self._wait_for_workers():
             if worker.start_index in sections:
                 self._request(worker, "restore", sections[worker.start_index].tobytes())
+
+    def find_ended_worker(self) -> str | None:
+        """Return the name of a worker that has ended since step 0. A replacement would have it."""
+        workers = self._running_workers if os.getpid() == self._pid else []
+        return next((worker.name for worker in workers if _has_ended(worker)), None)
 
     def wait_until_idle(self) -> None:
         """Wait until each worker waits for a request, or for the timeout."""
@@ -153,11 +159,17 @@ def _has_own_target(process: Any) -> bool:
     return "run" not in vars(process) and is_own_module(module_name)
 
 
-def _close_ended_workers() -> None:
+def _has_ended(worker: _Worker) -> bool:
     """A connection without a pending request is readable only once its process has ended."""
     with _connection_lock:
+        connection = worker.connection
+        return worker not in _timed_out_workers and bool(connection.closed or connection.poll())
+
+
+def _close_ended_workers() -> None:
+    with _connection_lock:
         for process, worker in list(_workers.items()):
-            if worker not in _timed_out_workers and worker.connection.poll():
+            if _has_ended(worker):
                 _workers.pop(process).connection.close()
 
 
