@@ -40,8 +40,11 @@ def test_spare_creates_the_file_on_another_disk(path):
     assert os.fsencode(path) in run_setup(path, original)
 
 
-def test_spare_creates_a_file_that_set_up_removes(path):
+@pytest.mark.parametrize("is_own_removal", [True, False])
+def test_spare_creates_a_file_that_set_up_removes(path, is_own_removal):
     original = run_setup(path)
-    original.remove(os.fsencode(path), is_rename=False)
+    if is_own_removal:
+        original.remove(os.fsencode(path), is_rename=False)
     path.unlink()
+    original.finish_setup()
     assert os.fsencode(path) in run_setup(path, original)

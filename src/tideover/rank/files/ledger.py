@@ -308,6 +308,7 @@ class FileLedger:
 
     def finish_setup(self, original: FileRecord | None) -> None:
         """Note the end of step 0. `original` is the record of the set-up that it replays."""
+        self._writes.finish_setup()
         self._inputs.finish_setup(self._writes.record.setup_paths)
         self.temporary_files.finish_setup(self._writes.record.setup_paths)
         if original:

@@ -44,6 +44,12 @@ class WrittenFiles:
         self._step = step
         self._created_paths.clear()
 
+    def finish_setup(self) -> None:
+        """Forget the temporary files that the set-up of any rank has removed."""
+        locations = self.record.temporary_locations
+        for path in [path for path in locations if not os.path.lexists(path)]:
+            del locations[path]
+
     def add_unique_path(self, path: bytes) -> None:
         """Note that another process would give this file or directory another name."""
         self._unique_paths.add(path)
@@ -106,7 +112,6 @@ class WrittenFiles:
         self._unique_paths.discard(path)
         if self._step <= 0:
             self._removed_paths.add(path)
-            self.record.temporary_locations.pop(path, None)
         self.record.step_files.pop(hash_path(path), None)
 
     def is_scratch(self, path: bytes) -> bool:
