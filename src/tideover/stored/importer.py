@@ -20,7 +20,6 @@ from tideover.output.chunks import THREAD_COUNT
 from tideover.output.manifest import OutputSection
 from tideover.protocol.identifiers import NO_BALLOT, BundleKey, format_epoch
 from tideover.protocol.records import Commit, JobDescription, Record
-from tideover.rank.files.record import create_imported_record
 from tideover.rank.piece import PieceLabel, encode_trailer
 from tideover.store.base import Store
 from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
@@ -118,12 +117,10 @@ class CheckpointImport:
         )
         # The new program's step 0 and inputs may differ from the source's, and are not compared.
         label = PieceLabel(self._job.job_id, self._checkpoint_id, rank)
-        header = replace(piece.header, label=label, first_step=None, searches=())
-        header = replace(header, environment=b"", files=create_imported_record(header.files))
+        header = replace(piece.header, label=label, first_step=None, files=b"", searches=())
+        header = replace(header, environment=b"")
         trailer = encode_trailer(header)
         size = piece.trailer_offset + len(trailer)
-        if size > len(buffer):  # The record of an earlier version has fewer fields.
-            buffer = np.resize(np.frombuffer(buffer, np.uint8), size).data
         data = buffer[:size]
         data[piece.trailer_offset :] = trailer
         digest = compute_piece_digest(data)

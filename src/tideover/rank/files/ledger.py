@@ -358,13 +358,8 @@ class FileLedger:
         if self._is_strict:
             self._inputs.check_used_files()
 
-    def restore(
-        self, original: FileRecord | None, step: int, imported: FileRecord | None = None
-    ) -> None:
-        """Continue from a piece at `step`. Forget the interrupted step.
-
-        The temporary files and directories of `imported` replace those of `original`.
-        """
+    def restore(self, original: FileRecord | None, step: int) -> None:
+        """Continue from a piece at `step`. Forget the interrupted step."""
         self._is_restored, self._restored_step = True, step
         self._expiry_times.clear()
         self._updates.clear()
@@ -378,15 +373,10 @@ class FileLedger:
             self._tested_paths.restore(original.presence, original.logs.saved_ns)
             if self._is_strict:
                 self._inputs.restore(original.inputs, original.writes.setup_paths, self._writes)
-        if imported is not None:
-            self._directories.restore(imported.directories)
-            if self._is_strict:
-                self.temporary_files.check_import(imported.temporary_files)
-        source = imported or original
         self.temporary_files.restore(
-            source.temporary_files if source else [],
+            original.temporary_files if original else [],
             step,
-            source.removed_files if source else [],
+            original.removed_files if original else [],
         )
         self.logs.restore(original.logs if original else LogRecord(), self._may_repeat_lines)
 

@@ -371,12 +371,9 @@ class _Session:
                 msgspec.msgpack.decode(command.record, type=dict[int, Fingerprint])
             )
         elif command.name == "restore":
-            # An imported piece has no record of inputs and writes.
-            saved = _decode_record(command.record)
-            imported = saved if saved and saved.is_imported else None
-            original = saved if saved and not imported else self._original
-            self._original = None
-            self._ledger.restore(original, command.step, imported)
+            # An imported piece has no record.
+            original, self._original = _decode_record(command.record) or self._original, None
+            self._ledger.restore(original, command.step)
         else:
             getattr(self._ledger, command.name)()
 

@@ -77,10 +77,7 @@ class PresenceRecord(msgspec.Struct):
 
 
 class FileRecord(msgspec.Struct):
-    """All parts. Only a bootstrap log has `contents`; see `original_inputs`.
-
-    With `is_imported`, it is a result of `create_imported_record`.
-    """
+    """All parts. Only a bootstrap log has `contents`; see `original_inputs`."""
 
     inputs: InputRecord
     writes: WriteRecord
@@ -90,30 +87,6 @@ class FileRecord(msgspec.Struct):
     directories: dict[bytes, DirectoryRecord] = {}
     presence: PresenceRecord = msgspec.field(default_factory=PresenceRecord)
     removed_files: list[SavedRoot] = []
-    is_imported: bool = False
-
-
-def create_imported_record(data: bytes) -> bytes:
-    """Reduce a piece's record to what its steps have left for another job. That may be nothing."""
-    if not data:
-        return b""
-    source = msgspec.msgpack.decode(data, type=FileRecord)
-    roots = list(filter(_is_importable, source.temporary_files))
-    for root in roots:  # The new set-up may write other contents.
-        root.files = {name: x for name, x in root.files.items() if not (x and x.is_initial)}
-        root.is_imported = True
-    if not (roots or source.directories or source.removed_files):
-        return b""
-    record = FileRecord(InputRecord(), WriteRecord(), is_imported=True)
-    record.temporary_files, record.removed_files = roots, source.removed_files
-    record.directories = source.directories
-    return msgspec.msgpack.encode(record)
-
-
-def _is_importable(root: SavedRoot) -> bool:
-    """A directory of set-up with any other name is the user's choice for each job."""
-    has_pid = bool(root.pid) and b"%d" % root.pid in root.path
-    return not (root.is_shared and root.key) or has_pid or bool(root.path_identifiers)
 
 
 def hash_path(path: bytes) -> int:

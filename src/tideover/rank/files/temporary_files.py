@@ -12,7 +12,6 @@ import difflib
 import glob
 import os
 import re
-import shutil
 import stat
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -42,16 +41,12 @@ _NUMBER = re.compile(rb"[0-9a-f-]*[0-9][0-9a-f-]*")
 
 
 class _SavedFile(msgspec.Struct, array_like=True):
-    """`content` is None if it was not saved. A `size` of -1 matches no file.
-
-    With `is_initial`, `content` is that after step 0.
-    """
+    """`content` is None if it was not saved. A `size` of -1 matches no file."""
 
     mode: int
     size: int
     modified_ns: int
     content: bytes | None = None
-    is_initial: bool = False
 
     def matches(self, other: "_SavedFile | None") -> bool:
         if other is None or stat.S_ISDIR(self.mode):
@@ -71,7 +66,6 @@ class SavedRoot(msgspec.Struct):
         pid: That of the process that saved it, unless it equals the rank.
         path_identifiers: Those of that process which `path` has.
         inode: That of a root of set-up.
-        is_imported: It is another job's, whose files must not change.
     """
 
     path: bytes
@@ -83,7 +77,6 @@ class SavedRoot(msgspec.Struct):
     pid: int = 0
     path_identifiers: Identifiers = {}
     inode: int = 0
-    is_imported: bool = False
 
 
 @dataclass
@@ -542,10 +535,6 @@ class TemporaryFiles:
             root.saved.pid = 0 if self._pid == self._rank else self._pid
             root.saved.path_identifiers = identifiers[path]
         _read_contents(files)
-        for root in self._roots.values():
-            for name, initial in root.setup_files.items():
-                if (change := root.saved.files.get(name)) and change.content is not None:
-                    change.is_initial = change.content == initial.content
         for path, file in files:
             if file.content is None and path in open_paths:
                 self._check_growth(path, file.size)
@@ -574,23 +563,6 @@ class TemporaryFiles:
                 self._pending_roots.append(saved)
         if self._has_started_steps:
             self.start_steps()
-
-    def check_import(self, record: list[SavedRoot]) -> None:
-        """Raise `ProgramError` if a changed root of another job's set-up has no certain match."""
-        saved_roots = [item for item in record if item.key and not item.is_shared]
-        own_roots = [root.saved for root in self._roots.values() if root.saved.key]
-        saved_counts = collections.Counter(map(_get_file_type, saved_roots))
-        own_counts = collections.Counter(map(_get_file_type, own_roots))
-        for saved in saved_roots:
-            saved_count, own_count = (x[_get_file_type(saved)] for x in (saved_counts, own_counts))
-            has_files = any(x and not stat.S_ISDIR(x.mode) for x in saved.files.values())
-            if has_files and own_count not in (0, saved_count):
-                raise ProgramError(
-                    "--restart-from: steps have written to the temporary path "
-                    f"{self._scope.describe(saved.path)}, which has no certain counterpart: set-up "
-                    f"now creates {own_count} of its type, and the source's created {saved_count}. "
-                    "Keep the source's calls of tempfile in set-up"
-                )
 
     def _match_roots(self, record: list[SavedRoot]) -> dict[bytes, _Root]:
         """Return, by saved path, the root that this process's set-up has created in its place."""
@@ -775,16 +747,6 @@ def _link_file(source: bytes, path: bytes) -> bool:
     return True
 
 
-def _copy_file(source: bytes, path: bytes) -> bool:
-    """Copy the content and the timestamp of `source`. Return the success."""
-    try:
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        shutil.copy2(os.fsdecode(source), os.fsdecode(path), follow_symlinks=False)
-    except OSError:
-        return False
-    return True
-
-
 def _read_status(path: bytes) -> _SavedFile | None:
     try:
         status = os.stat(path, follow_symlinks=path.startswith(b"/proc/"))
@@ -843,8 +805,6 @@ def _restore_root(root: _Root, saved: SavedRoot) -> None:
     root.names |= files.keys()
     root.lost_names, root.aliases = set(), {}
     own.earlier_paths = sorted({*saved.earlier_paths, saved.path} - {own.path})
-    if saved.is_imported and saved.key and not saved.files:
-        own.earlier_paths = []  # The other job's set-up files are no copies of this one's.
     is_same_directory = saved.foreign_path.startswith(own.path) and os.path.lexists(own.path)
     is_present = os.path.lexists(own.path + saved.foreign_path.removeprefix(saved.path))
     keeps_files = own.is_shared and not own.earlier_paths
@@ -865,8 +825,7 @@ def _restore_root(root: _Root, saved: SavedRoot) -> None:
             # On the same disk the file may be intact. One of set-up may be open here.
             paths = [path + name for path in own.earlier_paths if name not in root.setup_files]
             source = next((path for path in paths if file.matches(_read_status(path))), None)
-            transfer_file = _copy_file if saved.is_imported else _link_file
-            if not (source and transfer_file(source, own.path + name)):
+            if not (source and _link_file(source, own.path + name)):
                 root.lost_names.add(name)
 
 
