@@ -21,6 +21,7 @@ Found by an independent tester (a language model).
 - **Duplicates in a directory with a fixed name,** found by an independent reviewer (a language model): after a node loss a glob merged 50 records instead of 40, with exit code 0. The lost steps' files stayed, and the replacement wrote them again under its own process id. The test case that showed it had been weakened when the renaming was undone, and is restored. A file that a step creates there with an identifier of the process now gets its step as an extended attribute, and a restore in another process removes it. The attribute's name has a hash of the path, and a renamed file gets one only if this process created it, so no file of another owner is removed. A glob also omits the earlier process's copy of a file of step 0, unless steps have changed it. That costs two attributes per such file, and a walk of the directory per restore. Tests: `test_glob_finds_each_file_in_a_fixed_directory_once`, the three after it, and `test_merge_of_a_fixed_directory_has_each_scratch_file_once_after_a_node_loss`.
 - **Still open in such a directory.** A file with the id that several steps rewrite or extend exists once per process, which only the renaming would prevent. A lost step's file also stays if the node fails between its creation and the write of the attribute.
 - **Still open.** A short number that is no time, such as a hexadecimal process id, since nothing tells it from a batch's number. A count of a listing includes a renamed file twice, and on another disk its earlier path is a symbolic link, which a move or an archive keeps. Those two were found too late for an attempt.
+- **Still open after an import or an upgrade** (found by an independent tester, too late for an attempt). An imported piece has no paths of set-up, so a file of step 0 with a process id is merged twice. That also happens when a job of 6543837 is resumed. Its pieces have no temporary files, so a merge of a `mkdtemp` directory had 48 of 70 records. See `tests/rank/test_scratch_merges.py`.
 - **Rejected.** Replacing the earlier directory by a link, or rewriting restored strings: other ranks use that directory if it was broadcast, and `rmtree` refuses a link.
 - **Cost.** Each checkpoint calls `stat` on the rank's files in an outside directory of set-up whose name has a digit. A process walks its variables up to twice more at its start.
 - **Test.** `tests/rank/test_temporary_files.py`. The duplicates show in `test_glob_without_the_identifier_finds_each_file_once` and `test_merge_on_another_rank_has_each_scratch_file_once`.
