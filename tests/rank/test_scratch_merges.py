@@ -1,6 +1,8 @@
 """Merges of scratch files with a spare, with another TMPDIR, and after an import or an upgrade."""
 
+import shutil
 import tempfile
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -43,8 +45,7 @@ def test_merge_is_complete_with_another_temporary_directory(tmp_path, monkeypatc
     original = RankProcess(FLAT_SETUP, WRITE_PART.format(0))
     original.run_steps(WRITE_PART.format(1))
     piece = original.save()
-    (directory := tmp_path / "second_temporary").mkdir()
-    monkeypatch.setattr(tempfile, "tempdir", str(directory))
+    change_temporary_directory(tmp_path, monkeypatch)
     process = RankProcess(FLAT_SETUP, WRITE_PART.format(0), original)
     process.restore(piece)
     process.return_and_run(MERGE)
@@ -73,3 +74,40 @@ def test_merge_is_complete_after_an_upgrade():
     process.restore((msgspec.msgpack.encode(record), step, positions))
     process.return_and_run(MERGE)
     assert process.evaluate("result") == b"01"
+
+
+def test_glob_of_a_step_finds_its_own_file_at_the_path_of_a_spare():
+    """The number stands for a time, which the spare's step 0 shares with a later step."""
+    write_part = "Path(directory, 'part_{0}').write_text('{1}')"
+    original = RankProcess(FLAT_SETUP, write_part.format(1200, 0))
+    RankProcess(FLAT_SETUP, write_part.format(1201, 0), original)
+    original.run_steps(write_part.format(1201, 1), MERGE)
+    assert original.evaluate("result") == b"01"
+
+
+def change_temporary_directory(tmp_path, monkeypatch):
+    (directory := tmp_path / "second_temporary").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(directory))
+    return directory
+
+
+def test_saved_path_of_mkstemp_is_valid_with_another_temporary_directory(tmp_path, monkeypatch):
+    original = RankProcess()
+    original.run_steps("write(path := tempfile.mkstemp()[1])")
+    piece, path = original.save(), original.evaluate("path")
+    shutil.rmtree(tempfile.gettempdir())
+    change_temporary_directory(tmp_path, monkeypatch)
+    process = RankProcess(original=original)
+    process.restore(piece)
+    process.return_and_run(f"shutil.move({path!r}, 'output/result')")
+    assert Path("output/result").read_text() == "data"
+
+
+def test_restore_keeps_a_file_of_the_other_temporary_directory(tmp_path, monkeypatch):
+    original = RankProcess(FLAT_SETUP)
+    original.run_steps("write(f'{directory}/part')")
+    piece = original.save()
+    path = change_temporary_directory(tmp_path, monkeypatch) / "part"
+    path.write_text("another rank's")
+    RankProcess(FLAT_SETUP, original=original).restore(piece)
+    assert path.read_text() == "another rank's"
