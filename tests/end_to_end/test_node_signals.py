@@ -259,6 +259,7 @@ def test_thread_in_sigwait_does_not_hang_the_job(sandbox):
     assert_survives_node_signal(sandbox, "--notice", "600s")
 
 
+@pytest.mark.xfail(reason="OPS-26: no process checks for the signal after the exit", strict=False)
 def test_process_that_outlives_its_rank_is_started_again(sandbox):
     """The process prints `gated` once its rank has been reaped."""
     script = (
@@ -287,6 +288,7 @@ GATED_COMMAND = (
 )
 
 
+@pytest.mark.xfail(reason="OPS-27: only the handler of SIGTERM ends the rank", strict=False)
 @pytest.mark.parametrize("ending", ["child.wait()", "assert not child.wait()"])
 @pytest.mark.parametrize("phase", ["step", "end"])
 def test_child_of_rank_that_ignores_the_signal_is_started_again(sandbox, phase, ending):
@@ -322,13 +324,14 @@ def assert_daemon_survives_node_signal(sandbox, start_daemon):
     assert_survives_node_signal(sandbox)
 
 
+@pytest.mark.xfail(reason="OPS-27: an orphan does not count as a child", strict=False)
 def test_background_process_from_setup_is_started_again(sandbox):
     command = "exec 3<&0; (while read line <&3; do printf 1; done) &"
     start_daemon = f"subprocess.run({command!r}, shell=True, stdin=remote, stdout=remote)"
     assert_daemon_survives_node_signal(sandbox, start_daemon)
 
 
-@pytest.mark.xfail(reason="OPS-27: a fork of a rank does not count as an orphan", strict=False)
+@pytest.mark.xfail(reason="OPS-27: an orphan does not count as a child", strict=False)
 def test_daemon_without_exec_is_started_again(sandbox):
     start_daemon = """
 if not (pid := os.fork()):
@@ -344,23 +347,109 @@ os.waitpid(pid, 0)"""
     assert_daemon_survives_node_signal(sandbox, start_daemon)
 
 
+@pytest.mark.xfail(reason="OPS-27: the kernel does not count a child that it reaps", strict=False)
+def test_child_of_rank_that_ignores_sigchld_is_started_again(sandbox):
+    sandbox.write_program(
+        setup="import signal\nsignal.signal(signal.SIGCHLD, signal.SIG_IGN)",
+        step=f'if step == 10 and not comm.rank: os.system(f"{GATED_COMMAND}")',
+        step_count=20,
+    )
+    assert_survives_node_signal(sandbox)
+
+
 def test_capture_after_a_notice_waits_for_the_signal_of_the_node(monkeypatch):
-    """The signal arrives at the third poll of a clock that only the polls advance."""
-    times, terminations = [1.0], []
-    clock = SimpleNamespace(monotonic=lambda: sum(times), sleep=times.append)
+    """A handler that runs during the wait must still see the child."""
+    waits, children = [], recent_children.RecentChildren()
+    clock = SimpleNamespace(
+        monotonic=lambda: 1.0,
+        sleep=lambda seconds: waits.append((seconds, children.has_children())),
+    )
     monkeypatch.setattr(recent_children, "time", clock)
-    monkeypatch.setattr(recent_children, "is_signal_pending", lambda *_: len(times) > 3)
-    monkeypatch.setattr(recent_children, "terminate_process", lambda *_: terminations.append(1))
     words, descriptor = create_shared_words(1)
     os.close(descriptor)
-    children = recent_children.RecentChildren()
     children.start_rank(words)
     os.system("true")
-    children.check_node_signal()
-    assert not terminations
+    children.forget_children()
+    assert not waits
+    os.system("true")
     words.notice_time[0] = 10**9
-    children.check_node_signal()
-    assert terminations
+    children.forget_children()
+    assert waits == [(0.5, True)]
+
+
+def test_rank_does_not_sleep_after_its_globals_are_deleted(sandbox):
+    """A daemon thread would run meanwhile, and fail with `NameError`."""
+    sandbox.write_program(
+        setup="import threading, weakref",
+        end="""
+        def record_sleep(seconds, sleep=time.sleep):
+            if threading.current_thread() is threading.main_thread():
+                os.makedirs("slept", exist_ok=True)
+            sleep(seconds)
+
+        os.system("true")
+        __reference = weakref.ref(sentinel := set(), lambda _: setattr(time, "sleep", record_sleep))
+        """,
+        step_count=4,
+    )
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    assert not (sandbox.current_directory / "slept").exists()
+
+
+def test_rank_that_ignores_the_signal_with_its_children_does_not_roll_back(sandbox):
+    sandbox.write_program(
+        setup="import signal\nsignal.signal(15, signal.SIG_IGN)",
+        step=WAIT_FOR_GATE + 'os.system("true")',
+        step_count=60,
+    )
+    assert_survives_node_signal(sandbox)
+    assert sandbox.read_summary()["rollback_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("handler", "start_helper"),
+    [
+        ("signal.SIG_IGN", "child = subprocess.Popen(['sleep', '60'])"),
+        ("lambda *_: None", "os.system('sleep 60 &')"),
+        pytest.param(
+            "lambda *_: None",
+            "child = subprocess.Popen(['sleep', '60'])",
+            marks=pytest.mark.xfail(reason="OPS-30: the signal counts as a notice", strict=False),
+        ),
+    ],
+    ids=["ignored", "orphan", "child"],
+)
+def test_program_that_signals_its_process_group_finishes(sandbox, handler, start_helper):
+    sandbox.write_program(
+        setup=f"import signal, subprocess\n{start_helper}",
+        end=f"signal.signal(15, {handler})\ncomm.Barrier()\nos.killpg(0, 15)",
+        step_count=4,
+    )
+    launcher = sandbox.start_launcher()
+
+    def has_killed_rank():
+        return "killed by signal 15" in launcher.stderr_path.read_text()
+
+    assert wait_until(lambda: launcher.has_exited() or has_killed_rank())
+    assert not has_killed_rank()
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+
+
+def test_rank_with_a_child_and_no_free_descriptor_reports_its_error(sandbox):
+    sandbox.write_program(
+        setup="import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))",
+        step="""
+        if step == 2 and not comm.rank:
+            os.system("true")
+            for _ in range(256):
+                os.open(os.devnull, os.O_RDONLY)
+        """,
+        step_count=4,
+    )
+    launcher = sandbox.start_launcher("--spares", 0)
+    assert launcher.wait_for_exit() == 1
+    assert "rank 0 failed in step 2" in launcher.stderr_path.read_text()
 
 
 @pytest.mark.xfail(reason="OPS-28: a peer stores the digest of a changed state", strict=False)

@@ -85,6 +85,7 @@ def run_rank(
         files.lookups.start()
         _run_program(main_module, target, is_module, arguments)
         wait_for_daemon_workers()
+        recent_children.wait_for_signal()
         files.raise_violation()
         stepper.collect_child_searches()
         if not job.has_returned:
@@ -188,7 +189,6 @@ def _end_last_step(job: ProtectedJob, link: AgentLink) -> None:
     """Check the code after `job.run`. Only the job's balance shows a message that is in flight."""
     if os.getpid() != link.words[PROCESS_ID]:
         return
-    recent_children.check_node_signal(is_exiting=True)
     try:
         link.endpoint.end_step()
     except ProgramError as error:

@@ -86,7 +86,7 @@ class ProtectedJob(Job):
 
     def fail(self, error: BaseException) -> NoReturn:
         """Report `error` and end the process, so that the program cannot catch it and go on."""
-        recent_children.check_node_signal(is_exiting=True)
+        recent_children.wait_for_signal(has_failed=True)
         step = self._stepper.step
         self._stepper.marker.end_step(step)
         try:  # The program's own error may come from a call that the file monitor refused.

@@ -236,7 +236,7 @@ class Stepper:
     def compute_key_digests(self, stride: int = 1) -> dict[str, int]:
         """Hash the values of the state's keys as they are now."""
         self._native_handlers.check_node_signal()
-        recent_children.check_node_signal()
+        recent_children.wait_for_signal()
         return compute_key_digests(self._state, stride)
 
     def encode_state(self, placements: Placements | None = None) -> EncodedState:

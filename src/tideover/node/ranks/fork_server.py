@@ -30,11 +30,9 @@ from tideover.node.supervisor_messages import ErrorTextPrinted
 from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.compiled.driver import Driver
 from tideover.rank.compiled.model_process import signal_on_activity
-from tideover.rank.files.messages import REPLICA_NAME
 from tideover.rank.files.monitor import run_monitor
 from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
-from tideover.rank.recent_children import read_process_name
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 from tideover.rank.stop_signals import ignore_stop_signals
 from tideover.system_calls import adopt_orphans
@@ -172,9 +170,6 @@ def _serve(connection: socket.socket, file_monitor: socket.socket, program: Prog
                         report_exit(process_ids.pop(pid), exit_code)
                     elif pid in process_ids:
                         exited_ids.add(process_ids.pop(pid))
-                    elif not program.model:  # A model's driver does this itself.
-                        for processes in remaining.values():
-                            processes.record_orphan_exit(pid)
             for process_id in list(exited_ids):
                 if (final_code := remaining[process_id].get_exit_code()) is not None:
                     report_exit(process_id, final_code)
@@ -226,14 +221,11 @@ def _serve(connection: socket.socket, file_monitor: socket.socket, program: Prog
 
 
 def _reap_children() -> list[tuple[int, int]]:
-    """Return the pid and exit code of each child that has exited, except for replicas."""
+    """Return the pid and exit code of each child that has exited."""
     exits = []
     with contextlib.suppress(ChildProcessError):
-        while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-            is_replica = read_process_name(child.si_pid) == REPLICA_NAME
-            pid, status = os.waitpid(child.si_pid, 0)
-            if not is_replica:
-                exits.append((pid, os.waitstatus_to_exitcode(status)))
+        while (result := os.waitpid(-1, os.WNOHANG))[0]:
+            exits.append((result[0], os.waitstatus_to_exitcode(result[1])))
     return exits
 
 

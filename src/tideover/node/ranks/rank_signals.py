@@ -98,12 +98,12 @@ def discard_stop_signals() -> None:
 
 
 def _discard_signal(signal_number: int, _frame: object) -> None:
-    if signal_number != signal.SIGTERM:
-        return
-    NativeHandlers.has_filtered_signal = True
-    if not recent_children.has_children():
-        recent_children.mark_signal_handled()
-    elif _wait_for_node_signal():
+    NativeHandlers.has_filtered_signal |= signal_number == signal.SIGTERM
+    if (
+        signal_number == signal.SIGTERM
+        and recent_children.has_children()
+        and _wait_for_node_signal()
+    ):
         terminate_process(signal_number, None)
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import signal
 import time
 from collections.abc import Set
 from pathlib import Path
@@ -13,7 +12,6 @@ from tideover.console import print_message
 from tideover.output import background_writers
 from tideover.output.worker_activity import get_process_activity
 from tideover.rank.messages import RankSpecification
-from tideover.rank.native_handlers import DELIVERY_SECONDS
 from tideover.system_calls import list_child_pids
 
 MAX_WAIT_SECONDS = 3600.0
@@ -30,22 +28,13 @@ class RemainingProcesses:
         self._exit_time: float | None = None
         self._check_time, self._cpu_seconds = 0.0, 0.0
         self._has_reported = False
-        self._was_node_signalled = signal.SIGTERM in signal.sigpending()
-        self._signal_deadline = 0.0
-
-    def record_orphan_exit(self, pid: int) -> None:
-        """Call after the process `pid` is reaped. The node's SIGTERM may have ended it."""
-        if not (self._was_node_signalled or pid in self._earlier_pids):
-            self._signal_deadline = time.monotonic() + DELIVERY_SECONDS
 
     def get_exit_code(self) -> int | None:
         """Poll after the rank's exit with code 0. Return None while it must not be reported."""
         timeout_seconds, now = background_writers.TIMEOUT_SECONDS, time.monotonic()
-        if self._signal_deadline and signal.SIGTERM in signal.sigpending():
-            return -signal.SIGTERM
         pids = set(list_child_pids(os.getpid())) - self._earlier_pids - self._rank_pids
         if not pids:
-            return 0 if now >= self._signal_deadline else None
+            return 0
         if now < self._check_time:
             return None
         previous_seconds = self._cpu_seconds
