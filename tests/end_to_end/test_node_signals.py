@@ -415,7 +415,7 @@ def test_rank_that_ignores_the_signal_with_its_children_does_not_roll_back(sandb
         pytest.param(
             "lambda *_: None",
             "child = subprocess.Popen(['sleep', '60'])",
-            marks=pytest.mark.xfail(reason="OPS-30: the signal counts as a notice", strict=False),
+            marks=pytest.mark.xfail(reason="OPS-31: the signal counts as a notice", strict=False),
         ),
     ],
     ids=["ignored", "orphan", "child"],

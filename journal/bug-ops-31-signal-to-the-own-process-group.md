@@ -1,4 +1,4 @@
-# OPS-30 (open): a program that sends SIGTERM to its own process group may never finish
+# OPS-31 (open): a program that sends SIGTERM to its own process group may never finish
 
 - **Found by:** A developer, while repairing the fix of OPS-27.
 - **Symptom:** A rank with a child and a handler of SIGTERM calls `os.killpg(0, SIGTERM)`. It ends by that signal, and each new node repeats this.
