@@ -3,8 +3,15 @@
 import pytest
 
 from tests.compiled.test_inexact_restarts import PRINT_MARKER, READ_RESTART, WRITE_RESTART
-from tests.compiled.test_working_directory import CLIENT_SETUP, CLIENT_STEP, assert_error
+from tests.compiled.test_working_directory import (
+    CLIENT_SETUP,
+    CLIENT_STEP,
+    GATE,
+    assert_error,
+    run_with_resume,
+)
 from tests.sandbox.compiled_models import build_model, get_client_flags, run_job, run_reference
+from tests.sandbox.harness import read_files
 
 with_modes = pytest.mark.parametrize("uses_client", [False, True], ids=["markers", "client"])
 DECLARATIONS = r"""
@@ -14,7 +21,7 @@ DECLARATIONS = r"""
 CONSUME_INPUT = 'if (!rank && step % 40 == 10 && !unlink("observations")) u += 100;'
 
 
-def run_segment(sandbox, uses_client, step_count, step, *options):
+def run_segment(sandbox, uses_client, step_count, step, *options, run=run_job):
     """Build a model whose loop has `step` and ends at `LAST_STEP`, and run it as a job."""
     if uses_client:
         setup, step = CLIENT_SETUP, step + CLIENT_STEP.replace("100", "LAST_STEP")
@@ -25,7 +32,7 @@ def run_segment(sandbox, uses_client, step_count, step, *options):
     flags = [*get_client_flags(), f"-DLAST_STEP={step_count}"]
     sections = {"declarations": DECLARATIONS, "setup": setup, "step": step}
     build_model(sandbox, "c", step_count, flags=flags, **sections)
-    return run_job(sandbox, *options)
+    return run(sandbox, *options)
 
 
 def run_extension(sandbox, uses_client, step, *options, step_count=80):
@@ -35,25 +42,73 @@ def run_extension(sandbox, uses_client, step, *options, step_count=80):
     return run_segment(sandbox, uses_client, step_count, step, *options, "--restart-from", "source")
 
 
-@with_modes
-def test_removed_input_stays_removed_in_each_extension(sandbox, uses_client):
+def run_resumed_source(sandbox, step, *options):
+    """Run 100 steps as the job "job", which a stop gives a checkpoint between steps 40 and 100."""
+    launcher = run_segment(sandbox, True, 100, GATE + step, *options, run=run_with_resume)
+    assert launcher.returncode == 0, launcher.describe_result()
+
+
+def extend_job(sandbox, source, step_count, step, *options):
+    """Return the output files of the new job, whose name is `step_count`."""
+    options += ("--job", step_count, "--restart-from", source)
+    launcher = run_segment(sandbox, True, step_count, step, *options)
+    assert launcher.returncode == 0, launcher.describe_result()
+    return read_files(sandbox.store / str(step_count) / "output")
+
+
+def test_removed_input_stays_removed_in_each_extension(sandbox):
     (sandbox.current_directory / "observations").write_text("first")
-    job_options = ("--job", "a"), ("--job", "b", "--restart-from", "a"), ("--restart-from", "b")
-    for step_count, options in zip((40, 80, 120), job_options, strict=True):
-        options += ("--input", "observations")
-        launcher = run_segment(sandbox, uses_client, step_count, CONSUME_INPUT, *options)
-        assert launcher.returncode == 0, launcher.describe_result()
+    run_resumed_source(sandbox, CONSUME_INPUT, "--input", "observations")
+    extend_job(sandbox, "job", 140, CONSUME_INPUT, "--input", "observations")
+    output = extend_job(sandbox, "140", 180, CONSUME_INPUT, "--input", "observations")
+    assert output == run_reference(sandbox)
+
+
+def test_extension_gets_new_content_under_a_removed_name_or_link(sandbox):
+    (inputs := sandbox.current_directory / "inputs").mkdir()
+    (inputs / "link").symlink_to("target")
+    step = """
+    if (!rank && step % 100 == 10) sprintf(path, "used.%d", step), rename("data", path);
+    if (!rank && step % 100 == 10 && !unlink("link")) WRITE("unlinked", "a");
+    """
+    for name in ("data", "target"):
+        (inputs / name).write_text("first")
+    run_resumed_source(sandbox, step, "--input", inputs)
+    for name in ("data", "target"):
+        (inputs / name).write_text("second")
+    output = extend_job(sandbox, "job", 140, step, "--input", inputs)
+    assert (output["used.10"], output["used.110"]) == (b"first", b"second")
+    assert output["unlinked"].split()[::2] == [b"10", b"110"]
+
+
+@with_modes
+def test_extension_gets_an_input_that_the_last_step_has_removed(sandbox, uses_client):
+    (sandbox.current_directory / "data").write_text("first")
+    step = """
+    if (!rank && !access("data", R_OK)) u += 100;
+    if (!rank && step == LAST_STEP) unlink("data");
+    """
+    launcher = run_extension(sandbox, uses_client, step, "--input", "data")
     sandbox.assert_output(launcher, run_reference(sandbox))
 
 
-def test_extension_gets_new_content_under_the_name_of_a_removed_input(sandbox):
-    step = 'if (!rank && step % 40 == 10) sprintf(path, "used.%d", step), rename("data", path);'
-    for step_count, options in ((40, ("--job", "source")), (80, ("--restart-from", "source"))):
-        (sandbox.current_directory / "data").write_text(f"until {step_count}")
-        launcher = run_segment(sandbox, True, step_count, step, "--input", "data", *options)
-        assert launcher.returncode == 0, launcher.describe_result()
-    output = sandbox.read_output()
-    assert (output["used.10"], output["used.50"]) == (b"until 40", b"until 80")
+@pytest.mark.xfail(reason="EXEC-53: a longer run may not remove it at that step", strict=True)
+def test_input_that_is_consumed_at_the_last_step_stays_removed(sandbox):
+    (sandbox.current_directory / "data").write_text("first")
+    step = 'if (!rank && step % 40 == 0 && !unlink("data")) u += 100;'
+    launcher = run_extension(sandbox, True, step, "--input", "data")
+    sandbox.assert_output_or_error(launcher, run_reference(sandbox), "data")
+
+
+@pytest.mark.xfail(reason="EXEC-53: the removal of a link is not recorded", strict=True)
+def test_removed_link_with_an_unchanged_target_stays_removed(sandbox):
+    (inputs := sandbox.current_directory / "inputs").mkdir()
+    (inputs / "target").write_text("first")
+    (inputs / "link").symlink_to("target")
+    step = 'if (!rank && step % 100 == 10 && !unlink("link")) WRITE("unlinked", "a");'
+    run_resumed_source(sandbox, step, "--input", inputs)
+    output = extend_job(sandbox, "job", 140, step, "--input", inputs)
+    assert output["unlinked"].split()[::2] == [b"10"]
 
 
 def create_history_step(first_step, second_step=70):
@@ -82,6 +137,20 @@ def test_extension_may_replace_the_files_of_the_last_step(sandbox, uses_client, 
     sandbox.assert_output(
         run_extension(sandbox, uses_client, step, *options), run_reference(sandbox)
     )
+
+
+def test_extension_may_replace_any_file_of_the_source_in_a_shared_directory(sandbox):
+    step = 'if (rank && step == LAST_STEP - 25) WRITE("summary", "w");'
+    options = ("--shared-directory", sandbox.root / "shared")
+    launcher = run_extension(sandbox, False, step, *options, step_count=100)
+    sandbox.assert_output(launcher, run_reference(sandbox))
+
+
+@pytest.mark.xfail(reason="EXEC-54: a shared directory's files are all exempt", strict=True)
+def test_extension_keeps_an_earlier_record_of_the_source_in_a_shared_directory(sandbox):
+    options = ("--shared-directory", sandbox.root / "shared")
+    launcher = run_extension(sandbox, False, create_history_step(1), *options)
+    sandbox.assert_output_or_error(launcher, run_reference(sandbox), "history")
 
 
 @pytest.mark.xfail(reason="EXEC-54: a final file is replaced with the same calls", strict=True)

@@ -107,9 +107,9 @@ class InputSupply:
         return record_hard_links(states, find_hard_links(tree))
 
     def compute_digest(self, name: str, state: InputState) -> str:
-        """Identify the content of the input `name`. The result is empty if it is unreadable."""
+        """Identify the content of the input `name`. A link or an unreadable file gives ""."""
         if state.link_target:
-            return f"link:{state.link_target}"
+            return ""
         with contextlib.suppress(OSError):
             if (path := self.locate(name)) and path.is_dir():
                 return "directory"

@@ -176,6 +176,8 @@ class ModelFiles:
         """Return the output section and the state section of a piece."""
         root = self.restart_directory
         run_files, output = self.run_directory.snapshot(step, is_beginning)
+        if not is_final:
+            self.run_directory.confirm_removed_inputs()
         tree = list_tree(root)
         files = (*describe_files("restart", root, tree, find_hard_links(tree)), *run_files)
         tails = tuple(self._history.tails.values())
@@ -244,7 +246,9 @@ class ModelFiles:
     def _exempt_source_files(self, *, is_final: bool) -> None:
         """The extended run may replace or remove what the source wrote at its last step."""
         evidence, paths = self._history.evidence, set(self._history.tails)
-        if evidence.is_complete:  # Otherwise any file may be from that step.
+        # In a shared directory, a sample can include files of another rank's next step.
+        is_unordered = is_final and self._settings.shared_directory is not None
+        if evidence.is_complete and not is_unordered:  # Otherwise any file may be from that step.
             # A finished source has checked its ambiguous files after this checkpoint.
             paths &= evidence.last_step_paths | self.list_ambiguous_paths() if is_final else set()
         evidence.is_complete, evidence.last_step_paths = True, set()

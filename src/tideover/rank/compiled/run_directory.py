@@ -45,7 +45,8 @@ class RunDirectory:
 
     Attributes:
         input_states: The inputs that the model has not removed; None before the first launch.
-        removed_inputs: `InputSupply.compute_digest` of the others, also of an imported job's.
+        removed_inputs: `InputSupply.compute_digest` of those that `confirm_removed_inputs` has
+            found removed, also in an imported job.
         launch_paths: The directory's paths at the job's launches. The latest one is last.
     """
 
@@ -71,6 +72,7 @@ class RunDirectory:
         self._present_names: set[str] = set()
         self.input_states: dict[str, InputState] | None = None
         self.removed_inputs: dict[str, str] = {}
+        self._pending_removals: dict[str, InputState] = {}
         self.launch_paths: tuple[bytes, ...] = ()
 
     @property
@@ -161,6 +163,14 @@ class RunDirectory:
         """Call after the model's process has ended, and before the files are restored."""
         self._temporary_signatures.clear()
         self._present_names.clear()
+        self._pending_removals.clear()
+
+    def confirm_removed_inputs(self) -> None:
+        """Call after `snapshot`, except at the last step, whose removals a longer run may omit."""
+        for name, state in self._pending_removals.items():
+            if digest := self._supply.compute_digest(name, state):
+                self.removed_inputs[name] = digest
+        self._pending_removals.clear()
 
     def synchronize(self, key: str) -> None:
         """Wait for the other ranks that use the directory."""
@@ -267,8 +277,7 @@ class RunDirectory:
         self._present_names &= previous_names
         if self.input_states and (removed_names := previous_names - self._present_names):
             for name in removed_names & self.input_states.keys():
-                if digest := self._supply.compute_digest(name, self.input_states[name]):
-                    self.removed_inputs[name] = digest
+                self._pending_removals[name] = self.input_states[name]
             self.input_states = {
                 name: item for name, item in self.input_states.items() if name not in removed_names
             }
