@@ -49,5 +49,6 @@
 - **Fix:** Only `--ignore-check restart` turns it off. `lost-output` exempts only a history file that this launch overwrites.
   A resume with `--ignore-divergence` had relied on that launch, so the option now turns a difference at the exit into a warning.
 - **Cost:** Such a resume repeats the last steps, or a short run. Without an earlier checkpoint it can also need `--ignore-check restart`.
+- **Open:** With `--ignore-divergence`, a short run whose whole-run trial differs only warns, and publishes the wrong final files.
 - **Tests:** `test_long_run_repeats_its_last_steps_with_other_checks_off`, `test_short_run_repeats_its_last_steps_with_other_checks_off`,
   `test_launch_at_the_last_step_is_checked_apart_from_an_accepted_loss`, `test_difference_at_the_exit_of_a_long_run_can_be_accepted`

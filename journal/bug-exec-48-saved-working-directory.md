@@ -23,6 +23,7 @@
 - **Fix:** The piece lists the paths of all launches, and rank 0 sends those of a shared directory to the other ranks. The file monitor refuses
   a write, a rename or a removal below an earlier one.
 - **Cost:** A mere scratch file there stops the job too, and needs `--ignore-file`.
+- **Open:** A wrapper's mere removal of a file there, such as a lock, stops the job, although it loses no output.
 - **Open:** Reads below such a path are not checked, so an optional file is missing unnoticed.
 - **Tests:** `test_write_to_the_shared_directory_of_an_earlier_launch_stops_the_job`,
   `test_new_file_in_the_directory_of_an_earlier_launch_stops_the_job`

@@ -3,25 +3,31 @@
 import pytest
 
 from tests.compiled.test_inexact_restarts import PRINT_MARKER, READ_RESTART, WRITE_RESTART
-from tests.compiled.test_working_directory import (
-    CLIENT_SETUP,
-    CLIENT_STEP,
-    GATE,
-    assert_error,
-    run_with_resume,
-)
+from tests.compiled.test_working_directory import CLIENT_SETUP, CLIENT_STEP, assert_error
 from tests.sandbox.compiled_models import build_model, get_client_flags, run_job, run_reference
-from tests.sandbox.harness import read_files
+from tests.sandbox.harness import read_files, require_precondition
 
 with_modes = pytest.mark.parametrize("uses_client", [False, True], ids=["markers", "client"])
 DECLARATIONS = r"""
 #include "tideover.h"
 #define WRITE(name, mode) fprintf(file = fopen(name, mode), "%d %a\n", step, u), fclose(file)
 """
-CONSUME_INPUT = 'if (!rank && step % 40 == 10 && !unlink("observations")) u += 100;'
+# A launch has `FIRST_STEP`, and makes the step after its first checkpoint the job's last.
+CHECKPOINTED_STEP = """
+static int has_started, has_checkpoint;
+if (!has_started++ && !rank) { FIRST_STEP }
+int is_last = has_checkpoint;
+if ((directory = tideover_begin_checkpoint(step, is_last))) {
+    sprintf(path, "%s/state", directory), WRITE(path, "w");
+    tideover_end_checkpoint();
+    has_checkpoint = 1;
+}
+if (is_last) break;
+"""
+CONSUME_LINK = 'if (!unlink("link")) WRITE("unlinked", "a");'
 
 
-def run_segment(sandbox, uses_client, step_count, step, *options, run=run_job):
+def run_segment(sandbox, uses_client, step_count, step, *options):
     """Build a model whose loop has `step` and ends at `LAST_STEP`, and run it as a job."""
     if uses_client:
         setup, step = CLIENT_SETUP, step + CLIENT_STEP.replace("100", "LAST_STEP")
@@ -32,7 +38,7 @@ def run_segment(sandbox, uses_client, step_count, step, *options, run=run_job):
     flags = [*get_client_flags(), f"-DLAST_STEP={step_count}"]
     sections = {"declarations": DECLARATIONS, "setup": setup, "step": step}
     build_model(sandbox, "c", step_count, flags=flags, **sections)
-    return run(sandbox, *options)
+    return run_job(sandbox, *options)
 
 
 def run_extension(sandbox, uses_client, step, *options, step_count=80):
@@ -42,43 +48,42 @@ def run_extension(sandbox, uses_client, step, *options, step_count=80):
     return run_segment(sandbox, uses_client, step_count, step, *options, "--restart-from", "source")
 
 
-def run_resumed_source(sandbox, step, *options):
-    """Run 100 steps as the job "job", which a stop gives a checkpoint between steps 40 and 100."""
-    launcher = run_segment(sandbox, True, 100, GATE + step, *options, run=run_with_resume)
-    assert launcher.returncode == 0, launcher.describe_result()
+def build_consuming_model(sandbox, first_step):
+    """Return the input directory, which has `data`, `target` and `link` to `target`."""
+    step = CHECKPOINTED_STEP.replace("FIRST_STEP", first_step)
+    sections = {"declarations": DECLARATIONS, "setup": CLIENT_SETUP, "step": step}
+    build_model(sandbox, "c", 10**6, 0.01, flags=get_client_flags(), **sections)
+    (inputs := sandbox.current_directory / "inputs").mkdir()
+    (inputs / "link").symlink_to("target")
+    for name in ("data", "target"):
+        (inputs / name).write_text("first")
+    return inputs
 
 
-def extend_job(sandbox, source, step_count, step, *options):
-    """Return the output files of the new job, whose name is `step_count`."""
-    options += ("--job", step_count, "--restart-from", source)
-    launcher = run_segment(sandbox, True, step_count, step, *options)
-    assert launcher.returncode == 0, launcher.describe_result()
-    return read_files(sandbox.store / str(step_count) / "output")
+def run_chained_job(sandbox, index):
+    """Return the output files of job `index`, which extends job `index - 1` unless it is 0."""
+    options = ("--input", "inputs", "--checkpoint-interval", "1ms", "--ignore-check", "restart")
+    options += ("--restart-from", f"job{index - 1}") * bool(index)
+    launcher = run_job(sandbox, "--job", f"job{index}", *options)
+    require_precondition(launcher.returncode == 0, launcher.describe_result())
+    return read_files(sandbox.store / f"job{index}" / "output")
 
 
 def test_removed_input_stays_removed_in_each_extension(sandbox):
-    (sandbox.current_directory / "observations").write_text("first")
-    run_resumed_source(sandbox, CONSUME_INPUT, "--input", "observations")
-    extend_job(sandbox, "job", 140, CONSUME_INPUT, "--input", "observations")
-    output = extend_job(sandbox, "140", 180, CONSUME_INPUT, "--input", "observations")
-    assert output == run_reference(sandbox)
+    build_consuming_model(sandbox, 'if (!unlink("data")) WRITE("unlinked", "a");')
+    for index in range(3):
+        assert run_chained_job(sandbox, index)["unlinked"].count(b"\n") == 1
 
 
 def test_extension_gets_new_content_under_a_removed_name_or_link(sandbox):
-    (inputs := sandbox.current_directory / "inputs").mkdir()
-    (inputs / "link").symlink_to("target")
-    step = """
-    if (!rank && step % 100 == 10) sprintf(path, "used.%d", step), rename("data", path);
-    if (!rank && step % 100 == 10 && !unlink("link")) WRITE("unlinked", "a");
-    """
-    for name in ("data", "target"):
-        (inputs / name).write_text("first")
-    run_resumed_source(sandbox, step, "--input", inputs)
+    first_step = 'rename("data", step == 1 ? "used.0" : "used.1");' + CONSUME_LINK
+    inputs = build_consuming_model(sandbox, first_step)
+    run_chained_job(sandbox, 0)
     for name in ("data", "target"):
         (inputs / name).write_text("second")
-    output = extend_job(sandbox, "job", 140, step, "--input", inputs)
-    assert (output["used.10"], output["used.110"]) == (b"first", b"second")
-    assert output["unlinked"].split()[::2] == [b"10", b"110"]
+    output = run_chained_job(sandbox, 1)
+    assert (output["used.0"], output["used.1"]) == (b"first", b"second")
+    assert output["unlinked"].count(b"\n") == 2
 
 
 @with_modes
@@ -102,13 +107,9 @@ def test_input_that_is_consumed_at_the_last_step_stays_removed(sandbox):
 
 @pytest.mark.xfail(reason="EXEC-53: the removal of a link is not recorded", strict=True)
 def test_removed_link_with_an_unchanged_target_stays_removed(sandbox):
-    (inputs := sandbox.current_directory / "inputs").mkdir()
-    (inputs / "target").write_text("first")
-    (inputs / "link").symlink_to("target")
-    step = 'if (!rank && step % 100 == 10 && !unlink("link")) WRITE("unlinked", "a");'
-    run_resumed_source(sandbox, step, "--input", inputs)
-    output = extend_job(sandbox, "job", 140, step, "--input", inputs)
-    assert output["unlinked"].split()[::2] == [b"10"]
+    build_consuming_model(sandbox, CONSUME_LINK)
+    for index in range(2):
+        assert run_chained_job(sandbox, index)["unlinked"].count(b"\n") == 1
 
 
 def create_history_step(first_step, second_step=70):
