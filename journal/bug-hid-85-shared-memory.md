@@ -18,3 +18,4 @@
   silently wrong if a step reads it. Test: `test_restore_does_not_wake_worker_that_had_ended`, of which one case is expected to fail.
 - **Cost of the stops.** Such a program, and one that changes a manager's container that holds another proxy, ran before. The content of a
   proxy that only such a container holds is not saved.
+  An independent tester (a language model) also showed that stop for a worker that fills an array and returns, and for one that the last step ends.

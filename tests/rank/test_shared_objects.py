@@ -244,7 +244,7 @@ def append_line():
 @pytest.mark.parametrize(
     "error_pattern",
     [
-        pytest.param("has ended, and steps have changed `is_ready`", id="exact or stopped"),
+        pytest.param("has ended, and `is_ready` has changed", id="exact or stopped"),
         pytest.param(None, id="exact", marks=pytest.mark.xfail(reason="HID-85")),
     ],
 )

@@ -1059,8 +1059,8 @@ class OutsideVariables:
         shared = [item for item in changed if item.holder.name in self._shared_names]
         if shared and (name := self._workers.find_ended_worker()):
             self._refuse(
-                f"the worker process {name} has ended, and steps have changed {shared[0]}, so a "
-                "restore could repeat its last action. End it through a queue, or after job.run"
+                f"the worker process {name} has ended, and {shared[0]} has changed, so a restore "
+                "could repeat its last action. Keep it running until job.run has returned"
             )
 
     def _check_transactions(self, changed: list[Variable]) -> None:
