@@ -105,6 +105,19 @@ def test_input_that_is_consumed_at_the_last_step_stays_removed(sandbox):
     sandbox.assert_output_or_error(launcher, run_reference(sandbox), "data")
 
 
+@pytest.mark.xfail(reason="EXEC-53: only an earlier checkpoint records a removal", strict=False)
+@with_modes
+def test_removed_input_stays_removed_in_each_extension_of_a_short_run(sandbox, uses_client):
+    (sandbox.current_directory / "observations").write_text("first")
+    step = 'if (!rank && step % 40 == 10 && !unlink("observations")) u += 100;'
+    job_options = ("--job", "a"), ("--job", "b", "--restart-from", "a"), ("--restart-from", "b")
+    for step_count, options in zip((40, 80, 120), job_options, strict=True):
+        options += ("--input", "observations")
+        launcher = run_segment(sandbox, uses_client, step_count, step, *options)
+        assert launcher.returncode == 0, launcher.describe_result()
+    sandbox.assert_output(launcher, run_reference(sandbox))
+
+
 @pytest.mark.xfail(reason="EXEC-53: the removal of a link is not recorded", strict=True)
 def test_removed_link_with_an_unchanged_target_stays_removed(sandbox):
     build_consuming_model(sandbox, CONSUME_LINK)
