@@ -1,10 +1,14 @@
 """Runs a function on forked ranks, with a minimal host on loopback TCP."""
 
+import faulthandler
+import gc
 import multiprocessing
 import multiprocessing.connection
 import os
+import signal
 import socket
 import struct
+import time
 import traceback
 
 from tideover.mpi.endpoint import MpiEndpoint
@@ -70,6 +74,8 @@ def run_ranks(function, size, group_size, generation_count=1, timeout_seconds=12
     pipes = [context.Pipe() for _ in range(size)]
 
     def run_rank(rank):
+        gc.freeze()  # The finalizers of earlier tests' garbage can wait for threads of the parent.
+        faulthandler.register(signal.SIGQUIT, file=2)
         pipe = pipes[rank][1]
         try:
             host = LoopbackHost(rank, size, group_size, listeners, channels, barrier)
@@ -94,6 +100,9 @@ def run_ranks(function, size, group_size, generation_count=1, timeout_seconds=12
         while pending:
             ready = multiprocessing.connection.wait(pending, timeout_seconds)
             if not ready:
+                for rank in pending.values():
+                    os.kill(processes[rank].pid, signal.SIGQUIT)
+                    time.sleep(0.2)  # It prints its stack.
                 raise TimeoutError(f"Ranks {sorted(pending.values())} did not finish.")
             for pipe in ready:
                 results[pending.pop(pipe)], error = pipe.recv()
