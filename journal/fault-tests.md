@@ -154,5 +154,6 @@ The tests of EXEC-32 need their two signals within the job's wait of 1 s. With e
 
 `test_c_results_equal_those_of_the_library[mpich5-5]` once made no progress for 97 s, within `use_groups`, under a load of about 100 on 32 cores.
 It did not recur in 121 runs of its model, with pauses, delayed ranks and 1,920 repetitions of that function, each run forked from a new interpreter.
-The cause is unknown, and may be in the transport. Since the failed run was forked from a long-lived test process, the ranks of `run_ranks` no longer
+The cause is unknown. It may be in the transport, and the death of a rank other than 0 looks the same.
+Since the failed run was forked from a long-lived test process, the ranks of `run_ranks` no longer
 collect that process's garbage. They print their stacks at a timeout. The test and its limit are unchanged.
