@@ -4,6 +4,7 @@ import compileall
 import contextlib
 import gc
 import os
+import subprocess
 from pathlib import Path
 
 import hypothesis
@@ -20,6 +21,7 @@ HARDWARE_SKIP_REASONS = (
     "needs x86-64-v3",
     "without huge pages every capture is a copy",
     "a binding is visible only with two CPUs",
+    "needs namespaces and /dev/fuse",
 )
 
 # By default, an example that takes over 200 ms fails, and each run draws other examples.
@@ -82,6 +84,15 @@ def set_rank_variables():
     test_rank_environment.py and test_packaging.py run the commands without them.
     """
     os.environ.update(RANK_VARIABLES)
+
+
+@pytest.fixture(scope="session")
+def kernel_support():
+    """Skip unless this user may create namespaces and mount a FUSE file system in them."""
+    user_options = ["--user", "--map-root-user"] if os.geteuid() else []
+    command = ["unshare", *user_options, "--mount", "--pid", "--fork", "--mount-proc", "true"]
+    if subprocess.run(command).returncode or not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("needs namespaces and /dev/fuse")
 
 
 @pytest.fixture

@@ -8,11 +8,12 @@ import typer.main
 from tideover.cli.main import app
 
 ROOT = Path(__file__).parents[1]
-PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
 
 
 def list_options(command):
-    names = {name for parameter in command.params for name in parameter.opts}
+    visible = [item for item in command.params if not getattr(item, "hidden", False)]
+    names = {name for parameter in visible for name in parameter.opts}
     for subcommand in getattr(command, "commands", {}).values():
         names |= list_options(subcommand)
     return {name for name in names if name.startswith("--")}

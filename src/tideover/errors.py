@@ -19,3 +19,7 @@ class StoreError(TideoverError):
 
 class CorruptDataError(TideoverError):
     """Stored or transferred bytes do not match their digest, size or label."""
+
+
+class RetryError(TideoverError):
+    """The ranks cannot be saved at this instant. A later attempt may succeed."""

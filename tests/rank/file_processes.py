@@ -8,11 +8,11 @@ import traceback
 import types
 
 from tideover.checks import Check
-from tideover.rank.channel import create_socket_pair
 from tideover.rank.files.monitor import run_monitor
 from tideover.rank.files.offsets.open_inputs import OpenInputs
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.messages import RankSpecification
+from tideover.support.channel import create_socket_pair
 
 PREAMBLE = """
 import glob, os, shutil, subprocess, tempfile

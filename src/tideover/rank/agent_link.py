@@ -10,10 +10,10 @@ import msgspec
 from tideover.mpi.endpoint import MpiEndpoint
 from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
-from tideover.rank.channel import receive_message, send_message
 from tideover.rank.mappings import map_file
 from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING, NO_LIMIT
 from tideover.rank.standard_output import StepMarker
+from tideover.support.channel import receive_message, send_message
 from tideover.transport.shared_memory import GroupChannels
 
 # A rank alternates between two buffers, and uses a third while a flush pins one.

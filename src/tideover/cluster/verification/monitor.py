@@ -18,9 +18,9 @@ from tideover.node.supervisor_messages import LinesPrinted
 from tideover.protocol import history
 from tideover.protocol.coordinator.failures import OUTSIDE_STEP_TIMEOUTS
 from tideover.protocol.status import JobStatus
-from tideover.rank.channel import receive_message
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, answer_request, receive_request
 from tideover.rank.verification import messages
+from tideover.support.channel import receive_message
 from tideover.system_calls import open_socket_address
 from tideover.transport.messages import SETUP_STEP
 from tideover.units import format_duration

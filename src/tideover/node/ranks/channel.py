@@ -9,7 +9,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from tideover.rank.channel import receive_message, send_message
+from tideover.support.channel import receive_message, send_message
 
 Incoming = TypeVar("Incoming")
 

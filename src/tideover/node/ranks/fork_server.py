@@ -27,7 +27,6 @@ from tideover.node.ranks.remaining_processes import RemainingProcesses
 from tideover.node.ranks.standard_error import ErrorPipe
 from tideover.node.startup.program import Program
 from tideover.node.supervisor_messages import ErrorTextPrinted
-from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.compiled.driver import Driver
 from tideover.rank.compiled.model_process import signal_on_activity
 from tideover.rank.files.monitor import run_monitor
@@ -35,6 +34,7 @@ from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 from tideover.rank.stop_signals import ignore_stop_signals
+from tideover.support.channel import create_socket_pair, receive_message, send_message
 from tideover.system_calls import adopt_orphans
 
 _PR_SET_PDEATHSIG = 1

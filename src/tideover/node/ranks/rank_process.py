@@ -10,9 +10,9 @@ from tideover.node.ranks.channel import AsyncChannel
 from tideover.node.ranks.fork_server import ForkServer
 from tideover.output.write_errors import is_disk_full
 from tideover.rank import messages
-from tideover.rank.channel import create_socket_pair
 from tideover.rank.shared_words import IS_WAITING, STEP
 from tideover.rank.standard_output import LineFollower
+from tideover.support.channel import create_socket_pair
 
 _decoder: msgspec.msgpack.Decoder[messages.FromRank] = msgspec.msgpack.Decoder(messages.FromRank)
 

@@ -20,7 +20,6 @@ from pathlib import Path
 import msgspec
 
 from tideover.errors import ProgramError
-from tideover.rank.channel import receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import AccessTracker
@@ -47,6 +46,7 @@ from tideover.rank.files.system_call_filter import (
 )
 from tideover.rank.files.temporary_files import TemporaryFiles
 from tideover.rank.files.written_files import WrittenFiles
+from tideover.support.channel import receive_message, send_message
 
 _register_decoder = msgspec.msgpack.Decoder(messages.Register)
 _command_decoder = msgspec.msgpack.Decoder(messages.Command)

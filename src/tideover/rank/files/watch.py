@@ -18,7 +18,6 @@ from tideover.console import print_message
 from tideover.errors import ProgramError
 from tideover.output.open_files import list_writable_files
 from tideover.rank.audit_hooks import add_audit_handler
-from tideover.rank.channel import create_socket_pair, receive_message, send_message
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files import messages
 from tideover.rank.files.accesses import Access
@@ -37,6 +36,7 @@ from tideover.rank.files.step_lookups import StepLookups
 from tideover.rank.files.system_call_filter import FileRequest, install_filter
 from tideover.rank.files.temporary_handles import report_handle_uses
 from tideover.rank.messages import RankSpecification
+from tideover.support.channel import create_socket_pair, receive_message, send_message
 from tideover.system_calls import create_memory_file
 from tideover.transport.messages import SETUP_STEP
 

@@ -13,7 +13,6 @@ import msgspec
 from tideover.errors import ConfigurationError
 from tideover.output.comparison import compute_file_digest
 from tideover.output.scanner import has_current_timestamp, list_tree
-from tideover.rank.channel import receive_message, send_message
 from tideover.rank.files.system_call_filter import install_filter
 from tideover.rank.job import State
 from tideover.rank.output_path import reject_output_path
@@ -23,6 +22,7 @@ from tideover.rank.state.comparison import compute_entry_digests
 from tideover.rank.verification import DIRECTORY_VARIABLE, STATE_ONLY_VARIABLE, messages
 from tideover.rank.verification.randomness import UnseededSources
 from tideover.rank.verification.variables import describe_variables
+from tideover.support.channel import receive_message, send_message
 from tideover.system_calls import open_socket_address
 
 # An agent that reads a step time this long puts each cut at the next boundary.

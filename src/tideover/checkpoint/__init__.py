@@ -1,0 +1,1 @@
+"""The stored form of a sandbox's checkpoint: pieces and pages."""

@@ -1,0 +1,1 @@
+"""Images of process trees: one module for each kind of kernel object."""

@@ -1,0 +1,1 @@
+"""The agent's side of the run directory: peer connections, chunks and publication."""

@@ -1,0 +1,1 @@
+"""The namespaces, mounts and system call filter around the ranks of one group."""

@@ -1,0 +1,1 @@
+"""What every package may use: system calls, `/proc`, channels and reserved ranges."""

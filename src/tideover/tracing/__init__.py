@@ -1,0 +1,1 @@
+"""The ptrace tracer of the ranks' process trees."""
