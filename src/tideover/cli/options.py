@@ -384,6 +384,16 @@ class JobOptions:
             "mounts. Needed for MPI-IO and parallel HDF5.",
         ),
     ] = None
+    # Runs any command as an image of its process tree, on tideover's run directory and MPI library.
+    # It is off until it has every feature of the other modes; see journal/sandbox-cut.md.
+    uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
+    job_directories: Annotated[
+        list[Path] | None, typer.Option("--job-directory", metavar="PATH", hidden=True)
+    ] = None
+    passed_variables: Annotated[
+        list[str] | None, typer.Option("-x", metavar="NAME", hidden=True)
+    ] = None
+    may_reset_connections: Annotated[bool, typer.Option("--reset-connections", hidden=True)] = False
 
 
 def add_job_options(command: Callable[..., None]) -> Callable[..., None]:

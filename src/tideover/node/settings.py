@@ -1,5 +1,7 @@
 """Everything that one agent process is started with."""
 
+import os
+
 import msgspec
 
 from tideover.checks import Check
@@ -111,6 +113,18 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     def is_loopback(self) -> bool:
         """Whether all nodes of the job are on this machine."""
         return self.advertised_host in ("127.0.0.1", "localhost", "::1")
+
+    @property
+    def piece_count(self) -> int:
+        """The number of pieces in a bundle. A sandbox has one more, for the group's files."""
+        return self.parameters.group_size + (self.program.sandbox is not None)
+
+    @property
+    def hidden_paths(self) -> tuple[str, ...]:
+        """The real paths that the ranks in a sandbox must not see."""
+        directories = filter(None, (self.work_directory, self.cache_directory))
+        secret_paths = self.program.sandbox.secret_paths if self.program.sandbox else ()
+        return (*self.log_paths, *map(os.path.realpath, directories), *secret_paths)
 
     @property
     def output_location(self) -> str:

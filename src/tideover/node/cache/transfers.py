@@ -76,7 +76,7 @@ class Transfers:
         start_bytes = context.received_bytes
 
         def verify_entries(entries: list[PieceEntry]) -> None:
-            is_complete = len(entries) == context.settings.parameters.group_size
+            is_complete = len(entries) == context.settings.piece_count
             digest = compute_bundle_digest(key, entries)
             if not is_complete or instruction.digest not in (None, digest):
                 raise CorruptDataError("its list of pieces does not match the commit record")

@@ -28,7 +28,26 @@ ADAPTER_PACKAGE = "tideover.veros"
 SCANNED_PACKAGES = ("tideover.examples", ADAPTER_PACKAGE)
 # A rank gets the runtime's implementation under this name, whatever is installed.
 REPLACED_PACKAGE = "mpi4py"
+# The identity of a job has this key if and only if the job runs in sandboxes.
+SANDBOX_KEY = "directories of the sandbox"
 INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
+
+
+class SandboxOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """The options of a job that runs in sandboxes. Paths are real paths.
+
+    Attributes:
+        job_directories: Directories besides `launch_directory` in which the ranks may write.
+        secret_paths: The token and key files, which are hidden from the ranks.
+        passed_variables: Variables that reach the ranks although they hold a credential.
+        may_reset_connections: A restore may reset a connection to an outside service.
+    """
+
+    launch_directory: str
+    job_directories: tuple[str, ...] = ()
+    secret_paths: tuple[str, ...] = ()
+    passed_variables: tuple[str, ...] = ()
+    may_reset_connections: bool = False
 
 
 class Program(msgspec.Struct, frozen=True):
@@ -41,6 +60,7 @@ class Program(msgspec.Struct, frozen=True):
     is_module: bool
     arguments: tuple[str, ...]
     model: ModelSettings | None = None
+    sandbox: SandboxOptions | None = None
 
 
 # Concurrent calls of `ast.parse` can raise SystemError before Python 3.11.8 (CPython gh-106905).
@@ -90,6 +110,9 @@ def _describe_executable(program: Program, model: ModelSettings) -> dict[str, st
         f"version of {RUNTIME_PACKAGE}": metadata.version(RUNTIME_PACKAGE),
         **describe_settings(model),
     }
+    if program.sandbox:  # An image holds absolute paths.
+        directories = (program.sandbox.launch_directory, *program.sandbox.job_directories)
+        identity[SANDBOX_KEY] = shlex.join(directories)
     for name, path in list_libraries(program.target, model).items():
         identity[f"library {name}"] = _hash_file(path, "library")
     if is_python_command(program.target, program.arguments):
