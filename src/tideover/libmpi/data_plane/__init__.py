@@ -1,0 +1,1 @@
+"""The native code that runs MPI's communication in a rank, without an interpreter."""
