@@ -1,0 +1,92 @@
+"""How an image refers to the files of the mount, and opens them again after a restore.
+
+These functions run in a process whose root directory is the mount. A server that has loaded a
+snapshot is *restoring* until `finish_restore`. It then calls no peer:
+
+- It resolves only the paths that `resolve_reference` returns for the snapshot's references, and the
+  directories of its settings.
+- It checks no permission, and grants every lock.
+- It reads zeros from a file that another group may have written. So a restore may overwrite whole
+  pages of a private mapping, but must not use that file's bytes.
+"""
+
+import contextlib
+import enum
+import fcntl
+import os
+import struct
+
+import msgspec
+
+INODE_NAME_PREFIX = b".tideover-inode-"
+MAX_LOCK_OFFSET = (1 << 63) - 1
+# The index, and in the reply: kind, type, pid, start and end.
+LOCK_RECORD = struct.Struct("<IIIIQQ")
+GET_LOCK_IOCTL = 3 << 30 | LOCK_RECORD.size << 16 | 0x7701  # _IOWR('w', 1, LOCK_RECORD)
+FINISH_RESTORE_IOCTL = 0x7702  # _IO('w', 2)
+_FLOCK = struct.Struct("hhqqi4x")
+
+
+class FileReference(msgspec.Struct, frozen=True, array_like=True):
+    """A file that is open, mapped, executed or a working directory.
+
+    `inode` is its `st_ino`. `path` is what `/proc` shows for it, with any " (deleted)".
+    """
+
+    inode: int
+    path: bytes
+
+
+class LockKind(enum.IntEnum):
+    FLOCK = 1
+    POSIX = 2  # Belongs to a process.
+    OPEN_FILE = 3  # F_OFD_SETLK
+
+
+class FileLock(msgspec.Struct, frozen=True, array_like=True):
+    """`lock_type` is `F_RDLCK` or `F_WRLCK`. A `length` of 0 reaches beyond any end of the file."""
+
+    kind: LockKind
+    lock_type: int
+    pid: int
+    start: int
+    length: int
+
+
+def get_inode_path(inode: int) -> bytes:
+    """Return a path of a file that is in use, even after a rename or an unlink."""
+    return b"/%s%d" % (INODE_NAME_PREFIX, inode)
+
+
+def resolve_reference(reference: FileReference) -> bytes:
+    """Return the path to open: the former one if possible, which `getcwd` and `/proc` then show."""
+    with contextlib.suppress(OSError):
+        if os.lstat(reference.path).st_ino == reference.inode:
+            return reference.path
+    return get_inode_path(reference.inode)
+
+
+def list_locks(descriptor: int) -> list[FileLock]:
+    """Return the locks that were taken through the open file description of a regular file.
+
+    The kernel does not list them in `/proc`. A restore takes each again before `finish_restore`.
+    """
+    # This request tells the server which lock owner the description itself is.
+    fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, MAX_LOCK_OFFSET, 1, 0))
+    locks: list[FileLock] = []
+    while True:
+        reply = fcntl.ioctl(descriptor, GET_LOCK_IOCTL, LOCK_RECORD.pack(len(locks), 0, 0, 0, 0, 0))
+        _, kind, lock_type, pid, start, end = LOCK_RECORD.unpack(reply)
+        if not kind:
+            return locks
+        length = 0 if end == MAX_LOCK_OFFSET else end + 1 - start
+        locks.append(FileLock(LockKind(kind), lock_type, pid, start, length))
+
+
+def finish_restore() -> None:
+    """Tell the server that every reference is open and locked again. Call it before the thaw."""
+    descriptor = os.open("/", os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.ioctl(descriptor, FINISH_RESTORE_IOCTL)
+    finally:
+        os.close(descriptor)

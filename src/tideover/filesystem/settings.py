@@ -1,0 +1,24 @@
+"""The settings of one group's file server."""
+
+import msgspec
+
+
+class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """All paths are absolute and free of symbolic links.
+
+    The longest listed directory that contains a path decides whether it is shared, private or
+    read-only. Any other path is read-only, except for `__pycache__` and the names directly below
+    `home_directory` that start with a dot, which are private. Each directory of these fields
+    exists for the ranks even if the host lacks it, and the server resolves it without a peer.
+    """
+
+    job_id: str
+    group: int
+    group_count: int
+    shared_directories: tuple[str, ...]  # The launch directory is the first.
+    output_directory: str
+    work_directory: str  # For the server's own files, on the node's disk.
+    private_directories: tuple[str, ...] = ()
+    read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
+    hidden_paths: tuple[str, ...] = ()
+    home_directory: str | None = None
