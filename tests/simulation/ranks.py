@@ -165,6 +165,7 @@ class Instance:
             in_flight_balance=self._balances.get(self.generation, 0),
             has_missed_cut=self._missed_step is not None
             and self.step + (self.phase == "exchange") > self._missed_step,
+            is_computing=is_busy and not self.is_hung,
         )
 
     def _call_later(self, delay, callback, *arguments):

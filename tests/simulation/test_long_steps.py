@@ -51,14 +51,7 @@ def test_notice_without_replacement_allows_for_periodic_long_step(notice_time, m
     )
 
 
-@pytest.mark.parametrize(
-    ("step", "timeout_count"),
-    [
-        (10, 3.5),
-        (30, 20),
-        pytest.param(10, 5, marks=pytest.mark.xfail(reason="K29: taken for a hang", strict=True)),
-    ],
-)
+@pytest.mark.parametrize(("step", "timeout_count"), [(10, 3.5), (30, 20), (10, 5)])
 def test_default_step_timeout_adapts_to_slow_step_or_merge(step, timeout_count, monkeypatch):
     world = World(Scenario(step_count=30, settings={"is_step_timeout_fixed": False}))
     prolong_steps(monkeypatch, [step], timeout_count * world.parameters.step_timeout_seconds)

@@ -288,6 +288,7 @@ class Progress(Value, frozen=True):
         step_stride: The steps between two boundaries of a compiled model. `Measurements` has the
             time between boundaries as the step time, since a cut waits for one.
         traffic: Given only after all ranks have been blocked for a while.
+        is_computing: The processes of the busy ranks have recently used CPU time.
     """
 
     instance_id: str
@@ -298,6 +299,7 @@ class Progress(Value, frozen=True):
     has_missed_cut: bool = False
     step_stride: int = 1
     traffic: tuple[Traffic, ...] = ()
+    is_computing: bool = False
 
 
 class Measurements(Value, frozen=True):

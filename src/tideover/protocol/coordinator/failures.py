@@ -220,6 +220,11 @@ class Failures:
                     f"its ranks have not finished set-up in {self._environment.now - since:.0f} s",
                 )
                 return
+            # No default can tell a long step from an endless loop, so only a fixed one ends it.
+            if progress.is_computing and not self._environment.parameters.is_step_timeout_fixed:
+                if not is_replay:
+                    del self._busy_since[marker]
+                continue
             timeout = self._compute_step_timeout()
             location = f"in step {progress.step}"
             if instance.phase in ("starting", "finishing"):
