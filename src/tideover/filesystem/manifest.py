@@ -1,0 +1,78 @@
+"""The files that a job has created or changed in the shared tree, from its groups' snapshots."""
+
+import functools
+import os
+import stat
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from tideover.filesystem.records import STRIPE_BYTES, Inode, is_private
+from tideover.filesystem.tables import Table, TableSet
+
+__all__ = ["STRIPE_BYTES", "PublishedFile", "list_published_files"]
+
+
+class PublishedFile(msgspec.Struct, frozen=True):
+    """One name of a regular file, a symbolic link or a directory.
+
+    Stripe `index` is in the content of `inode` on `stripe_groups.get(index, home_group)`. If
+    `host_path` is set, there is no content: the job only renamed or linked that file or directory
+    of the host, or changed its attributes.
+    """
+
+    path: bytes
+    inode: int
+    mode: int
+    size: int
+    mtime_ns: int
+    link_target: bytes
+    home_group: int
+    stripe_groups: dict[int, int]
+    host_path: bytes | None
+
+
+def open_inode_table(tables: TableSet) -> Table[int, Inode]:
+    """Return the records of the inodes whose home is the group of `tables`."""
+    return tables.open_table("inodes", int, Inode)
+
+
+def open_stripe_table(tables: TableSet) -> Table[int, dict[int, int]]:
+    """Return, for those inodes, the group of each written stripe after the first."""
+    return tables.open_table("stripes", int, dict[int, int])
+
+
+def list_published_files(segments_by_group: Iterable[list[bytes]]) -> Iterator[PublishedFile]:
+    """Yield the files of one checkpoint. `segments_by_group` has every group's metadata."""
+    records: dict[int, tuple[int, Inode]] = {}
+    stripes: dict[int, dict[int, int]] = {}
+    for group, segments in enumerate(segments_by_group):
+        tables = TableSet(segments)
+        stripes.update(open_stripe_table(tables))
+        for inode, record in open_inode_table(tables).items():
+            if not is_private(inode):
+                records[inode] = group, record
+
+    @functools.cache
+    def get_directory_path(inode: int) -> bytes:
+        names = []
+        while not (record := records[inode][1]).is_anchor:
+            inode, name = record.names[0]
+            names.append(name)
+        return os.path.join(record.host_path or b"/", *reversed(names))
+
+    for inode, (group, record) in records.items():
+        is_published_type = stat.S_IFMT(record.mode) in (stat.S_IFREG, stat.S_IFLNK, stat.S_IFDIR)
+        if record.is_changed and not record.is_anchor and is_published_type:
+            for parent, name in record.names:
+                yield PublishedFile(
+                    os.path.join(get_directory_path(parent), name),
+                    inode,
+                    record.mode,
+                    record.size,
+                    record.mtime_ns,
+                    record.link_target,
+                    group,
+                    stripes.get(inode, {}),
+                    None if record.has_content else record.host_path,
+                )
