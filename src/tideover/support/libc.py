@@ -1,0 +1,92 @@
+"""Raw system calls, for those that `os` lacks or that depend on the glibc of Python's build."""
+
+import ctypes
+import errno
+import os
+import struct
+from collections.abc import Sequence
+from typing import Any
+
+from tideover.support.call_numbers import Call
+
+__all__ = [
+    "PAGE_SIZE",
+    "Call",
+    "call_kernel",
+    "copy_descriptor",
+    "get_address",
+    "read_memory",
+    "transfer_memory",
+    "write_memory",
+]
+
+PAGE_SIZE = 4096
+_MAX_RANGE_COUNT = 1024  # IOV_MAX
+_MAX_TRANSFER_BYTES = 1 << 30  # Below MAX_RW_COUNT, at which the kernel shortens a transfer.
+
+_system_call = ctypes.CDLL(None, use_errno=True).syscall
+_system_call.restype = ctypes.c_long
+_system_call.argtypes = [ctypes.c_long] + [ctypes.c_void_p] * 6
+
+
+def call_kernel(number: int, *arguments: Any) -> int:
+    """Return the result of system call `number`, or raise `OSError`.
+
+    An argument is an int, None, bytes that the kernel only reads, or a ctypes array or pointer.
+    """
+    result: int = _system_call(number, *arguments, *(0,) * (6 - len(arguments)))
+    if result == -1:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"{Call(number).name.lower()}: {os.strerror(error_number)}")
+    return result
+
+
+def get_address(buffer: Any) -> int:
+    """Return the address of the writable, non-empty `buffer`."""
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def copy_descriptor(pid: int, descriptor: int) -> int:
+    """Return a close-on-exec duplicate of `descriptor` of process `pid`."""
+    process_descriptor = call_kernel(Call.PIDFD_OPEN, pid, 0)
+    try:
+        return call_kernel(Call.PIDFD_GETFD, process_descriptor, descriptor, 0)
+    finally:
+        os.close(process_descriptor)
+
+
+def transfer_memory(
+    call: Call, pid: int, local_address: int, ranges: Sequence[tuple[int, int]]
+) -> None:
+    """Copy between contiguous local memory and the (address, size) `ranges` of `pid`.
+
+    `call` is `PROCESS_VM_READV` or `PROCESS_VM_WRITEV`. A partial copy raises `OSError`.
+    """
+    pending = [(address, size) for address, size in reversed(ranges) if size]
+    while pending:
+        vector, byte_count = bytearray(), 0
+        while pending and len(vector) < 16 * _MAX_RANGE_COUNT and byte_count < _MAX_TRANSFER_BYTES:
+            address, size = pending.pop()
+            if (part_size := min(size, _MAX_TRANSFER_BYTES - byte_count)) < size:
+                pending.append((address + part_size, size - part_size))
+            vector += struct.pack("QQ", address, part_size)
+            byte_count += part_size
+        local = struct.pack("QQ", local_address, byte_count)
+        copied_count = call_kernel(call, pid, local, 1, bytes(vector), len(vector) // 16, 0)
+        if copied_count != byte_count:
+            message = f"{call.name.lower()} copied {copied_count} of {byte_count} bytes"
+            raise OSError(errno.EFAULT, f"{message} of pid {pid}")
+        local_address += byte_count
+
+
+def read_memory(pid: int, address: int, size: int) -> bytes:
+    """Return `size` bytes at `address` of `pid`, which must be readable there."""
+    buffer = ctypes.create_string_buffer(size)
+    transfer_memory(Call.PROCESS_VM_READV, pid, ctypes.addressof(buffer), [(address, size)])
+    return buffer.raw
+
+
+def write_memory(pid: int, address: int, data: bytes | bytearray | memoryview) -> None:
+    """Write `data` at `address` of `pid`, which must be writable there."""
+    buffer = (ctypes.c_char * len(data)).from_buffer_copy(data)
+    transfer_memory(Call.PROCESS_VM_WRITEV, pid, ctypes.addressof(buffer), [(address, len(data))])

@@ -1,0 +1,111 @@
+"""Reads /proc. The formats are those of proc(5). A process that has ended raises `OSError`."""
+
+import contextlib
+import os
+import re
+from dataclasses import dataclass
+
+_MAPPING_LINE = re.compile(
+    rb"^([0-9a-f]+)-([0-9a-f]+) (\S{4}) ([0-9a-f]+) ([0-9a-f]+):([0-9a-f]+) (\d+) *(.*)$",
+    re.MULTILINE,
+)
+_FLAGS_LINE = re.compile(rb"^VmFlags:(.*)$", re.MULTILINE)
+
+
+@dataclass(frozen=True, slots=True)
+class Mapping:
+    """One entry of /proc/PID/maps.
+
+    Attributes:
+        permissions: Four characters, such as `rw-p`.
+        name: A path, a name such as `[heap]`, or empty. The kernel writes a newline as `\\012`.
+        flags: The two-letter `VmFlags`, if they were requested.
+    """
+
+    start: int
+    end: int
+    permissions: str
+    offset: int
+    device: int
+    inode: int
+    name: bytes
+    flags: frozenset[str] = frozenset()
+
+
+def read_file(path: str | bytes) -> bytes:
+    with open(path, "rb", buffering=0) as file:
+        return file.readall()
+
+
+def write_file(path: str, text: str) -> None:
+    """Write `text` with one system call, as the kernel's settings require."""
+    descriptor = os.open(path, os.O_WRONLY)
+    try:
+        os.write(descriptor, text.encode())
+    finally:
+        os.close(descriptor)
+
+
+def read_mappings(pid: int, has_flags: bool = False) -> list[Mapping]:
+    """Return the mappings in address order. `has_flags` makes the kernel walk the page tables."""
+    text = read_file(f"/proc/{pid}/{'smaps' if has_flags else 'maps'}")
+    flag_lines = iter(_FLAGS_LINE.findall(text))
+    return [
+        Mapping(
+            int(start, 16),
+            int(end, 16),
+            permissions.decode(),
+            int(offset, 16),
+            os.makedev(int(major, 16), int(minor, 16)),
+            int(inode),
+            name,
+            frozenset(next(flag_lines).decode().split() if has_flags else ()),
+        )
+        for start, end, permissions, offset, major, minor, inode, name in _MAPPING_LINE.findall(
+            text
+        )
+    ]
+
+
+def read_stat_fields(pid: int, tid: int | None = None) -> list[bytes]:
+    """Return the fields of the process's `stat`, or of its thread's, indexed as in proc(5)."""
+    text = read_file(f"/proc/{pid}/stat" if tid is None else f"/proc/{pid}/task/{tid}/stat")
+    head, _, tail = text.rpartition(b") ")
+    return [b"", *head.split(b" (", 1), *tail.split()]
+
+
+def read_status(tid: int) -> dict[str, str]:
+    """Return the entries of the `status` of a process or thread."""
+    return _parse_entries(read_file(f"/proc/{tid}/status"))
+
+
+def read_descriptor_text(pid: int, descriptor: int) -> str:
+    """Return the `fdinfo` of `descriptor`, in which a key can repeat."""
+    return os.fsdecode(read_file(f"/proc/{pid}/fdinfo/{descriptor}"))
+
+
+def read_descriptor_info(pid: int, descriptor: int) -> dict[str, str]:
+    """Return the last value of each key in the `fdinfo` of `descriptor`."""
+    return _parse_entries(read_file(f"/proc/{pid}/fdinfo/{descriptor}"))
+
+
+def list_descriptors(pid: int) -> list[int]:
+    return sorted(map(int, os.listdir(f"/proc/{pid}/fd")))
+
+
+def list_threads(pid: int) -> list[int]:
+    return [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+
+
+def list_children(pid: int) -> list[int]:
+    """Return the children of all threads of `pid`, zombies included. Exact if `pid` is stopped."""
+    pids: list[int] = []
+    for tid in list_threads(pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            pids += map(int, read_file(f"/proc/{pid}/task/{tid}/children").split())
+    return pids
+
+
+def _parse_entries(text: bytes) -> dict[str, str]:
+    lines = (line.partition(":") for line in os.fsdecode(text).split("\n"))
+    return {key: value.strip() for key, separator, value in lines if separator}
