@@ -19,7 +19,6 @@ def create_lock(machine):
     return JobLock(machine, create_running_error("store", "job"))
 
 
-@pytest.mark.xfail(reason="OPS-29: the lock's name has no endpoint", strict=True)
 def test_equal_locations_of_two_services_have_separate_locks(tmp_path, monkeypatch):
     monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
     with lock_job(f"s3://bucket{tmp_path}", "job") as first_lock:

@@ -1,7 +1,8 @@
 """Allows one launcher per job.
 
 On one machine, an abstract socket name excludes the others at once, whatever their environment.
-Launchers on other machines, or in other network namespaces, are excluded by a lease in the store.
+A lease in the store excludes those on other machines, in other network namespaces, or with another
+address of the same S3 service.
 """
 
 import contextlib
@@ -18,7 +19,7 @@ from pathlib import Path
 from tideover.errors import ConfigurationError, TideoverError
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
-from tideover.store.location import is_directory_location
+from tideover.store.location import is_directory_location, read_service_endpoint
 from tideover.store.slots import get_slot_key, read_last_slot
 from tideover.ticks import get_tick_delay
 
@@ -120,6 +121,8 @@ def lock_job(store_location: str, job_name: str) -> Iterator[JobLock]:
     if is_directory_location(store_location):
         store_location = os.path.realpath(os.path.expanduser(store_location))
     name = f"{os.geteuid()} {store_location.rstrip('/')}/{job_name}"
+    if endpoint := read_service_endpoint(store_location):
+        name += f" {endpoint.rstrip('/')}"
     key = hashlib.sha256(os.fsencode(name)).hexdigest()
     running_error = create_running_error(store_location, job_name)
     with socket.socket(socket.AF_UNIX) as lock_socket:

@@ -62,6 +62,16 @@ def resolve_location(location: str) -> str:
     return location
 
 
+@refuse_rejected_requests()
+def read_service_endpoint(location: str) -> str | None:
+    """Return the URL of an `s3://` location's service, unless that is Amazon S3."""
+    if not location.lower().startswith("s3:"):
+        return None
+    from tideover.store.bucket.credentials import read_endpoint
+
+    return read_endpoint()
+
+
 def _open_bucket(location: str, job_name: str) -> Store:
     match = re.fullmatch(r"(?i:s3)://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.*))?", location)
     if match is None:

@@ -55,17 +55,10 @@ class Credentials:
         self._lock = threading.Lock()
         self.has_exported_session = bool(self._exported_keys and self._exported_keys.token)
         region = _read_variable("AWS_REGION", "AWS_DEFAULT_REGION")
-        self.endpoint = _read_variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+        self.endpoint = read_endpoint()
         if self._exported_keys is None:
-            from botocore.configprovider import ConfiguredEndpointProvider
-
             with _translate_errors():
-                session = _create_session()
-                region = region or session.get_config_variable("region")
-                provider = ConfiguredEndpointProvider(
-                    session.full_config, session.get_scoped_config(), "s3"
-                )
-                self.endpoint = self.endpoint or provider.provide()
+                region = region or _create_session().get_config_variable("region")
             # A node that starts waits for a credential service that is unreachable.
             with suppress(StoreError), refuse_rejected_requests():
                 self._get_provided_keys()
@@ -110,6 +103,20 @@ class Credentials:
         except StoreError:
             self._provided = None  # The user may correct a file, or log in again.
             raise
+
+
+def read_endpoint() -> str | None:
+    """Return the URL of the S3 service in the environment or the profile; None for Amazon S3."""
+    endpoint = _read_variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+    if endpoint or _read_exported_keys():
+        return endpoint
+    from botocore.configprovider import ConfiguredEndpointProvider
+
+    with _translate_errors():
+        session = _create_session()
+        configuration = session.full_config, session.get_scoped_config()
+        endpoint = ConfiguredEndpointProvider(*configuration, "s3").provide()
+    return endpoint
 
 
 def _call_provider(function: Callable[[], Any]) -> Any:
