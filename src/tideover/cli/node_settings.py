@@ -98,6 +98,12 @@ def create_node_settings(
     for argument in options.command:
         if not is_encodable(argument):
             raise ConfigurationError(f"the program argument {argument!r} is not valid UTF-8")
+    if ":" in arguments[:-1]:
+        raise ConfigurationError(
+            "the argument ':' makes mpiexec start a second program, which tideover does not "
+            "support: all ranks run one command. If the program itself needs ':', pass it in a "
+            "longer argument such as --separator=:"
+        )
     for pattern in options.ignored_files or ():
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
