@@ -4,7 +4,7 @@ import pytest
 
 from tests.sandbox.harness import read_files
 from tests.sandbox.jobs import require_step, require_success
-from tests.sandbox.releases import RELEASES, install_release
+from tests.sandbox.releases import RELEASES, RESUME_OPTIONS, install_release
 from tests.store.gates import WAIT_FOR_GATE, open_gate, run_reference
 
 
@@ -30,7 +30,7 @@ def test_spare_of_other_version_does_not_fail_job(sandbox, commit):
     require_success(sandbox.run_tideover("stop"), "this version stops the release's job")
     agent.wait_for_exit()
 
-    agent = sandbox.start_agent("--nodes", 1)
+    agent = sandbox.start_agent("--nodes", 1, *RESUME_OPTIONS[commit])
     require_step(sandbox, 10)
     assert_refused(start_released_agent(sandbox, commit))
     open_gate(sandbox)

@@ -18,7 +18,8 @@ from tests.end_to_end.test_library_files import write_veros_program
 from tests.sandbox import compiled_models
 from tests.sandbox.compiled_models import run_job
 from tests.sandbox.harness import TIDEOVER
-from tests.sandbox.releases import RELEASES, install_release
+from tests.sandbox.releases import RELEASES, RESUME_OPTIONS, install_release
+from tests.store.gates import WAIT_FOR_GATE, open_gate
 from tideover.node.startup.program import describe_differences
 from tideover.rank.compiled.process_files import list_mappings
 
@@ -103,10 +104,35 @@ def test_python_program_resumes(sandbox, release):
         arguments,
         lambda: "step 10" in sandbox.commands[1].stdout_path.read_text(),
     )
-    launcher = sandbox.start_launcher()
+    launcher = sandbox.start_launcher(*RESUME_OPTIONS[release])
     sandbox.assert_output(launcher, expected)
     assert "resumed from step" in launcher.stderr_path.read_text()
     assert sandbox.run_tideover("check").returncode == 0
+
+
+def test_first_release_job_resumes_only_if_the_user_accepts_its_checkpoint(sandbox):
+    """OPS-44. `history` reaches only a file after the last step, so no rehearsal misses it."""
+    sandbox.write_program(
+        setup="history = []",
+        step=f"history.append(step)\n{WAIT_FOR_GATE}",
+        end='np.save(output_directory / f"history_{comm.rank}.npy", history)',
+    )
+    sandbox.step_seconds = 0
+    arguments = ("model.py", 0)
+    run_and_stop_release(
+        sandbox,
+        "bf84b0a",
+        sandbox.store,
+        arguments,
+        lambda: (sandbox.query_coordinator().get("step") or 0) >= 10,
+    )
+    open_gate(sandbox)
+    for _ in range(2):
+        launcher = sandbox.start_launcher()
+        assert launcher.wait_for_exit() == 1, launcher.describe_result()
+        assert "--ignore-check upgrade" in launcher.stderr_path.read_text()
+    launcher = sandbox.start_launcher("--ignore-check", "upgrade")
+    assert launcher.wait_for_exit() == 0, launcher.describe_result()
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -120,7 +146,7 @@ def test_veros_resumes(sandbox, release):
         ("model.py", sandbox.step_seconds),
         lambda: "step 5" in sandbox.commands[1].stdout_path.read_text(),
     )
-    launcher = sandbox.start_launcher()
+    launcher = sandbox.start_launcher(*RESUME_OPTIONS[release])
     sandbox.assert_output(launcher, expected)
     assert "resumed from step" in launcher.stderr_path.read_text()
 

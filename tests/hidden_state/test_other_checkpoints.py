@@ -49,6 +49,9 @@ def test_resume_after_upgrade_is_exact_or_refused(sandbox, setup, step):
     launcher = sandbox.start_launcher("--spares", 0)
     assert launcher.wait_for_exit() == 1, launcher.describe_result()
     assert "a checkpoint of the first release" in launcher.stderr_path.read_text()
+    launcher = sandbox.start_launcher("--spares", 0, "--ignore-check", "upgrade")
+    assert launcher.wait_for_exit() == 1, launcher.describe_result()
+    assert "has resumed from a checkpoint of the first" in launcher.stderr_path.read_text()
 
 
 def test_extension_with_renamed_global_scalar(sandbox):

@@ -47,6 +47,12 @@ class UnsavedVariableError(DivergenceError):
     option = Check.VARIABLES.option
 
 
+class IncompletePieceError(DivergenceError):
+    """A piece of the first release has only the state."""
+
+    option = Check.UPGRADE.option
+
+
 class EnvironmentChangeError(DivergenceError):
     """An environment variable that the program reads has another value."""
 

@@ -19,7 +19,12 @@ from tideover.rank.agent_link import AgentLink
 from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.environment_reads import EnvironmentReads
 from tideover.rank.exit_handlers import ExitHandlers
-from tideover.rank.failures import DivergenceError, StateMismatchError, UnsavedVariableError
+from tideover.rank.failures import (
+    DivergenceError,
+    IncompletePieceError,
+    StateMismatchError,
+    UnsavedVariableError,
+)
 from tideover.rank.files.kept_files import find_local_prefix
 from tideover.rank.files.library_writers import LibraryWriters
 from tideover.rank.files.offsets.open_inputs import OpenInputs
@@ -303,6 +308,13 @@ class Stepper:
 
     def restore(self, piece: PieceReader) -> None:
         """Become the piece. Raise `CorruptDataError` if output data of it has no valid copy."""
+        is_accepted = Check.UPGRADE in self.specification.ignored_checks or self._is_imported(piece)
+        if self.variables is not None and not (piece.variables or is_accepted):
+            raise IncompletePieceError(
+                "the job would resume from a checkpoint of the first release, which has only "
+                "`state`. The output is wrong if steps change any other variable or read on in an "
+                "open file: those would start again from their values after step 0"
+            )
         is_change_fatal = Check.ENVIRONMENT not in self.specification.ignored_checks
         self.environment.restore(piece.header.environment, is_change_fatal)
         self.files.restore(piece.header.files, piece.header.step)
