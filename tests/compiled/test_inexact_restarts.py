@@ -241,3 +241,15 @@ def test_k14_resume_after_a_difference_at_the_exit_is_reported(sandbox):
     expected = run_reference(sandbox)
     run_job_with_reclaim(sandbox, *MARKER_OPTIONS)
     sandbox.assert_output_or_error(run_job(sandbox, *MARKER_OPTIONS), expected, "restart")
+
+
+def test_trial_that_ends_at_another_step_stops_the_job(sandbox):
+    """EXEC-60. The restart files omit `last_step`, as they might an adaptive time step."""
+    build_client_model(
+        sandbox,
+        setup="int last_step = tideover_get_restart_directory() ? 2 : 300;",
+        step="if (step == last_step && step < 300) tideover_begin_checkpoint(step, 1);",
+    )
+    launcher = run_job(sandbox)
+    assert launcher.returncode == 1, launcher.describe_result()
+    assert "restart is not exact, or cannot be checked" in launcher.stderr_path.read_text()

@@ -25,6 +25,7 @@ from tideover.rank.files.watch import FileWatch
 from tideover.rank.global_generators import add_library_generators, seed_default_generators
 from tideover.rank.job import set_current_job
 from tideover.rank.libraries.loader import LibraryLoader
+from tideover.rank.libraries.native_mpi import refuse_native_mpi
 from tideover.rank.messages import RankSpecification
 from tideover.rank.numba_cache import isolate_numba_cache
 from tideover.rank.outside.setup_paths import setup_paths
@@ -87,6 +88,7 @@ def run_rank(
         wait_for_daemon_workers()
         recent_children.wait_for_signal()
         files.raise_violation()
+        refuse_native_mpi(specification.rank_count)
         stepper.collect_child_searches()
         if not job.has_returned:
             raise ProgramError(

@@ -21,6 +21,7 @@ from tideover.rank.bootstrap_log import BootstrapLog
 from tideover.rank.failures import DivergenceError, InexactRestoreError, describe_failure
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
+from tideover.rank.libraries.native_mpi import refuse_native_mpi
 from tideover.rank.output_exchange import OutputExchange
 from tideover.rank.output_lookups import share_output_directory
 from tideover.rank.pins import Pins
@@ -178,6 +179,7 @@ class ProtectedJob(Job):
                 has_ended = self._pass_boundary(is_ended, is_after_step=True)
                 if time.time() >= binding.due_time:
                     binding.update()
+            refuse_native_mpi(self._specification.rank_count)
             versions = stepper.files.finish_steps()
         except BaseException as error:
             self.fail(error)
@@ -241,6 +243,7 @@ class ProtectedJob(Job):
             )
 
     def _finish_setup(self, step_count: int | None) -> None:
+        refuse_native_mpi(self._specification.rank_count)
         self._stepper.output.finish_setup(self._specification.job_id)
         self._bootstrap_log.close(self._stepper.files.finish_setup())
         piece = self._stepper.create_piece(self._specification.launch_id)

@@ -300,6 +300,8 @@ class RestartCheck:
             self._write_restart()
         with self._pause_step():
             if not (first := self._run_trial(start, end_step, timeout_seconds)):
+                if selected_paths is None and self._specification.is_divergence_fatal:
+                    raise _create_trial_error(self._omission, end_step)
                 return None
             trial_time = time.monotonic()
             paths = start.get_job_state().list_differences(first)
@@ -425,6 +427,16 @@ def _measure_tree(root: Path) -> int:
     with contextlib.suppress(FileNotFoundError):
         return sum(status.st_size for status in list_tree(root).values())
     return 0
+
+
+def _create_trial_error(reason: str, end_step: int | None) -> ProgramError:
+    message = f"the model's restart is not exact, or cannot be checked: {reason}"
+    if end_step is None:
+        return InexactOutputError(
+            f"{message}. The job has been restarted, so its output may be wrong. To accept it, "
+            "resume with --ignore-divergence"
+        )
+    return ProgramError(f"{message}. {Check.RESTART.option} turns this check off")
 
 
 def _create_error(paths: list[str], start: SavedBoundary, end_step: int | None) -> ProgramError:
