@@ -4,12 +4,14 @@ import os
 import signal
 import sys
 
+from tideover.notice_signals import NOTICE_SIGNALS
+
 
 def main() -> None:
     """Run the command line."""
     if sys.argv[1:2] == ["agent"]:
         # A notice stays pending until the agent can handle it. Threads and `execve` keep the mask.
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        signal.pthread_sigmask(signal.SIG_BLOCK, NOTICE_SIGNALS)
     if os.getpid() == 1:
         from tideover.init_process import fork_from_init
 

@@ -4,7 +4,9 @@ import contextlib
 import os
 import signal
 
-_FORWARDED_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT}
+from tideover.notice_signals import NOTICE_SIGNALS
+
+_FORWARDED_SIGNALS = {*NOTICE_SIGNALS, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT}
 # A terminal sends its signals to the whole foreground process group, the child included.
 _SI_KERNEL = 0x80
 

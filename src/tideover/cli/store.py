@@ -15,6 +15,7 @@ from tideover.job_token import (
     get_environment_token,
     load_or_create_token,
 )
+from tideover.notice_signals import ignore_scheduler_signals
 from tideover.units import format_size, parse_rate
 
 app = typer.Typer(no_args_is_help=True)
@@ -72,4 +73,5 @@ def serve_directory(
         finally:
             await server.stop()
 
+    ignore_scheduler_signals()  # The agents' final save needs the server.
     uvloop.run(serve_until_signal())

@@ -31,9 +31,10 @@ from tideover.cluster.helper_process import connect_to_launcher
 from tideover.errors import TideoverError
 from tideover.node.main import preload_modules, run_agent
 from tideover.node.settings import NodeSettings
+from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.system_calls import adopt_orphans
 
-_HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
+_HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS)
 
 
 class ForkServer:

@@ -31,6 +31,7 @@ from tideover.node.logs.descriptions import describe_progress
 from tideover.node.logs.log_recorder import LogRecorder
 from tideover.node.startup.cpu_features import probe_cpu_features
 from tideover.node.startup.rank_environment import get_rank_environment
+from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol.history import JobEnded
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
@@ -175,7 +176,7 @@ def _handle_signals(cluster: Cluster, display: Display) -> None:
             display.show_message("saving and stopping; press Ctrl-C again to stop without saving")
             cluster.request_stop()
 
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+    for signal_number in (signal.SIGINT, signal.SIGHUP, *NOTICE_SIGNALS):
         # `nohup` ignores SIGHUP so that the job outlives its terminal.
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(

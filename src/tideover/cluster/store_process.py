@@ -13,6 +13,7 @@ import uvloop
 from tideover.cluster.fork_messages import MAX_MESSAGE_BYTES
 from tideover.cluster.helper_process import HelperProcess, connect_to_launcher
 from tideover.errors import StoreError
+from tideover.notice_signals import NOTICE_SIGNALS
 
 
 class ServerSettings(msgspec.Struct, frozen=True):
@@ -88,6 +89,6 @@ async def serve(control: socket.socket, settings: ServerSettings) -> None:
 
 if __name__ == "__main__":
     # A batch system signals every process, and the final save still needs the server.
-    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+    for signal_number in (signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS):
         signal.signal(signal_number, signal.SIG_IGN)
     uvloop.run(serve(*connect_to_launcher(ServerSettings)))

@@ -41,6 +41,7 @@ from tideover.node.startup.program import compute_identity
 from tideover.node.startup.store_identity import has_nonce
 from tideover.node.store_access import StoreAccess
 from tideover.node.tasks import Tasks, run_in_thread
+from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol import events, history, instructions
 from tideover.protocol.idleness import IdleDetector
 from tideover.protocol.messages import (
@@ -187,9 +188,10 @@ class Agent:
             )
         )
         notice = events.Noticed(settings.notice_seconds)
-        self._loop.add_signal_handler(signal.SIGTERM, self._submit, notice)
+        for signal_number in NOTICE_SIGNALS:
+            self._loop.add_signal_handler(signal_number, self._submit, notice)
         self._loop.add_signal_handler(signal.SIGINT, self._request_stop)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM, signal.SIGINT])
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [*NOTICE_SIGNALS, signal.SIGINT])
         context.tasks.start(self._reporter.run())
         context.tasks.start(self._sample_periodically())
         context.tasks.start(self._publish_status_periodically())

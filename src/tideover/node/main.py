@@ -41,6 +41,7 @@ from tideover.node.startup.runs import join_run
 from tideover.node.startup.store_identity import check_store_identity
 from tideover.node.startup.upgrade import upgrade_job
 from tideover.node.supervisor_messages import AgentFailed
+from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.output.copied_store import record_store_copy
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store
@@ -65,7 +66,7 @@ EXIT_NOT_FINISHED = 75  # EX_TEMPFAIL: the job was stopped, or goes on without t
 
 
 class EarlyNoticeError(Exception):
-    """SIGTERM arrived before the node joined the job."""
+    """A notice signal arrived before the node joined the job."""
 
 
 def preload_modules(program: Program) -> None:
@@ -102,7 +103,7 @@ def _initialize_numba(numba: ModuleType) -> None:
 def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     """Run one node in this process, which must have no other thread. Return the exit code."""
     # A notice that comes before the agent can handle it stays pending.
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    signal.pthread_sigmask(signal.SIG_BLOCK, NOTICE_SIGNALS)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     _grow_descriptor_table(min(hard_limit, DESCRIPTOR_TABLE_SIZE))
@@ -200,14 +201,15 @@ def _lock_against_cleaning(directory: str) -> None:
 
 
 def has_pending_notice() -> bool:
-    """Return whether SIGTERM has arrived while it was blocked."""
-    return signal.SIGTERM in signal.sigpending()
+    """Return whether a notice signal has arrived while it was blocked."""
+    return not signal.sigpending().isdisjoint(NOTICE_SIGNALS)
 
 
 def _discard_later_notices() -> None:
     """The exit code is decided. Unlike SIG_IGN, a handler does not pass to a release command."""
-    signal.signal(signal.SIGTERM, lambda *_: None)
-    atexit.register(signal.signal, signal.SIGTERM, signal.SIG_IGN)
+    for signal_number in NOTICE_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
+        atexit.register(signal.signal, signal_number, signal.SIG_IGN)
 
 
 def _check_notice() -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import signal
 import time
 from collections.abc import AsyncIterator
 
@@ -13,6 +12,7 @@ from tideover.errors import ConfigurationError
 from tideover.node.context import NodeContext
 from tideover.node.notices.sources import SOURCE_ERRORS, SOURCES, NoticeSource
 from tideover.node.settings import NoticeSettings
+from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol import events, history
 from tideover.ticks import wait_for_tick
 
@@ -52,8 +52,9 @@ class NoticeWatcher:
         self._problem_at = -math.inf
 
     async def run(self) -> None:
-        """Poll until cancelled. This replaces the running agent's SIGTERM handler."""
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self.handle_signal)
+        """Poll until cancelled. This replaces the running agent's handlers of notices."""
+        for signal_number in NOTICE_SIGNALS:
+            asyncio.get_running_loop().add_signal_handler(signal_number, self.handle_signal)
         while True:
             await self.poll()
             await wait_for_tick(POLL_SECONDS)

@@ -27,6 +27,7 @@ from tideover.node.ranks.remaining_processes import RemainingProcesses
 from tideover.node.ranks.standard_error import ErrorPipe
 from tideover.node.startup.program import Program
 from tideover.node.supervisor_messages import ErrorTextPrinted
+from tideover.notice_signals import ignore_scheduler_signals
 from tideover.rank.compiled.driver import Driver
 from tideover.rank.compiled.model_process import signal_on_activity
 from tideover.rank.files.monitor import run_monitor
@@ -235,6 +236,7 @@ def _detach_from_agent(connection: socket.socket) -> None:
     _die_with_parent()
     signal.set_wakeup_fd(-1)
     ignore_stop_signals()
+    ignore_scheduler_signals()
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
     # The numbers stay taken, since objects of the agent still believe that they own them.
     null_descriptor = os.open(os.devnull, os.O_RDWR)
