@@ -115,8 +115,8 @@ def read_endpoint() -> str | None:
     with _translate_errors():
         session = _create_session()
         configuration = session.full_config, session.get_scoped_config()
-        endpoint = ConfiguredEndpointProvider(*configuration, "s3").provide()
-    return endpoint
+        configured: str | None = ConfiguredEndpointProvider(*configuration, "s3").provide()
+    return configured
 
 
 def _call_provider(function: Callable[[], Any]) -> Any:
