@@ -70,6 +70,15 @@ class RankRequest(Request, frozen=True):
     target_rank: int
 
 
+class FileRequest(Request, frozen=True):
+    """The connection is handed to the target's file server, once it is in `generation`."""
+
+    generation: Epoch
+    source_instance_id: str
+    source_group: int
+    target_instance_id: str
+
+
 class FenceRequest(Request, frozen=True):
     """A group enters a fence of compiled ranks, or withdraws. Answered by a `FenceResult`."""
 
@@ -180,6 +189,7 @@ AnyRequest = (
     | NonceRequest
     | LogBatchRequest
     | RankRequest
+    | FileRequest
     | FenceRequest
     | PiecesRequest
     | WaveRequest
