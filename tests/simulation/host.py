@@ -216,6 +216,9 @@ class Host:
 
     def _stop_instance(self, order):
         self.instances.pop(order.instance_id).stop()
+        if order.saves_evidence:
+            event = events.EvidenceSaved(order.instance_id)
+            self.call_later(self.world.scenario.upload_seconds, self.deliver, event)
 
     def _command_instance(self, order):
         instance = self.instances[order.instance_id]

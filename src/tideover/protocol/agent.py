@@ -28,6 +28,7 @@ class AgentState:
 
     Attributes:
         link_failures: Failures that have not been sent to the coordinator yet.
+        evidence_ids: The stopped instances whose files are being uploaded after the job's failure.
     """
 
     def __init__(self, node_id: str, parameters: Parameters, output: Output) -> None:
@@ -36,6 +37,7 @@ class AgentState:
         self.cache = CacheState(output, parameters.heartbeat_seconds)
         self.store_probe = StoreProbe(parameters.failure_timeout_seconds, output)
         self.link_failures: list[LinkFailure] = []
+        self.evidence_ids: set[str] = set()
         self.deadline: float | None = None
         self._node_id = node_id
         self._parameters = parameters
@@ -61,6 +63,8 @@ class AgentState:
                 instance.handle(event)
                 self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
                 self._track_divergence(event, instance)
+            case events.EvidenceSaved():
+                self.evidence_ids.discard(event.instance_id)
             case events.NodeFaulted():
                 self._fault = self._fault or event.fault
             case events.DigestDiffered():
@@ -158,6 +162,7 @@ class AgentState:
             digest_mismatch=self._digest_mismatch,
             refusals=self.cache.list_refusals(),
             fault=self._fault,
+            is_saving_evidence=bool(self.evidence_ids),
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:
@@ -180,7 +185,10 @@ class AgentState:
             if sample.instance_id == instance_id and instance.report.phase == "running":
                 instance.note_interruption(sample.step)
         self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
-        instance.stop()
+        saves_evidence = self.directive.failure is not None and instance.report.phase != "pending"
+        if saves_evidence:
+            self.evidence_ids.add(instance_id)
+        instance.stop(saves_evidence=saves_evidence)
 
     def _track_divergence(self, event: events.InstanceEvent, instance: InstanceState) -> None:
         """A divergence must reach a coordinator even if its instance is removed first."""

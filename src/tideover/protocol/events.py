@@ -105,6 +105,12 @@ class Sampled(Event, frozen=True):
     store_failure_count: int | None = None
 
 
+class EvidenceSaved(Event, frozen=True):
+    """The upload that `StopInstance.saves_evidence` has ordered has ended."""
+
+    instance_id: str
+
+
 class LinkFailed(Event, frozen=True):
     """A rank's connection broke or could not be opened."""
 

@@ -122,11 +122,11 @@ class InstanceState:
         if self._has_joined:
             self.interrupted_step = max(self.interrupted_step, step)
 
-    def stop(self) -> None:
-        """Kill the ranks."""
+    def stop(self, *, saves_evidence: bool) -> None:
+        """Kill the ranks, if they have started. With `saves_evidence`, upload their files."""
         if self.report.phase == "pending":
             return
-        self._output.append(instructions.StopInstance(self._id))
+        self._output.append(instructions.StopInstance(self._id, saves_evidence))
         if self.report.phase not in ("exited", "failed"):
             self._record(history.InstanceEnded, reason="removed")
         self._release_incomplete_bundles()

@@ -100,7 +100,14 @@ class StartInstance(InstanceInstruction, frozen=True):
 
 
 class StopInstance(InstanceInstruction, frozen=True):
-    """Kill the ranks. No further event names the instance."""
+    """Kill the ranks. No further event names the instance, except `EvidenceSaved`.
+
+    Attributes:
+        saves_evidence: The job has failed, so the instance's files are uploaded as they are.
+            `EvidenceSaved` follows, also if that upload fails.
+    """
+
+    saves_evidence: bool = False
 
 
 class SetLimit(InstanceInstruction, frozen=True):

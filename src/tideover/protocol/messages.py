@@ -359,6 +359,7 @@ class NodeState(Value, frozen=True):
         failure: That of the last directive, likewise, since the store may be unreachable.
         digest_mismatch: One that no load has explained yet. It outlives its instance.
         refusals: Each lasts until the node holds its bundle, or the checkpoint is retired.
+        is_saving_evidence: The files of a failed job's instance are being uploaded.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -380,6 +381,7 @@ class NodeState(Value, frozen=True):
     digest_mismatch: DigestMismatch | None = None
     refusals: tuple[Refusal, ...] = ()
     fault: NodeFault | None = None
+    is_saving_evidence: bool = False
 
 
 class Report(Message, frozen=True):

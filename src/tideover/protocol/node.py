@@ -289,6 +289,8 @@ class Node:
     def _exit_when_idle(self, outcome: Outcome | None, now: float) -> None:
         if self._ending_since is None:
             self._ending_since = now
+        if self.agent.evidence_ids:
+            return
         has_members = self.coordinator is not None and self.coordinator.member_count > 1
         is_busy = has_members or bool(self.agent.cache.publishing)
         if is_busy and now - self._ending_since < self._parameters.failure_timeout_seconds:

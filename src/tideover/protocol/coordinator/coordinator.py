@@ -449,6 +449,8 @@ class Coordinator:
         log, outcome = self._log, self._termination.outcome
         if outcome is None or self._checkpoints.attempt or log.pending:
             return
+        if outcome.state == "failed" and any(map(_may_save_evidence, self._members.ordered)):
+            return
         is_flushed = self._finish.is_flush_skipped() or not self._flush.is_behind()
         if not (self._restore_point.is_settled() and is_flushed):
             return
@@ -482,3 +484,8 @@ class Coordinator:
     def _is_supervising(self) -> bool:
         is_ending = self._termination.outcome is not None or self._has_ended
         return self._adoption.is_finished and not is_ending
+
+
+def _may_save_evidence(member: Member) -> bool:
+    """A node uploads an instance's files from the directive that removes it after a failure."""
+    return bool(member.instances) or member.state.is_saving_evidence
