@@ -122,6 +122,7 @@ class Agent:
             save_events=lambda: self._reporter.save_events(context),
             outbound=TokenBucket(settings.link_bytes_per_second),
             inbound=TokenBucket(settings.link_bytes_per_second),
+            get_committed_id=lambda: self._node.agent.directive.committed_id,
         )
         self._is_supervised = supervisor is not None
         self._reporter: Reporter = (

@@ -127,6 +127,11 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         return (*self.log_paths, *map(os.path.realpath, directories), *secret_paths)
 
     @property
+    def job_location(self) -> str:
+        """The job's directory or prefix in the store."""
+        return f"{self.store_location.rstrip('/')}/{self.job_name}"
+
+    @property
     def output_location(self) -> str:
         """Where the store holds the job's output files."""
-        return f"{self.store_location.rstrip('/')}/{self.job_name}/output/"
+        return f"{self.job_location}/output/"

@@ -94,6 +94,8 @@ class ProtectedJob(Job):
             self._stepper.files.raise_violation()
         except ProgramError as violation:
             error = violation.with_traceback(error.__traceback__)
+        with contextlib.suppress(Exception):  # The files are the evidence of `error`.
+            self._stepper.output.flush_open_files()
         if self.has_returned:
             location = "after job.run"
         elif self._link.is_in_step:

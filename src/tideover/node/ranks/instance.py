@@ -15,9 +15,11 @@ from tideover.node.cache.buffers import Buffer
 from tideover.node.cache.bundles import Bundle
 from tideover.node.cache.capacity import check_cache_capacity, count_initial_bundles
 from tideover.node.context import NodeContext
+from tideover.node.evidence import report_evidence
 from tideover.node.local_faults import find_local_fault
 from tideover.node.output_files import prefetch_for_rank, read_section, stage_for_rank
 from tideover.node.ranks.captures import Captures
+from tideover.node.ranks.changed_files import upload_changed_files
 from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.mpi_world import MpiWorld
 from tideover.node.ranks.rank_links import RankLinks
@@ -84,6 +86,8 @@ class Instance:
             context.settings.restart_directory or self._directory, start.instance_id
         )
         self._is_stopped = self._is_returning = self._has_failed = False
+        self._has_exited = asyncio.Event()
+        self._evidence_task: asyncio.Task[None] | None = None
         self._channels: GroupChannels | None = None
         self._attached_generation: Epoch | None = None
         self._setup_results: dict[int, messages.SetupComplete] = {}
@@ -172,6 +176,10 @@ class Instance:
                 self._is_returning = True
                 self._broadcast(messages.Return())
             case instructions.StopInstance():
+                if instruction.saves_evidence:
+                    self._evidence_task = self._context.tasks.start(
+                        report_evidence(self._context, self.instance_id, self._save_evidence())
+                    )
                 self._stop()
 
     def record_notice(self) -> None:
@@ -351,6 +359,7 @@ class Instance:
     def _clean_up(self) -> None:
         if not all(rank.has_exited for rank in self.ranks):
             return
+        self._has_exited.set()
         self.captures.release_lent_buffers()
         self.waves.release_lent_buffers()
         while self._shadow_buffers:
@@ -579,7 +588,32 @@ class Instance:
         route = self.links.plan.routes[self.group]
         return route if route is not None and route.instance_id != self.instance_id else None
 
+    async def _save_evidence(self) -> None:
+        """A standby or a loading instance has no files of its own."""
+        if self._is_muted or any(rank.is_loading for rank in self.ranks):
+            return
+        context, first_rank = self._context, self.ranks[0].rank
+        with contextlib.suppress(TimeoutError):  # A killed process can be stuck in a file system.
+            await asyncio.wait_for(self._has_exited.wait(), context.network.timeout_seconds)
+        key = (context.get_committed_id() or "", self.group)
+        bundle = context.cache.pin(key) if key in context.cache.bundles else None
+
+        def read_manifest(rank: int) -> Manifest:
+            with contextlib.suppress(CorruptDataError):
+                if bundle:
+                    return read_section(context, bundle, rank - first_rank).manifest
+            return Manifest()
+
+        def is_placeholder(rank: int, file: Path) -> bool:
+            return self.shared_output is not None and self.shared_output.is_placeholder(rank, file)
+
+        directories = {rank.rank: rank.output_directory for rank in self.ranks}
+        with context.cache.unpinning(bundle) if bundle else contextlib.nullcontext():
+            await upload_changed_files(context, directories, read_manifest, is_placeholder)
+
     async def _delete_directory(self, directory: Path) -> None:
+        if self._evidence_task:
+            await asyncio.wait([self._evidence_task])
         await run_in_thread(shutil.rmtree, directory, True)
 
     def _broadcast(self, message: messages.ToRank) -> None:

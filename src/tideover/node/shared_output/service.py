@@ -76,6 +76,10 @@ class SharedOutput:
 
         self._start(reply())
 
+    def is_placeholder(self, rank: int, file: Path) -> bool:
+        """Return whether `file` stands for another rank's file, and lacks its contents."""
+        return self._ranks[rank].view.find_source(file) is not None
+
     async def finish(self) -> dict[int, Transfers]:
         """Leave only each rank's own files in its directory, after all ranks have exited."""
         transfers = {}

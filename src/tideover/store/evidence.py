@@ -1,0 +1,48 @@
+"""The files of a failed run, as the program left them. They are no part of any checkpoint."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from tideover.errors import StoreError
+from tideover.protocol.records import Outcome
+from tideover.store.base import Bytes, Store
+from tideover.store.commit_log import CommitLog
+
+EVIDENCE_DIRECTORY_NAME = "failures"
+
+
+class EvidenceStore:
+    """The directory of the job's current run. Every method blocks, and so does the constructor.
+
+    Attributes:
+        prefix: The key of that directory.
+    """
+
+    def __init__(self, store: Store) -> None:
+        if (tail := CommitLog(store).read_tail()) is None:
+            raise StoreError("the job was deleted from the store")
+        self.prefix = f"{EVIDENCE_DIRECTORY_NAME}/{tail.run_index + 1}"
+        self._store = store
+
+    def put_file(self, path: str, parts: Iterable[Bytes], byte_count: int) -> None:
+        """Write the file with the relative `path`. Raise `InvalidKeyError` if it can be no key."""
+        self._store.put_stream(f"{self.prefix}/{path}", parts, byte_count=byte_count)
+
+    def has_files(self) -> bool:
+        """Return whether any node has written a file."""
+        return bool(self._store.list_keys(self.prefix))
+
+
+def add_evidence_location(outcome: Outcome, store: Store, job_location: str) -> Outcome:
+    """Return `outcome`, with the location of a failed run's files in its message."""
+    try:
+        if outcome.state != "failed" or not (evidence := EvidenceStore(store)).has_files():
+            return outcome
+    except StoreError:
+        return outcome
+    note = (
+        "The files that changed after the last checkpoint are, as the program left them, in "
+        f"{job_location}/{evidence.prefix}/"
+    )
+    return replace(outcome, message=f"{outcome.message}\n{note}")
