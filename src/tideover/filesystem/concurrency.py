@@ -1,0 +1,73 @@
+"""Tasks and mutexes on the file server's event loop."""
+
+import asyncio
+import contextlib
+import traceback
+from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
+from typing import Any
+
+from tideover.errors import TideoverError
+
+
+class TaskSet:
+    """Runs tasks, and reports the first one that fails. A failed task's caller gets no reply."""
+
+    def __init__(self, report_failure: Callable[[str], None]) -> None:
+        self.failure: str | None = None
+        self._report_failure = report_failure
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def record_failure(self, error: BaseException) -> None:
+        if self.failure is None:
+            self.failure = str(error)
+            if not isinstance(error, TideoverError):
+                details = "".join(traceback.format_exception(error))
+                self.failure = f"the file server has failed:\n{details}"
+            self._report_failure(self.failure)
+
+    def _finish_task(self, task: "asyncio.Task[None]") -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and (error := task.exception()):
+            self.record_failure(error)
+
+
+class KeyedMutexes:
+    """One fair mutex for each key. Any task may release it."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[Hashable, list[asyncio.Future[None]]] = {}
+
+    async def acquire(self, key: Hashable) -> None:
+        if key in self._waiters:
+            future = asyncio.get_running_loop().create_future()
+            self._waiters[key].append(future)
+            await future
+        else:
+            self._waiters[key] = []
+
+    def release(self, key: Hashable) -> None:
+        if self._waiters[key]:
+            self._waiters[key].pop(0).set_result(None)
+        else:
+            del self._waiters[key]
+
+    @contextlib.asynccontextmanager
+    async def hold(self, key: Hashable) -> AsyncIterator[None]:
+        await self.acquire(key)
+        try:
+            yield
+        finally:
+            self.release(key)
+
+
+async def gather_results(coroutines: list[Coroutine[Any, Any, Any]]) -> list[Any]:
+    """Await `coroutines` concurrently. A single one needs no task."""
+    if len(coroutines) == 1:
+        return [await coroutines[0]]
+    return await asyncio.gather(*coroutines) if coroutines else []

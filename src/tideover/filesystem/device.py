@@ -1,0 +1,152 @@
+"""Reads the kernel's requests from `/dev/fuse`, and writes the replies."""
+
+import asyncio
+import contextlib
+import dataclasses
+import errno
+import os
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem.concurrency import TaskSet
+from tideover.filesystem.invalidations import InvalidationThreads
+from tideover.filesystem.kernel_protocol import InitFlag, Opcode
+from tideover.filesystem.records import Name
+
+_MOUNT_POLL_SECONDS = 0.002
+_MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
+_OPCODES_WITHOUT_REPLY = (Opcode.FORGET, Opcode.BATCH_FORGET)
+
+
+@dataclasses.dataclass(slots=True)
+class Request:
+    """`pid` is the calling thread's id in the PID namespace of the mount."""
+
+    inode: int
+    pid: int
+    body: bytes
+    interrupted: asyncio.Event | None = None  # Only a wait for a lock can be interrupted.
+
+
+# A plain function runs in the order of the requests. A coroutine runs as a task.
+Handler = Callable[[Request], bytes | Coroutine[Any, Any, bytes]]
+
+
+class FuseDevice:
+    """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success."""
+
+    def __init__(self, descriptor: int, root_inode: int, tasks: TaskSet) -> None:
+        self.handlers: dict[int, Handler] = {}
+        self.can_map_direct_files = False
+        self._descriptor, self._root_inode, self._tasks = descriptor, root_inode, tasks
+        self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
+        self._lock_waits: dict[int, asyncio.Event] = {}
+        os.set_blocking(descriptor, False)
+
+    async def start(self) -> None:
+        """Wait for the mount, answer INIT, and serve from then on."""
+        while True:
+            try:
+                size = os.readv(self._descriptor, [self._buffer])
+                break
+            except (BlockingIOError, PermissionError):  # The device cannot be polled unmounted.
+                await asyncio.sleep(_MOUNT_POLL_SECONDS)
+        self._page_threads = InvalidationThreads(self._descriptor, 3)
+        # These wait for directory locks, whose holders may wait for an invalidation of pages.
+        self._name_threads = InvalidationThreads(self._descriptor, 1)
+        body = bytes(self._buffer[fuse.IN_HEADER.size : size]).ljust(fuse.INIT_IN.size, b"\0")
+        self._send_reply(fuse.IN_HEADER.unpack_from(self._buffer)[1], 0, self._negotiate(body))
+        asyncio.get_running_loop().add_reader(self._descriptor, self.read_requests)
+
+    def get_inode(self, node_id: int) -> int:
+        return self._root_inode if node_id == fuse.ROOT_NODE_ID else node_id
+
+    def read_requests(self) -> None:
+        """Dispatch every request that the kernel has queued."""
+        while True:
+            try:
+                size = os.readv(self._descriptor, [self._buffer])
+            except BlockingIOError:
+                return
+            except OSError as error:
+                if error.errno != errno.ENODEV:
+                    raise
+                asyncio.get_running_loop().remove_reader(self._descriptor)  # It is unmounted.
+                return
+            opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
+            body = bytes(self._buffer[fuse.IN_HEADER.size : size])
+            self._dispatch(opcode, unique, Request(self.get_inode(node_id), pid, body))
+
+    async def invalidate_pages(self, inode: int, offset: int, size: int) -> None:
+        """Write back and drop a file's cached pages, to its end if `size` is 0."""
+        body = fuse.INVAL_INODE_OUT.pack(inode, offset, size)
+        await self._page_threads.send_notification(
+            fuse.pack_notification(fuse.NOTIFY_INVAL_INODE, body)
+        )
+
+    def invalidate_name(self, name: Name) -> None:
+        """Have the kernel drop a directory entry soon."""
+        parent = fuse.ROOT_NODE_ID if name[0] == self._root_inode else name[0]
+        body = fuse.INVAL_ENTRY_OUT.pack(parent, len(name[1])) + name[1] + b"\0"
+        notification = fuse.pack_notification(fuse.NOTIFY_INVAL_ENTRY, body)
+        self._tasks.start_task(self._name_threads.send_notification(notification))
+
+    def _negotiate(self, body: bytes) -> bytes:
+        low_flags, high_flags = fuse.INIT_IN.unpack_from(body)
+        # Without FUSE_ASYNC_READ, no readahead is under way while the ranks are frozen.
+        flags = (low_flags | high_flags << 32) & sum(InitFlag)
+        self.can_map_direct_files = bool(flags & InitFlag.DIRECT_IO_ALLOW_MMAP)
+        return fuse.INIT_OUT.pack(
+            fuse.MAJOR_VERSION,
+            fuse.MINOR_VERSION,
+            fuse.MAX_TRANSFER_BYTES,
+            flags & 0xFFFFFFFF,
+            _MAX_BACKGROUND_REQUESTS,
+            _MAX_BACKGROUND_REQUESTS,
+            fuse.MAX_TRANSFER_BYTES,
+            1,
+            fuse.MAX_TRANSFER_BYTES // os.sysconf("SC_PAGE_SIZE"),
+            0,
+            flags >> 32,
+        )
+
+    def _dispatch(self, opcode: int, unique: int, request: Request) -> None:
+        if opcode == Opcode.INTERRUPT:
+            # The kernel restarts an interrupted wait for a lock, but no other request.
+            if event := self._lock_waits.get(fuse.UINT64.unpack_from(request.body)[0]):
+                event.set()
+            return
+        if opcode == Opcode.SETLKW:
+            request.interrupted = self._lock_waits[unique] = asyncio.Event()
+        if opcode not in self.handlers:
+            self._send_reply(unique, errno.ENOSYS, b"")
+            return
+        try:
+            result = self.handlers[opcode](request)
+        except OSError as error:
+            self._send_error(unique, error)
+        else:
+            if not isinstance(result, bytes):
+                self._tasks.start_task(self._await_reply(unique, result))
+            elif opcode not in _OPCODES_WITHOUT_REPLY:
+                self._send_reply(unique, 0, result)
+
+    async def _await_reply(self, unique: int, result: Coroutine[Any, Any, bytes]) -> None:
+        try:
+            reply = await result
+        except OSError as error:
+            self._send_error(unique, error)
+        else:
+            self._send_reply(unique, 0, reply)
+
+    def _send_error(self, unique: int, error: OSError) -> None:
+        if not error.errno:
+            raise error
+        self._send_reply(unique, error.errno, b"")
+
+    def _send_reply(self, unique: int, code: int, body: bytes) -> None:
+        self._lock_waits.pop(unique, None)
+        header = fuse.OUT_HEADER.pack(fuse.OUT_HEADER.size + len(body), -code, unique)
+        with contextlib.suppress(FileNotFoundError):  # The connection has been aborted.
+            os.writev(self._descriptor, [header, body])

@@ -1,0 +1,260 @@
+"""Reads, writes and attribute changes of files whose bytes are striped over the groups.
+
+The home has a file's size and times, and its first stripe. Any other stripe belongs to the group
+that first writes it, so a rank's own file, and its own part of a large shared file, stay on its
+node. There is one copy of each byte, so a write is visible everywhere once it has returned. The
+size grows only after the bytes are stored.
+"""
+
+import errno
+import stat
+from collections.abc import Iterator
+
+import msgspec
+
+from tideover.filesystem.concurrency import KeyedMutexes, gather_results
+from tideover.filesystem.context import ServerContext
+from tideover.filesystem.directories import Directories
+from tideover.filesystem.inodes import Inodes
+from tideover.filesystem.manifest import open_stripe_table
+from tideover.filesystem.namespace import refuse_write
+from tideover.filesystem.page_caches import PageCaches
+from tideover.filesystem.peers import remote, repeatable
+from tideover.filesystem.records import STRIPE_BYTES, Attributes, raise_errno
+
+MAX_FILE_BYTES = 1 << 50
+NOW = -(1 << 63)  # As a time: the present.
+Extent = tuple[int, int, int]  # A group, an offset and a size, within one stripe.
+
+
+class AttributeChange(msgspec.Struct, frozen=True, array_like=True):
+    """None leaves a field as it is."""
+
+    mode: int | None = None
+    size: int | None = None
+    minimum_size: int | None = None
+    atime_ns: int | None = None
+    mtime_ns: int | None = None
+
+
+def _split_range(offset: int, size: int) -> Iterator[tuple[int, int, int]]:
+    """Yield the stripe's index, the offset and the size of each part of a range."""
+    end = offset + size
+    while offset < end:
+        index = offset // STRIPE_BYTES
+        part_end = min(end, (index + 1) * STRIPE_BYTES)
+        yield index, offset, part_end - offset
+        offset = part_end
+
+
+class FileData:
+    def __init__(
+        self, context: ServerContext, inodes: Inodes, directories: Directories, caches: PageCaches
+    ) -> None:
+        self._context, self._inodes, self._directories = context, inodes, directories
+        self._caches, self._call, self._group = caches, context.peers.call, context.placement.group
+        self._stripes = open_stripe_table(context.tables)
+        self._size_mutexes = KeyedMutexes()
+        context.peers.register_service(self)
+
+    # On the group of the program.
+
+    async def read(self, inode: int, offset: int, size: int, *, is_for_cache: bool) -> bytes:
+        known = self._context.kernel[inode]
+        if is_for_cache and known.session:
+            await self._caches.register_session(inode)
+            known.session.has_read_pages = not self._context.is_restoring
+        if (path := known.get_input_path()) is not None:
+            size = min(size, known.attributes.size - offset)
+            return await self._context.host.read(path, offset, size) if size > 0 else b""
+        home = self._context.placement.get_home(inode)
+        if self._context.is_restoring:
+            return await self._read_without_peers(inode, home, offset, size)
+        # A page that is being read is locked, so its read must not wait for an invalidation.
+        reader = None if is_for_cache else self._group
+        extents = await self._call(home, self.locate_range, inode, offset, size, reader)
+        calls = [
+            self._call(group, self.read_content, inode, start, count)
+            for group, start, count in extents
+        ]
+        return b"".join(await gather_results(calls))
+
+    async def write(self, inode: int, offset: int, data: bytes, *, is_mapped: bool) -> None:
+        home, size = self._context.placement.get_home(inode), len(data)
+        path = self._context.kernel.describe_inode(inode) if is_mapped else None
+        extents = await self._call(
+            home, self.allocate_range, inode, offset, size, self._group, path
+        )
+        await self._write_extents(inode, extents, data)
+        await self._call(home, self.commit_range, inode, offset, size, self._group, is_mapped)
+
+    async def append(self, inode: int, data: bytes) -> int:
+        """Return the new size."""
+        home = self._context.placement.get_home(inode)
+        return await self._call(home, self.append_data, inode, data, self._group)
+
+    async def get_attributes(self, inode: int) -> Attributes:
+        return await self._call(
+            self._context.placement.get_home(inode), self.read_attributes, inode
+        )
+
+    async def set_attributes(self, inode: int, change: AttributeChange) -> Attributes:
+        home = self._context.placement.get_home(inode)
+        return await self._call(home, self.change_attributes, inode, change, self._group)
+
+    async def _read_without_peers(self, inode: int, home: int, offset: int, size: int) -> bytes:
+        if home == self._group and inode not in self._stripes:
+            extents = await self.locate_range(inode, offset, size, None)
+            return b"".join([await self.read_content(inode, *extent[1:]) for extent in extents])
+        return bytes(size)
+
+    async def _write_extents(self, inode: int, extents: list[Extent], data: bytes) -> None:
+        calls, position = [], 0
+        for group, offset, size in extents:
+            part = data[position : position + size]
+            calls.append(self._call(group, self.write_content, inode, offset, part))
+            position += size
+        await gather_results(calls)
+
+    # On the group of a stripe.
+
+    @remote
+    async def read_content(self, inode: int, offset: int, size: int) -> bytes:
+        return await self._context.contents.read(inode, offset, size)
+
+    @remote
+    async def write_content(self, inode: int, offset: int, data: bytes) -> None:
+        await self._context.contents.write(inode, offset, data)
+
+    @remote
+    async def truncate_content(self, inode: int, size: int) -> None:
+        await self._context.contents.truncate(inode, size)
+
+    @repeatable
+    async def delete_content(self, inode: int) -> None:
+        self._context.contents.delete(inode)
+
+    # On the home.
+
+    @remote
+    async def locate_range(
+        self, inode: int, offset: int, size: int, reader: int | None
+    ) -> list[Extent]:
+        """Return the extents below the file's end. With `reader`, flush others' mappings."""
+        if reader is not None:
+            await self._caches.flush_mappings(inode, reader, offset, size)
+        self._adopt_input(inode)
+        size = min(size, self._inodes.records[inode].size - offset)
+        stripes = self._stripes.get(inode, {})
+        return [
+            (stripes.get(index, self._group), start, count)
+            for index, start, count in _split_range(offset, size)
+        ]
+
+    @remote
+    async def allocate_range(
+        self, inode: int, offset: int, size: int, writer: int, mapped_path: str | None
+    ) -> list[Extent]:
+        """Return the extents for a write. `mapped_path` names the file if a mapping writes it."""
+        if offset + size > MAX_FILE_BYTES:
+            raise_errno(errno.EFBIG)
+        await self._prepare_content(inode)
+        if mapped_path is None:
+            self._caches.mark_written(inode, writer)
+        else:
+            self._caches.check_mapped_write(inode, writer, mapped_path)
+        input_size, extents = self._inodes.records[inode].input_size, []
+        for index, start, count in _split_range(offset, size):
+            if index and index not in self._stripes.get(inode, ()):
+                self._stripes.setdefault(inode, {})
+                is_input = index * STRIPE_BYTES < input_size
+                self._stripes.modify(inode)[index] = self._group if is_input else writer
+            extents.append((self._stripes[inode][index] if index else self._group, start, count))
+        return extents
+
+    @remote
+    async def commit_range(
+        self, inode: int, offset: int, size: int, writer: int, is_mapped: bool
+    ) -> None:
+        record = self._inodes.change_record(inode, is_modified=True)
+        if not is_mapped:
+            record.size = max(record.size, offset + size)
+            self._caches.mark_written(inode, writer)
+            await self._caches.invalidate_range(inode, writer, offset, size)
+
+    @remote
+    async def append_data(self, inode: int, data: bytes, writer: int) -> int:
+        async with self._size_mutexes.hold(inode):
+            offset = self._inodes.get_record(inode).size
+            extents = await self.allocate_range(inode, offset, len(data), writer, None)
+            await self._write_extents(inode, extents, data)
+            await self.commit_range(inode, offset, len(data), writer, False)
+        return offset + len(data)
+
+    @remote
+    async def read_attributes(self, inode: int) -> Attributes:
+        if stat.S_ISDIR(self._inodes.get_record(inode).mode):
+            await self._directories.collect_leases(inode)
+        return self._inodes.records[inode].get_attributes(inode)
+
+    @remote
+    async def change_attributes(
+        self, inode: int, change: AttributeChange, writer: int
+    ) -> Attributes:
+        self._check_writable(inode)
+        if change.size is not None or change.minimum_size is not None:
+            await self._resize_file(inode, change, writer)
+        if change.mode is not None:
+            record = self._inodes.change_record(inode)
+            record.mode = stat.S_IFMT(record.mode) | stat.S_IMODE(change.mode)
+        await self.read_attributes(inode)  # A lease has the old mode, and may have a newer mtime.
+        if change.atime_ns is not None or change.mtime_ns is not None:
+            record = self._inodes.change_record(inode)
+            if change.atime_ns is not None:
+                record.atime_ns = record.ctime_ns if change.atime_ns == NOW else change.atime_ns
+            if change.mtime_ns is not None:
+                record.mtime_ns = record.ctime_ns if change.mtime_ns == NOW else change.mtime_ns
+        return self._inodes.records[inode].get_attributes(inode)
+
+    async def delete_file(self, inode: int) -> None:
+        groups = self._list_content_groups(inode)
+        await gather_results([self._call(group, self.delete_content, inode) for group in groups])
+        self._stripes.pop(inode, None)
+
+    async def _resize_file(self, inode: int, change: AttributeChange, writer: int) -> None:
+        async with self._size_mutexes.hold(inode):
+            await self._prepare_content(inode)
+            old_size, size = self._inodes.records[inode].size, change.size
+            if size is None:
+                size = max(old_size, change.minimum_size or 0)
+            if size > MAX_FILE_BYTES:
+                raise_errno(errno.EFBIG)
+            record = self._inodes.change_record(inode, is_modified=True)
+            record.size, record.input_size = size, min(record.input_size, size)
+            if size < old_size:
+                self._caches.mark_written(inode, writer)
+                groups = self._list_content_groups(inode)
+                await gather_results(
+                    [self._call(group, self.truncate_content, inode, size) for group in groups]
+                )
+            if size != old_size:
+                await self._caches.invalidate_range(inode, writer, min(size, old_size), 0)
+
+    def _list_content_groups(self, inode: int) -> set[int]:
+        return {self._group, *self._stripes.get(inode, {}).values()}
+
+    def _check_writable(self, inode: int) -> None:
+        record = self._inodes.get_record(inode)
+        if record.is_read_only:
+            refuse_write(record.host_path or b"")
+
+    async def _prepare_content(self, inode: int) -> None:
+        self._check_writable(inode)
+        await self._caches.forward_input(inode)
+        self._adopt_input(inode)
+
+    def _adopt_input(self, inode: int) -> None:
+        record = self._inodes.get_record(inode)
+        if record.host_path is not None and not record.has_content:
+            self._context.contents.adopt_input(inode, record.host_path, record.size)
+            self._inodes.records.modify(inode).has_content = True

@@ -1,0 +1,205 @@
+"""The kernel's requests on open files and directories."""
+
+import dataclasses
+import errno
+import fcntl
+import itertools
+import os
+import stat
+
+import msgspec
+
+from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem import references
+from tideover.filesystem.concurrency import gather_results
+from tideover.filesystem.context import ServerContext
+from tideover.filesystem.device import Request
+from tideover.filesystem.file_data import AttributeChange, FileData
+from tideover.filesystem.kernel_protocol import Opcode
+from tideover.filesystem.listings import Listings
+from tideover.filesystem.locks import Lock, Locks
+from tideover.filesystem.name_requests import NameRequests
+from tideover.filesystem.namespace import Namespace
+from tideover.filesystem.page_caches import PageCaches
+from tideover.filesystem.records import is_private, raise_errno
+from tideover.filesystem.references import LockKind
+
+_ACCESS_MASKS = {os.O_RDONLY: os.R_OK, os.O_WRONLY: os.W_OK, os.O_RDWR: os.R_OK | os.W_OK}
+
+
+@dataclasses.dataclass
+class FileRequests:
+    context: ServerContext
+    names: NameRequests
+    namespace: Namespace
+    data: FileData
+    caches: PageCaches
+    locks: Locks
+    listings: Listings
+
+    def __post_init__(self) -> None:
+        self._handles = itertools.count(1)
+        self._description_owners: dict[int, int] = {}  # By handle, as `list_locks` reveals them.
+        self.context.device.handlers |= {
+            Opcode.CREATE: self._handle_create,
+            Opcode.OPEN: self._handle_open,
+            Opcode.READ: self._handle_read,
+            Opcode.WRITE: self._handle_write,
+            Opcode.FALLOCATE: self._handle_fallocate,
+            Opcode.FLUSH: self._handle_flush,
+            Opcode.RELEASE: self._handle_release,
+            Opcode.OPENDIR: self._handle_opendir,
+            Opcode.READDIR: self._handle_readdir,
+            Opcode.RELEASEDIR: self._handle_releasedir,
+            Opcode.GETLK: self._handle_getlk,
+            Opcode.SETLK: self._handle_setlk,
+            Opcode.SETLKW: self._handle_setlk,
+            Opcode.IOCTL: self._handle_ioctl,
+        }
+
+    async def _handle_create(self, request: Request) -> bytes:
+        (flags,), (mode,) = (fuse.UINT32.unpack_from(request.body, offset) for offset in (0, 4))
+        name = request.inode, request.body[16:].split(b"\0")[0]
+        attributes, is_new = await self.namespace.create(
+            name, stat.S_IFREG | stat.S_IMODE(mode), is_exclusive=bool(flags & os.O_EXCL)
+        )
+        if flags & os.O_TRUNC and not is_new:  # Another group created it after the lookup.
+            attributes = await self.data.set_attributes(attributes.inode, AttributeChange(size=0))
+        return self.names.pack_entry(name, attributes) + await self._open(attributes.inode, flags)
+
+    async def _handle_open(self, request: Request) -> bytes:
+        (flags,) = fuse.UINT32.unpack_from(request.body)
+        mask = os.X_OK if flags & fuse.FMODE_EXEC else _ACCESS_MASKS.get(flags & os.O_ACCMODE, 0)
+        await self.names.check_access(request, mask)
+        return await self._open(request.inode, flags)
+
+    async def _open(self, inode: int, flags: int) -> bytes:
+        known, access_mode = self.context.kernel[inode], flags & os.O_ACCMODE
+        session = self.caches.add_handle(inode, access_mode == os.O_RDWR)
+        if is_private(inode):
+            return fuse.OPEN_OUT.pack(next(self._handles), fuse.FOPEN_KEEP_CACHE)
+        # A kernel before 6.6 refuses every shared mapping of a direct file.
+        is_cached = access_mode == os.O_RDONLY and (
+            known.get_input_path() is not None or not self.context.device.can_map_direct_files
+        )
+        if is_cached or session.registered_as_writable is not None:
+            await self.caches.register_session(inode)
+        open_flags = 0 if is_cached else fuse.FOPEN_DIRECT_IO
+        if session.has_read_pages or (is_cached and known.get_input_path() is not None):
+            open_flags |= fuse.FOPEN_KEEP_CACHE
+        return fuse.OPEN_OUT.pack(next(self._handles), open_flags)
+
+    async def _handle_read(self, request: Request) -> bytes:
+        _, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(request.body)
+        is_for_cache = not read_flags & fuse.READ_LOCKOWNER
+        return await self.data.read(request.inode, offset, size, is_for_cache=is_for_cache)
+
+    async def _handle_write(self, request: Request) -> bytes:
+        _, offset, size, write_flags, flags = fuse.TRANSFER_IN.unpack_from(request.body)
+        inode, data = request.inode, request.body[fuse.TRANSFER_IN.size :]
+        is_mapped = bool(write_flags & fuse.WRITE_CACHE)
+        if flags & os.O_APPEND and not is_mapped and not is_private(inode):
+            end = await self.data.append(inode, data)
+        else:
+            await self.data.write(inode, offset, data, is_mapped=is_mapped)
+            end = offset + size
+        self._record_size(inode, end)
+        return fuse.WRITE_OUT.pack(size)
+
+    def _record_size(self, inode: int, minimum_size: int) -> None:
+        """Follow the kernel's size of the file, up to which a restore may map it."""
+        known = self.context.kernel[inode]
+        if minimum_size > known.attributes.size:
+            known.attributes = msgspec.structs.replace(known.attributes, size=minimum_size)
+
+    async def _handle_fallocate(self, request: Request) -> bytes:
+        offset, size, mode = fuse.FALLOCATE_IN.unpack_from(request.body)
+        if mode & ~fuse.FALLOC_FL_KEEP_SIZE:
+            raise_errno(errno.EOPNOTSUPP)
+        if not mode:
+            change = AttributeChange(minimum_size=offset + size)
+            await self.data.set_attributes(request.inode, change)
+            self._record_size(request.inode, offset + size)
+        return b""
+
+    def _handle_flush(self, request: Request) -> bytes:
+        _, owner = fuse.FLUSH_IN.unpack_from(request.body)
+        self.locks.release_locks(request.inode, lambda lock: lock.owner == owner)
+        return b""
+
+    def _handle_release(self, request: Request) -> bytes:
+        (handle,) = fuse.UINT64.unpack_from(request.body)
+        self.locks.release_locks(request.inode, lambda lock: lock.handle == handle)
+        self._description_owners.pop(handle, None)
+        self.caches.remove_handle(request.inode)
+        return b""
+
+    async def _handle_opendir(self, request: Request) -> bytes:
+        await self.names.check_access(request, os.R_OK)
+        return fuse.OPEN_OUT.pack(next(self._handles), 0)
+
+    async def _handle_readdir(self, request: Request) -> bytes:
+        handle, offset, size, _, _ = fuse.TRANSFER_IN.unpack_from(request.body)
+        return await self.listings.read_entries(request.inode, handle, offset, size)
+
+    def _handle_releasedir(self, request: Request) -> bytes:
+        self.listings.release_handle(*fuse.UINT64.unpack_from(request.body))
+        return b""
+
+    def _unpack_lock(self, request: Request) -> Lock:
+        handle, owner, start, end, lock_type, pid, flags = fuse.LK_IN.unpack_from(request.body)
+        return Lock(bool(flags & fuse.LK_FLOCK), owner, lock_type, start, end, pid, handle)
+
+    async def _handle_getlk(self, request: Request) -> bytes:
+        lock = self._unpack_lock(request)
+        if lock.start == references.MAX_LOCK_OFFSET:
+            self._description_owners[lock.handle] = lock.owner
+        elif found := await self.locks.find_conflict(request.inode, lock):
+            return fuse.LK_OUT.pack(found.start, found.end, found.lock_type, found.pid)
+        return fuse.LK_OUT.pack(0, 0, fcntl.F_UNLCK, 0)
+
+    async def _handle_setlk(self, request: Request) -> bytes:
+        lock = self._unpack_lock(request)
+        if request.interrupted is None:
+            if not await self.locks.set_lock(request.inode, lock):
+                raise_errno(errno.EAGAIN)
+        elif not await self.locks.wait_for_lock(request.inode, lock, request.interrupted):
+            raise_errno(errno.EINTR)
+        return b""
+
+    async def _handle_ioctl(self, request: Request) -> bytes:
+        handle, command = fuse.IOCTL_IN.unpack_from(request.body)
+        if command == references.GET_LOCK_IOCTL:
+            (index,) = fuse.UINT32.unpack_from(request.body, fuse.IOCTL_IN.size)
+            return fuse.IOCTL_OUT + self._pack_lock_record(request.inode, handle, index)
+        if command != references.FINISH_RESTORE_IOCTL:
+            raise_errno(errno.ENOTTY)
+        await self._finish_restore()
+        return fuse.IOCTL_OUT
+
+    def _pack_lock_record(self, inode: int, handle: int, index: int) -> bytes:
+        locks = [lock for lock in self.locks.get_locks(inode) if lock.handle == handle]
+        if index >= len(locks):
+            return bytes(references.LOCK_RECORD.size)
+        lock, kind = locks[index], LockKind.POSIX
+        if lock.is_flock:
+            kind = LockKind.FLOCK
+        elif lock.owner == self._description_owners.get(handle):
+            kind = LockKind.OPEN_FILE
+        return references.LOCK_RECORD.pack(
+            index, kind, lock.lock_type, lock.pid, lock.start, lock.end
+        )
+
+    async def _finish_restore(self) -> None:
+        context = self.context
+        if context.is_restoring:
+            # The pages that were read meanwhile may be zeros, and no home knows of them.
+            await gather_results(
+                [
+                    context.device.invalidate_pages(inode, 0, 0)
+                    for inode in context.kernel.list_inodes()
+                    if not is_private(inode) and stat.S_ISREG(context.kernel[inode].attributes.mode)
+                ]
+            )
+            context.is_restoring = False
+            context.peers.is_serving.set()

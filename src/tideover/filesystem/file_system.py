@@ -1,0 +1,116 @@
+"""One group's file system: the services, their snapshot, and the agent's commands."""
+
+import asyncio
+import os
+from typing import Protocol
+
+from tideover.errors import ProgramError
+from tideover.filesystem.concurrency import TaskSet
+from tideover.filesystem.context import ContentStore, HostView, ServerContext
+from tideover.filesystem.device import FuseDevice
+from tideover.filesystem.directories import Directories
+from tideover.filesystem.file_data import FileData
+from tideover.filesystem.file_requests import FileRequests
+from tideover.filesystem.inodes import Inodes
+from tideover.filesystem.kernel_inodes import KernelInodes
+from tideover.filesystem.layout import Layout
+from tideover.filesystem.listings import Listings
+from tideover.filesystem.locks import Locks
+from tideover.filesystem.name_requests import NameRequests
+from tideover.filesystem.namespace import Namespace, get_anchor_attributes
+from tideover.filesystem.orphans import OrphanCollector
+from tideover.filesystem.page_caches import PageCaches
+from tideover.filesystem.peers import PeerHost, Peers
+from tideover.filesystem.records import Placement
+from tideover.filesystem.references import FileReference
+from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.tables import TableSet
+from tideover.protocol.identifiers import Epoch
+
+
+class Storage(PeerHost, Protocol):
+    """The bytes of files, the host's tree and the agent."""
+
+    @property
+    def contents(self) -> ContentStore: ...
+    @property
+    def host(self) -> HostView: ...
+    def report_failure(self, message: str) -> None: ...
+
+
+class FileSystem:
+    """Call `connect_storage` first, and then `load_metadata`. Both need a running event loop."""
+
+    def __init__(self, settings: FileServerSettings, fuse_descriptor: int) -> None:
+        self._settings, self._fuse_descriptor = settings, fuse_descriptor
+
+    def connect_storage(self, storage: Storage) -> None:
+        self._storage = storage
+        self._tasks = TaskSet(storage.report_failure)
+        self._peers = Peers(self._settings.group, storage, self._tasks)
+        asyncio.get_running_loop().set_exception_handler(
+            lambda _, details: self._tasks.record_failure(
+                details.get("exception") or RuntimeError(details["message"])
+            )
+        )
+
+    def load_metadata(self, segments: list[bytes] | None) -> None:
+        """Start to serve, from a snapshot or, with None, from the host's tree."""
+        settings, tables = self._settings, TableSet(segments or ())
+        layout = Layout(settings)
+        context = self._context = ServerContext(
+            Placement(settings.group, settings.group_count),
+            layout,
+            tables,
+            self._tasks,
+            self._peers,
+            FuseDevice(self._fuse_descriptor, layout.root.inode, self._tasks),
+            KernelInodes(tables, get_anchor_attributes(layout.root)),
+            self._storage.host,
+            self._storage.contents,
+            checks_permissions=os.geteuid() != 0,
+            is_restoring=segments is not None,
+        )
+        inodes = Inodes(context)
+        directories, caches = Directories(context, inodes), PageCaches(context, inodes)
+        namespace, locks = Namespace(context, inodes, directories), Locks(context)
+        data = FileData(context, inodes, directories, caches)
+        self._listings = Listings(context, inodes, directories)
+        names = NameRequests(context, namespace, data)
+        FileRequests(context, names, namespace, data, caches, locks, self._listings)
+        collector = OrphanCollector(context, inodes, directories, data, caches, locks)
+
+        async def serve_requests() -> None:
+            await inodes.add_anchor_records()
+            await context.device.start()
+            if not context.is_restoring:
+                context.peers.is_serving.set()
+            await collector.run()
+
+        self._tasks.start_task(serve_requests())
+
+    def save_metadata(self, references: list[FileReference]) -> list[bytes]:
+        """Return the snapshot's segments. The ranks of all groups are frozen.
+
+        Raise `ProgramError` if the job has been stopped, so that no later checkpoint commits.
+        """
+        if self._tasks.failure is not None:
+            raise ProgramError(self._tasks.failure)
+        self._context.kernel.save_references(references)
+        self._listings.drop_unreferenced({reference.inode for reference in references})
+        return self._context.tables.save()
+
+    def attach(self, generation: Epoch) -> None:
+        self._peers.set_generation(generation)
+
+    def detach(self) -> None:
+        self._peers.set_generation(None)
+
+    def drop_connections(self, groups: tuple[int, ...]) -> None:
+        """Forget the servers of `groups`, which a takeover has replaced."""
+        self._peers.drop_connections(set(groups))
+
+    def add_connection(
+        self, group: int, generation: Epoch, descriptor: int, is_outgoing: bool
+    ) -> None:
+        self._peers.add_connection(group, generation, descriptor, is_outgoing)

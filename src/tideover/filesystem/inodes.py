@@ -1,0 +1,130 @@
+"""The records of the inodes whose home is this group, and their names."""
+
+import asyncio
+import errno
+import stat
+import time
+
+from tideover.filesystem.context import HostStatus, ServerContext
+from tideover.filesystem.layout import Zone
+from tideover.filesystem.manifest import open_inode_table
+from tideover.filesystem.peers import remote
+from tideover.filesystem.records import Attributes, Inode, Name, raise_errno
+from tideover.filesystem.tables import Table
+
+
+class Inodes:
+    """An *orphan* has no name. Its record stays until no kernel knows it."""
+
+    def __init__(self, context: ServerContext) -> None:
+        self._context = context
+        self.records = open_inode_table(context.tables)
+        self.orphans = {inode for inode, record in self.records.items() if not record.names}
+        self.has_new_orphan = asyncio.Event()
+        self.counters: Table[str, int] = context.tables.open_table("counters", str, int)
+        context.peers.register_service(self)
+
+    def get_record(self, inode: int) -> Inode:
+        return self.records[inode] if inode in self.records else raise_errno(errno.ESTALE)
+
+    def change_record(self, inode: int, *, is_modified: bool = False) -> Inode:
+        """Return the record with a new ctime. If `is_modified`, the mtime is new too."""
+        self.get_record(inode)
+        record = self.records.modify(inode)
+        record.ctime_ns = max(time.time_ns(), record.ctime_ns + 1)
+        record.is_changed = True
+        if is_modified:
+            record.mtime_ns = record.ctime_ns
+        return record
+
+    def increment_counter(self, name: str) -> int:
+        count = self.counters[name] = self.counters.get(name, 0) + 1
+        return count
+
+    def create_record(
+        self, name: Name, mode: int, link_target: bytes, is_private_inode: bool
+    ) -> Attributes:
+        placement, now = self._context.placement, time.time_ns()
+        inode = placement.compute_new_inode(self.increment_counter("inodes") + 1, is_private_inode)
+        record = self.records[inode] = Inode(
+            mode,
+            len(link_target),
+            now,
+            now,
+            now,
+            (name,),
+            link_target,
+            holders=(placement.group,),
+            has_content=True,
+            is_changed=True,
+        )
+        return record.get_attributes(inode)
+
+    def add_host_record(
+        self, inode: int, name: Name, path: bytes, status: HostStatus, is_read_only: bool
+    ) -> None:
+        if inode not in self.records:
+            self.records[inode] = Inode(
+                status.mode,
+                status.size,
+                status.mtime_ns,
+                status.mtime_ns,
+                status.mtime_ns,
+                (name,),
+                status.link_target,
+                path,
+                input_size=status.size,
+                is_read_only=is_read_only,
+            )
+
+    async def add_anchor_records(self) -> None:
+        """Add the anchors whose home is this group, also those that the host lacks."""
+        placement = self._context.placement
+        for inode, anchor in self._context.layout.anchors.items():
+            if placement.get_home(inode) == placement.group and inode not in self.records:
+                status = await self._context.host.get_status(anchor.path)
+                mode, time_ns = stat.S_IFDIR | 0o755, 0
+                if status and stat.S_ISDIR(status.mode):
+                    mode, time_ns = status.mode, status.mtime_ns
+                self.records[inode] = Inode(
+                    mode,
+                    0,
+                    time_ns,
+                    time_ns,
+                    time_ns,
+                    (anchor.name,),
+                    host_path=anchor.path,
+                    is_read_only=anchor.zone is Zone.READ_ONLY,
+                    is_anchor=True,
+                )
+
+    @remote
+    async def add_holder(self, inode: int, group: int) -> Attributes | None:
+        """Record that the kernel of `group` learns of `inode`. Return None for an orphan."""
+        record = self.records.get(inode)
+        if record is None or not record.names:
+            return None
+        if group not in record.holders:
+            self.records.modify(inode).holders += (group,)
+        return record.get_attributes(inode)
+
+    @remote
+    async def replace_name(self, inode: int, old: Name | None, new: Name | None) -> Attributes:
+        """Remove the name `old`, add the name `new`, or both."""
+        if not self.get_record(inode).names:
+            raise_errno(errno.ENOENT)
+        record = self.change_record(inode)
+        names = list(record.names)
+        if old:
+            names.remove(old)
+        record.names = (*names, new) if new else tuple(names)
+        if not record.names:
+            self.orphans.add(inode)
+            self.has_new_orphan.set()
+        return record.get_attributes(inode)
+
+    @remote
+    async def get_parent(self, inode: int) -> int:
+        """Return the parent of a directory: 0 for the root, or if it has been removed."""
+        names = self.get_record(inode).names
+        return names[0][0] if names else 0

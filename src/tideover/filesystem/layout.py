@@ -1,0 +1,64 @@
+"""Which paths are shared, private or read-only, and the directories that the settings fix."""
+
+import enum
+import os
+
+import msgspec
+
+from tideover.filesystem.records import Name, compute_host_inode
+from tideover.filesystem.settings import FileServerSettings
+
+
+class Zone(enum.Enum):
+    SHARED = enum.auto()
+    PRIVATE = enum.auto()
+    READ_ONLY = enum.auto()
+
+
+class Anchor(msgspec.Struct, frozen=True):
+    """A directory of the settings, or one above it. It cannot be removed or renamed."""
+
+    inode: int
+    name: Name
+    path: bytes
+    zone: Zone
+
+
+class Layout:
+    """The anchors, which every group computes alike and resolves without a call."""
+
+    def __init__(self, settings: FileServerSettings) -> None:
+        self._home = os.fsencode(settings.home_directory or "")
+        zones = {b"/": Zone.READ_ONLY}
+        for zone, paths in (
+            (Zone.PRIVATE, settings.private_directories),
+            (Zone.READ_ONLY, settings.read_only_directories),
+            (Zone.SHARED, (*settings.shared_directories, settings.output_directory)),
+        ):
+            zones.update({os.fsencode(os.path.normpath(path)): zone for path in paths})
+        self.anchors: dict[int, Anchor] = {}
+        self._children: dict[int, dict[bytes, Anchor]] = {}
+        self.root = self._add_anchor((0, b""), b"/", zones[b"/"])
+        for path in zones:
+            parent = self.root
+            for name in filter(None, path.split(b"/")):
+                child_path = os.path.join(parent.path, name)
+                zone = parent.zone
+                if zone is Zone.READ_ONLY and self.is_private_name(parent.path, name):
+                    zone = Zone.PRIVATE
+                parent = self._add_anchor(
+                    (parent.inode, name), child_path, zones.get(child_path, zone)
+                )
+
+    def get_anchors(self, parent: int) -> dict[bytes, Anchor]:
+        """Return the anchors directly below `parent`, by name."""
+        return self._children.get(parent, {})
+
+    def is_private_name(self, parent_path: bytes | None, name: bytes) -> bool:
+        """Return whether `name` in a read-only directory is writable and private to the group."""
+        return name == b"__pycache__" or (parent_path == self._home and name.startswith(b"."))
+
+    def _add_anchor(self, name: Name, path: bytes, zone: Zone) -> Anchor:
+        anchor = Anchor(compute_host_inode(*name, zone is not Zone.SHARED), name, path, zone)
+        self.anchors[anchor.inode] = self._children.setdefault(name[0], {})[name[1]] = anchor
+        return anchor

@@ -1,0 +1,166 @@
+"""`flock`, POSIX and open-file locks across groups.
+
+A lock is stored by the group that holds it, so a release needs no call, and a restore takes its
+locks again without a peer. The file's home serialises acquisitions. It has a copy of each group's
+locks that may list released ones, and asks the holder before it reports a conflict.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+from collections.abc import Callable
+
+import msgspec
+
+from tideover.filesystem.concurrency import KeyedMutexes
+from tideover.filesystem.context import ServerContext
+from tideover.filesystem.peers import remote
+from tideover.filesystem.tables import Table
+
+_MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.001, 0.1
+
+
+class Lock(msgspec.Struct, frozen=True, array_like=True):
+    """`end` is inclusive. `owner` is the kernel's id of a process or an open file description."""
+
+    is_flock: bool
+    owner: int
+    lock_type: int
+    start: int
+    end: int
+    pid: int
+    handle: int
+
+
+def _find_conflict(locks: list[Lock], request: Lock, is_same_group: bool) -> Lock | None:
+    for lock in locks:
+        if (
+            lock.is_flock == request.is_flock
+            and not (is_same_group and lock.owner == request.owner)
+            and lock.start <= request.end
+            and request.start <= lock.end
+            and fcntl.F_WRLCK in (lock.lock_type, request.lock_type)
+        ):
+            return lock
+    return None
+
+
+def _apply_request(locks: list[Lock], request: Lock) -> list[Lock]:
+    """Return `locks` with the owner's range replaced, and adjacent ranges of one type merged."""
+    result, merged, replace = [], request, msgspec.structs.replace
+    for lock in locks:
+        is_own = (lock.is_flock, lock.owner) == (request.is_flock, request.owner)
+        if not is_own or lock.end + 1 < request.start or request.end + 1 < lock.start:
+            result.append(lock)
+        elif lock.lock_type == request.lock_type:
+            start, end = min(lock.start, merged.start), max(lock.end, merged.end)
+            merged = replace(merged, start=start, end=end)
+        else:
+            if lock.start < request.start:
+                result.append(replace(lock, end=min(lock.end, request.start - 1)))
+            if lock.end > request.end:
+                result.append(replace(lock, start=max(lock.start, request.end + 1)))
+    if request.lock_type != fcntl.F_UNLCK:
+        result.append(merged)
+    return sorted(result, key=lambda lock: lock.start)
+
+
+class Locks:
+    def __init__(self, context: ServerContext) -> None:
+        self._context, self._call = context, context.peers.call
+        self._held: dict[int, list[Lock]] = {}
+        self._copies: Table[int, dict[int, list[Lock]]] = context.tables.open_table(
+            "locks", int, dict[int, list[Lock]]
+        )
+        self._mutexes = KeyedMutexes()
+        context.peers.register_service(self)
+
+    # On the holder.
+
+    def get_locks(self, inode: int) -> list[Lock]:
+        return self._held.get(inode, [])
+
+    async def find_conflict(self, inode: int, request: Lock) -> Lock | None:
+        placement = self._context.placement
+        home = placement.get_home(inode)
+        return await self._call(home, self.arbitrate, inode, placement.group, request, False)
+
+    async def set_lock(self, inode: int, request: Lock) -> bool:
+        """Take, change or release a lock. Return False if another one conflicts."""
+        if request.lock_type == fcntl.F_UNLCK or self._context.is_restoring:
+            await self.install_lock(inode, request)
+            return True
+        if request.is_flock:  # As in Linux, a conversion first releases the lock.
+            self.release_locks(
+                inode,
+                lambda lock: (
+                    (lock.is_flock, lock.owner) == (True, request.owner)
+                    and lock.lock_type != request.lock_type
+                ),
+            )
+        placement = self._context.placement
+        home = placement.get_home(inode)
+        return not await self._call(home, self.arbitrate, inode, placement.group, request, True)
+
+    async def wait_for_lock(self, inode: int, request: Lock, interrupted: asyncio.Event) -> bool:
+        """Return False if `interrupted` is set first. A waiter has no state to save."""
+        delay_seconds = _MIN_POLL_SECONDS
+        while not await self.set_lock(inode, request):
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(interrupted.wait(), delay_seconds)
+            if interrupted.is_set():
+                return False
+            delay_seconds = min(2 * delay_seconds, _MAX_POLL_SECONDS)
+        return True
+
+    def release_locks(self, inode: int, is_released: Callable[[Lock], bool]) -> None:
+        self._store_locks(inode, [lock for lock in self.get_locks(inode) if not is_released(lock)])
+
+    @remote
+    async def list_held_locks(self, inode: int) -> list[Lock]:
+        self._context.device.read_requests()  # `close` does not wait for its RELEASE.
+        return self.get_locks(inode)
+
+    @remote
+    async def install_lock(self, inode: int, request: Lock) -> list[Lock]:
+        self._store_locks(inode, _apply_request(self.get_locks(inode), request))
+        return self.get_locks(inode)
+
+    def _store_locks(self, inode: int, locks: list[Lock]) -> None:
+        if locks:
+            self._held[inode] = locks
+        else:
+            self._held.pop(inode, None)
+
+    # On the home.
+
+    @remote
+    async def arbitrate(
+        self, inode: int, group: int, request: Lock, is_acquisition: bool
+    ) -> Lock | None:
+        """Return a lock that conflicts with `request`. Without one, an acquisition takes effect."""
+        async with self._mutexes.hold(inode):
+            for holder, locks in list(self._copies.get(inode, {}).items()):
+                if _find_conflict(locks, request, holder == group):
+                    locks = await self._call(holder, self.list_held_locks, inode)
+                    self._store_copy(inode, holder, locks)
+                    if conflict := _find_conflict(locks, request, holder == group):
+                        # Another group's process id has no meaning in the caller's namespace.
+                        pid = conflict.pid if holder == group else 0
+                        return msgspec.structs.replace(conflict, pid=pid)
+            if is_acquisition:
+                locks = await self._call(group, self.install_lock, inode, request)
+                self._store_copy(inode, group, locks)
+        return None
+
+    def delete_file(self, inode: int) -> None:
+        self._copies.pop(inode, None)
+
+    def _store_copy(self, inode: int, group: int, locks: list[Lock]) -> None:
+        self._copies.setdefault(inode, {})
+        copies = self._copies.modify(inode)
+        copies[group] = locks
+        if not locks:
+            del copies[group]
+        if not copies:
+            del self._copies[inode]

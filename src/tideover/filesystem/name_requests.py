@@ -1,0 +1,233 @@
+"""The kernel's requests on names and attributes.
+
+In the shared tree the kernel may cache neither. In the private tree it keeps both, since only its
+own requests change them.
+"""
+
+import errno
+import os
+import stat
+
+from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem.context import ServerContext
+from tideover.filesystem.device import Request
+from tideover.filesystem.file_data import NOW, AttributeChange, FileData
+from tideover.filesystem.kernel_protocol import Opcode
+from tideover.filesystem.namespace import MAX_NAME_BYTES, Namespace
+from tideover.filesystem.records import Attributes, Name, is_private, raise_errno
+from tideover.filesystem.references import INODE_NAME_PREFIX
+
+_UNLIMITED_SECONDS = 1 << 30
+_SUPERVISOR_PID = 1
+_MAX_TIME_NS = (1 << 63) - 1
+
+
+def _split_names(body: bytes, offset: int = 0) -> list[bytes]:
+    return body[offset:].split(b"\0")
+
+
+class NameRequests:
+    def __init__(self, context: ServerContext, namespace: Namespace, data: FileData) -> None:
+        self._context, self._namespace, self._data = context, namespace, data
+        self._kernel = context.kernel
+        self._unlinked_sockets: set[Name] = set()  # Those that a restore is binding again.
+        context.device.handlers |= {
+            Opcode.LOOKUP: self._handle_lookup,
+            Opcode.FORGET: self._handle_forget,
+            Opcode.BATCH_FORGET: self._handle_batch_forget,
+            Opcode.GETATTR: self._handle_getattr,
+            Opcode.SETATTR: self._handle_setattr,
+            Opcode.ACCESS: self._handle_access,
+            Opcode.READLINK: self._handle_readlink,
+            Opcode.SYMLINK: self._handle_symlink,
+            Opcode.MKNOD: self._handle_mknod,
+            Opcode.MKDIR: self._handle_mkdir,
+            Opcode.UNLINK: self._handle_unlink,
+            Opcode.RMDIR: self._handle_rmdir,
+            Opcode.RENAME: self._handle_rename,
+            Opcode.RENAME2: self._handle_rename2,
+            Opcode.LINK: self._handle_link,
+            Opcode.STATFS: self._handle_statfs,
+        }
+
+    def pack_entry(self, name: Name, attributes: Attributes | None) -> bytes:
+        """Return the reply for `name`, whose inode's lookup has been counted."""
+        self._kernel.set_name(name, attributes.inode if attributes else None)
+        name_timeout = self._get_timeout(name[0])
+        if attributes is None:
+            return fuse.pack_entry_reply(None, name_timeout, 0)
+        self._kernel[attributes.inode].attributes = attributes
+        is_directory = stat.S_ISDIR(attributes.mode)  # Only GETATTR brings its times up to date.
+        attribute_timeout = 0 if is_directory else self._get_timeout(attributes.inode)
+        return fuse.pack_entry_reply(attributes, name_timeout, attribute_timeout)
+
+    async def check_access(self, request: Request, mask: int) -> None:
+        """Raise `EACCES` unless the owner's mode bits permit `mask`, as for `access`."""
+        if self._is_checked(request) and self._get_missing_bits(request.inode, mask):
+            await self._refresh_attributes(request.inode)  # Another group may have changed them.
+            if self._get_missing_bits(request.inode, mask):
+                raise_errno(errno.EACCES)
+
+    def _is_checked(self, request: Request) -> bool:
+        context = self._context
+        return context.checks_permissions and not (
+            context.is_restoring or request.pid == _SUPERVISOR_PID
+        )
+
+    def _get_missing_bits(self, inode: int, mask: int) -> int:
+        return mask << 6 & ~self._kernel[inode].attributes.mode
+
+    def _get_timeout(self, inode: int) -> int:
+        return _UNLIMITED_SECONDS if is_private(inode) and not self._context.is_restoring else 0
+
+    async def _refresh_attributes(self, inode: int) -> Attributes:
+        known = self._kernel[inode]
+        if is_private(inode) or not self._context.is_restoring:
+            known.attributes = await self._data.get_attributes(inode)
+        return known.attributes
+
+    def _hold_referenced(self, inode: int) -> Attributes | None:
+        known = self._kernel.find_inode(inode)
+        attributes = known.attributes if known else self._kernel.find_saved_attributes(inode)
+        return self._kernel.add_lookup(attributes).attributes if attributes else None
+
+    async def _handle_lookup(self, request: Request) -> bytes:
+        name, root = (request.inode, _split_names(request.body)[0]), self._context.layout.root
+        is_restoring = self._context.is_restoring
+        number = name[1].removeprefix(INODE_NAME_PREFIX)
+        if name[0] == root.inode and number != name[1] and number.isdigit():
+            if (attributes := self._hold_referenced(int(number))) is None:
+                raise_errno(errno.ENOENT)
+            # A stale size would make the kernel drop pages of a mapping.
+            attributes = await self._refresh_attributes(attributes.inode)
+            self._kernel.set_name(name, attributes.inode)
+            return fuse.pack_entry_reply(attributes, 0, 0)
+        if is_restoring and name in self._unlinked_sockets:
+            return self.pack_entry(name, None)
+        if is_restoring and name in self._kernel.restored_names:
+            inode = self._kernel.restored_names[name]
+            self._hold_referenced(inode)
+            return self.pack_entry(name, await self._refresh_attributes(inode))
+        is_anchor = name[1] in self._context.layout.get_anchors(name[0])
+        if is_restoring and not is_private(name[0]) and not is_anchor:
+            return self.pack_entry(name, None)
+        await self.check_access(request, os.X_OK)
+        return self.pack_entry(name, await self._namespace.look_up(name))
+
+    def _handle_forget(self, request: Request) -> bytes:
+        self._kernel.forget_lookups(request.inode, *fuse.UINT64.unpack_from(request.body))
+        return b""
+
+    def _handle_batch_forget(self, request: Request) -> bytes:
+        for node_id, count in fuse.FORGET_ONE.iter_unpack(request.body[8:]):
+            self._kernel.forget_lookups(self._context.device.get_inode(node_id), count)
+        return b""
+
+    async def _handle_getattr(self, request: Request) -> bytes:
+        attributes = await self._refresh_attributes(request.inode)
+        return fuse.pack_attributes_reply(attributes, self._get_timeout(request.inode))
+
+    async def _handle_setattr(self, request: Request) -> bytes:
+        valid, size, atime, mtime, atime_part, mtime_part, mode, uid, gid = (
+            fuse.SETATTR_IN.unpack_from(request.body)
+        )
+        if (valid & fuse.FATTR_UID and uid != os.geteuid()) or (
+            valid & fuse.FATTR_GID and gid != os.getegid()
+        ):
+            raise_errno(errno.EPERM)
+        if valid & fuse.FATTR_SIZE and not valid & fuse.FATTR_FH:
+            await self.check_access(request, os.W_OK)
+
+        def get_time(bit: int, now_bit: int, seconds: int, nanoseconds: int) -> int | None:
+            time_ns = max(-_MAX_TIME_NS, min(seconds * 10**9 + nanoseconds, _MAX_TIME_NS))
+            return NOW if valid & now_bit else time_ns if valid & bit else None
+
+        change = AttributeChange(
+            mode=mode if valid & fuse.FATTR_MODE else None,
+            size=size if valid & fuse.FATTR_SIZE else None,
+            atime_ns=get_time(fuse.FATTR_ATIME, fuse.FATTR_ATIME_NOW, atime, atime_part),
+            mtime_ns=get_time(fuse.FATTR_MTIME, fuse.FATTR_MTIME_NOW, mtime, mtime_part),
+        )
+        if change == AttributeChange() or self._context.is_restoring:
+            return await self._handle_getattr(request)
+        known = self._kernel[request.inode]
+        known.attributes = await self._data.set_attributes(request.inode, change)
+        return fuse.pack_attributes_reply(known.attributes, self._get_timeout(request.inode))
+
+    async def _handle_access(self, request: Request) -> bytes:
+        (mask,) = fuse.UINT32.unpack_from(request.body)
+        await self.check_access(request, mask)
+        mode = self._kernel[request.inode].attributes.mode
+        if mask & os.X_OK and not stat.S_ISDIR(mode) and not mode & 0o111:
+            raise_errno(errno.EACCES)
+        return b""
+
+    def _handle_readlink(self, request: Request) -> bytes:
+        return self._kernel[request.inode].attributes.link_target
+
+    async def _create_inode(self, name: Name, mode: int, link_target: bytes = b"") -> bytes:
+        return self.pack_entry(name, (await self._namespace.create(name, mode, link_target))[0])
+
+    async def _handle_symlink(self, request: Request) -> bytes:
+        name, target = _split_names(request.body)[:2]
+        return await self._create_inode((request.inode, name), stat.S_IFLNK | 0o777, target)
+
+    async def _handle_mknod(self, request: Request) -> bytes:
+        (mode,) = fuse.UINT32.unpack_from(request.body)
+        name = request.inode, _split_names(request.body, 16)[0]
+        if self._context.is_restoring and self._is_restored_socket(name):
+            self._unlinked_sockets.discard(name)
+            return self.pack_entry(name, self._hold_referenced(self._kernel.restored_names[name]))
+        if stat.S_ISCHR(mode) or stat.S_ISBLK(mode):
+            raise_errno(errno.EPERM)
+        return await self._create_inode(name, mode)
+
+    async def _handle_mkdir(self, request: Request) -> bytes:
+        mode = stat.S_IMODE(*fuse.UINT32.unpack_from(request.body)) | stat.S_IFDIR
+        return await self._create_inode((request.inode, _split_names(request.body, 8)[0]), mode)
+
+    def _is_restored_socket(self, name: Name) -> bool:
+        saved = self._kernel.find_saved_attributes(self._kernel.restored_names.get(name, 0))
+        return saved is not None and stat.S_ISSOCK(saved.mode)
+
+    async def _handle_unlink(self, request: Request) -> bytes:
+        name = request.inode, _split_names(request.body)[0]
+        if self._context.is_restoring and self._is_restored_socket(name):
+            self._unlinked_sockets.add(name)
+        else:
+            await self._namespace.remove(name, is_directory=False)
+        self._kernel.set_name(name, None)
+        return b""
+
+    async def _handle_rmdir(self, request: Request) -> bytes:
+        name = request.inode, _split_names(request.body)[0]
+        await self._namespace.remove(name, is_directory=True)
+        self._kernel.set_name(name, None)
+        return b""
+
+    async def _handle_rename(self, request: Request) -> bytes:
+        return await self._rename(request, 8, may_replace=True)
+
+    async def _handle_rename2(self, request: Request) -> bytes:
+        (flags,) = fuse.UINT32.unpack_from(request.body, 8)
+        if flags & ~fuse.RENAME_NOREPLACE:
+            raise_errno(errno.EINVAL)
+        return await self._rename(request, 16, may_replace=not flags)
+
+    async def _rename(self, request: Request, names_offset: int, may_replace: bool) -> bytes:
+        new_parent = self._context.device.get_inode(*fuse.UINT64.unpack_from(request.body))
+        old_name, new_name = _split_names(request.body, names_offset)[:2]
+        old, new = (request.inode, old_name), (new_parent, new_name)
+        await self._namespace.rename(old, new, may_replace=may_replace)
+        self._kernel.set_name(new, self._kernel.find_name(old))
+        self._kernel.set_name(old, None)
+        return b""
+
+    async def _handle_link(self, request: Request) -> bytes:
+        (inode,) = fuse.UINT64.unpack_from(request.body)
+        name = request.inode, _split_names(request.body, 8)[0]
+        return self.pack_entry(name, await self._namespace.link(inode, name))
+
+    def _handle_statfs(self, request: Request) -> bytes:
+        # The job's files are not limited by a disk, and every node must report the same.
+        return fuse.STATFS_OUT.pack(*[1 << 36] * 5, 4096, MAX_NAME_BYTES, 4096)
