@@ -13,13 +13,13 @@ import msgspec
 from tideover.cluster.cluster import Cluster, Observer
 from tideover.cluster.verification.record import IgnoredNames, JobRecord, Position, Sample
 from tideover.cluster.verification.write_policy import WritePolicy, describe_path
-from tideover.node.ranks.channel import AsyncChannel
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.protocol import history
 from tideover.protocol.coordinator.failures import OUTSIDE_STEP_TIMEOUTS
 from tideover.protocol.status import JobStatus
 from tideover.rank.files.system_call_filter import WRITE_FLAGS, answer_request, receive_request
 from tideover.rank.verification import messages
+from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import receive_message
 from tideover.system_calls import open_socket_address
 from tideover.transport.messages import SETUP_STEP

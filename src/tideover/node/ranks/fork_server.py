@@ -17,7 +17,6 @@ import msgspec
 
 from tideover.compiled.image.driver import ImageDriver
 from tideover.job_token import erase_environment_token
-from tideover.node.ranks.channel import AsyncChannel
 from tideover.node.ranks.rank_signals import (
     discard_stop_signals,
     filter_own_handler,
@@ -35,6 +34,7 @@ from tideover.rank.main import run_rank
 from tideover.rank.messages import RankSpecification
 from tideover.rank.standard_output import STDOUT_DESCRIPTOR
 from tideover.rank.stop_signals import ignore_stop_signals
+from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair, receive_message, send_message
 from tideover.system_calls import adopt_orphans
 

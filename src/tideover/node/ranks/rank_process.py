@@ -6,12 +6,12 @@ from pathlib import Path
 
 import msgspec
 
-from tideover.node.ranks.channel import AsyncChannel
 from tideover.node.ranks.fork_server import ForkServer
 from tideover.output.write_errors import is_disk_full
 from tideover.rank import messages
 from tideover.rank.shared_words import IS_WAITING, STEP
 from tideover.rank.standard_output import LineFollower
+from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
 
 _decoder: msgspec.msgpack.Decoder[messages.FromRank] = msgspec.msgpack.Decoder(messages.FromRank)

@@ -1,4 +1,4 @@
-"""The agent's non-blocking end of a channel to a rank or to the fork server."""
+"""The end of a channel that an event loop serves."""
 
 import asyncio
 import os
@@ -15,7 +15,11 @@ Incoming = TypeVar("Incoming")
 
 
 class AsyncChannel(Generic[Incoming]):
-    """Never blocks: a rank reads its channel only when it waits, so sends may have to queue."""
+    """Never blocks: a rank reads its channel only when it waits, so sends may have to queue.
+
+    Attributes:
+        received_descriptors: Those of all messages so far, in order. The handler takes them.
+    """
 
     def __init__(
         self,
@@ -31,6 +35,7 @@ class AsyncChannel(Generic[Incoming]):
         self._handle_end = handle_end
         self._queue: deque[tuple[Any, list[int]]] = deque()
         self._is_closed = False
+        self.received_descriptors: deque[int] = deque()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(connection.fileno(), self.read_available)
 
@@ -45,13 +50,14 @@ class AsyncChannel(Generic[Incoming]):
         """Handle every message that has arrived."""
         while not self._is_closed:
             try:
-                message, _ = receive_message(self._connection, self._decoder)
+                message, descriptors = receive_message(self._connection, self._decoder)
             except BlockingIOError:
                 return
             except EOFError:
                 self.close()
                 self._handle_end()
             else:
+                self.received_descriptors += descriptors
                 self._handle(message)
 
     def close(self) -> None:

@@ -1,0 +1,195 @@
+"""A file server's end of its channel to the agent. It loads and writes the files' piece."""
+
+import asyncio
+import itertools
+import mmap
+import os
+import shutil
+import socket
+from typing import Protocol
+
+import msgspec
+
+from tideover.errors import CorruptDataError, ProgramError
+from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunk_pool import ChunkPool
+from tideover.filesystem.content.piece import Snapshot, read_piece
+from tideover.filesystem.content.store import ContentStore
+from tideover.filesystem.inputs.view import HostView
+from tideover.filesystem.references import FileReference
+from tideover.filesystem.settings import FileServerSettings
+from tideover.protocol.identifiers import Epoch
+from tideover.support.async_channel import AsyncChannel
+
+MAX_DISK_BYTES = 16 << 30
+
+_decoder: msgspec.msgpack.Decoder[messages.ToServer] = msgspec.msgpack.Decoder(messages.ToServer)
+
+
+class Server(Protocol):
+    """The names, inodes and peers of a group."""
+
+    def load_metadata(self, segments: list[bytes] | None) -> None:
+        """Start from a result of `save_metadata`, or from nothing. May raise `CorruptDataError`."""
+
+    def save_metadata(self, references: list[FileReference]) -> list[bytes]:
+        """Return immutable segments. Raise `ProgramError` after a failure."""
+
+    def attach(self, generation: Epoch) -> None: ...
+
+    def detach(self) -> None: ...
+
+    def drop_connections(self, groups: tuple[int, ...]) -> None: ...
+
+    def add_connection(
+        self, group: int, generation: Epoch, descriptor: int, is_outgoing: bool
+    ) -> None:
+        """Take ownership of `descriptor`."""
+
+
+class AgentLink:
+    """Owns `agent_descriptor`. `contents` and `host` are usable from `load_metadata` on."""
+
+    def __init__(self, settings: FileServerSettings, agent_descriptor: int, server: Server) -> None:
+        self._server = server
+        self._connection = socket.socket(fileno=agent_descriptor)
+        self._channel: AsyncChannel[messages.ToServer] | None = None
+        self._commands: asyncio.Queue[messages.ToServer] = asyncio.Queue()
+        self._call_ids = itertools.count()
+        self._calls: dict[int, asyncio.Future[bytes]] = {}
+        self._snapshot: Snapshot | None = None
+        free_bytes = shutil.disk_usage(settings.work_directory).free
+        disk_bytes = min(int(free_bytes * settings.disk_share), MAX_DISK_BYTES)
+        self._pool = ChunkPool(self._call_agent, settings.work_directory, disk_bytes)
+        self.host = HostView(settings, self._call_agent, self._report_problem)
+        self.contents = ContentStore(self._pool, self.host.read)
+
+    async def run(self) -> None:
+        """Serve until the agent closes the channel.
+
+        Raises:
+            CorruptDataError: The disk has lost a chunk, so the group must roll back.
+        """
+        loop = asyncio.get_running_loop()
+        is_closed = loop.create_future()
+        self._channel = AsyncChannel(
+            self._connection, _decoder, self._handle_message, lambda: is_closed.set_result(None)
+        )
+        tasks = [
+            loop.create_task(self._run_commands()),
+            loop.create_task(self._pool.upload_chunks()),
+        ]
+        try:
+            done, _ = await asyncio.wait([is_closed, *tasks], return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()
+        finally:
+            self._channel.close()
+            for task in tasks:
+                task.cancel()
+
+    def request_connection(self, group: int, generation: Epoch) -> None:
+        self._send(messages.RequestConnection(group, generation))
+
+    def report_link_lost(self, group: int) -> None:
+        self._send(messages.LinkLost(group))
+
+    def report_failure(self, message: str) -> None:
+        self._send(messages.Failed(_escape_surrogates(message)))
+
+    def _report_problem(self, message: str) -> None:
+        self._send(messages.Problem(_escape_surrogates(message)))
+
+    def _send(self, message: messages.ToAgent) -> None:
+        assert self._channel is not None
+        self._channel.send(message)
+
+    async def _call_agent(self, request: messages.StoreRequest) -> bytes:
+        call_id = next(self._call_ids)
+        future: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        self._calls[call_id] = future
+        self._send(messages.Call(call_id, request))
+        return await future
+
+    def _handle_message(self, message: messages.ToServer) -> None:
+        if not isinstance(message, messages.Reply):
+            self._commands.put_nowait(message)
+        elif not (future := self._calls.pop(message.call_id)).cancelled():
+            future.set_result(message.data)
+
+    def _take_descriptor(self) -> int:
+        assert self._channel is not None
+        return self._channel.received_descriptors.popleft()
+
+    async def _run_commands(self) -> None:
+        while True:
+            match message := await self._commands.get():
+                case messages.Load():
+                    await self._load(message)
+                case messages.Attach():
+                    self._server.attach(message.generation)
+                case messages.Detach():
+                    self._server.detach()
+                case messages.DropConnections():
+                    self._server.drop_connections(message.groups)
+                case messages.AddConnection():
+                    self._server.add_connection(
+                        message.group,
+                        message.generation,
+                        self._take_descriptor(),
+                        message.is_outgoing,
+                    )
+                case messages.TakeSnapshot():
+                    self._take_snapshot(message.references)
+                case messages.WritePiece():
+                    await self._write_piece(message)
+
+    async def _load(self, message: messages.Load) -> None:
+        try:
+            if message.label is None:
+                self.host.load(int(await self._call_agent(messages.StartInputs())), None)
+                self._server.load_metadata(None)
+            else:
+                piece = read_piece(self._map_buffer(message.byte_count), message.label)
+                manifest = piece.manifest
+                self.host.load(manifest.input_scope, piece.input_records)
+                self.contents.load(bytes(piece.chunks[digest]) for digest in manifest.contents)
+                for digest, data in piece.chunks.items():
+                    self._pool.restore(digest, data)
+                self._server.load_metadata(
+                    [bytes(piece.chunks[item]) for item in manifest.metadata]
+                )
+        except CorruptDataError as error:
+            self._send(messages.Loaded(str(error)))
+        else:
+            self._send(messages.Loaded())
+
+    def _take_snapshot(self, references: list[FileReference]) -> None:
+        try:
+            metadata = self._server.save_metadata(references)
+        except ProgramError as error:
+            self._send(messages.SnapshotRefused(_escape_surrogates(str(error))))
+            return
+        contents = self.contents.save()
+        self._snapshot = Snapshot(
+            metadata, contents, self._pool.take_snapshot(), self.host.scope, self.host.save()
+        )
+        self._send(messages.SnapshotTaken(self._snapshot.byte_bound))
+
+    async def _write_piece(self, message: messages.WritePiece) -> None:
+        snapshot, self._snapshot = self._snapshot, None
+        assert snapshot is not None
+        buffer = self._map_buffer(snapshot.byte_bound)
+        byte_count = await asyncio.to_thread(snapshot.write, buffer, message.label, message.step)
+        self._send(messages.PieceWritten(byte_count))
+
+    def _map_buffer(self, byte_count: int) -> memoryview:
+        """Map the received descriptor, until the last view of it goes."""
+        descriptor = self._take_descriptor()
+        try:
+            return memoryview(mmap.mmap(descriptor, byte_count))
+        finally:
+            os.close(descriptor)
+
+
+def _escape_surrogates(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()

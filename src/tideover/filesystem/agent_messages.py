@@ -1,0 +1,178 @@
+"""The messages between a file server and its agent, which holds the keys and the token."""
+
+import msgspec
+
+from tideover.checkpoint.piece import PieceLabel
+from tideover.filesystem.inputs.records import InputEntry
+from tideover.filesystem.references import FileReference
+from tideover.protocol.identifiers import Epoch
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Base class."""
+
+
+class Load(Message, frozen=True):
+    """The first message. With a `label`, it has the descriptor of that piece."""
+
+    label: PieceLabel | None = None
+    byte_count: int = 0
+
+
+class Attach(Message, frozen=True):
+    generation: Epoch
+
+
+class Detach(Message, frozen=True):
+    pass
+
+
+class DropConnections(Message, frozen=True):
+    """These groups have moved."""
+
+    groups: tuple[int, ...]
+
+
+class AddConnection(Message, frozen=True):
+    """Has the descriptor of an authenticated stream."""
+
+    group: int
+    generation: Epoch
+    is_outgoing: bool
+
+
+class TakeSnapshot(Message, frozen=True):
+    """Answered by `SnapshotTaken` or `SnapshotRefused`. It replaces an unwritten snapshot."""
+
+    references: list[FileReference]
+
+
+class WritePiece(Message, frozen=True):
+    """Has the descriptor of a buffer for the last snapshot. Answered by `PieceWritten`."""
+
+    label: PieceLabel
+    step: int
+
+
+class Reply(Message, frozen=True):
+    """Answers a `Call`. A call that stops the job gets no reply."""
+
+    call_id: int
+    data: bytes
+
+
+class Loaded(Message, frozen=True):
+    """`corruption` says why the piece is unusable."""
+
+    corruption: str | None = None
+
+
+class SnapshotTaken(Message, frozen=True):
+    byte_bound: int
+
+
+class SnapshotRefused(Message, frozen=True):
+    """The program has broken a rule, so its files must not be saved."""
+
+    message: str
+
+
+class PieceWritten(Message, frozen=True):
+    byte_count: int
+
+
+class RequestConnection(Message, frozen=True):
+    group: int
+    generation: Epoch
+
+
+class LinkLost(Message, frozen=True):
+    """A call to `group` has an unknown effect, so the job must roll back."""
+
+    group: int
+
+
+class Failed(Message, frozen=True):
+    """The program has broken a rule, or an input has changed."""
+
+    message: str
+
+
+class Problem(Message, frozen=True):
+    """A message for the user. The job continues."""
+
+    message: str
+
+
+class StoreChunk(Message, frozen=True):
+    """The reply is empty, and means that the chunk is durable."""
+
+    digest: bytes
+    data: bytes
+
+
+class FetchChunk(Message, frozen=True):
+    """The reply is the verified chunk."""
+
+    digest: bytes
+
+
+class StartInputs(Message, frozen=True):
+    """Sent at a launch. The reply is the decimal `scope` of the job's input records."""
+
+
+class GetDirectory(Message, frozen=True):
+    """The reply is an `InputDirectory`. With a `name`, it has at most that entry."""
+
+    scope: int
+    path: bytes
+    name: bytes
+
+
+class GetSpan(Message, frozen=True):
+    """The reply is an `InputSpan`. With `may_store`, a new one's blocks go to the store."""
+
+    scope: int
+    path: bytes
+    entry: InputEntry
+    index: int
+    may_store: bool
+
+
+class ListInbox(Message, frozen=True):
+    """The reply is the list of the inbox's files, as paths in the launch directory."""
+
+
+class GetInboxEntry(Message, frozen=True):
+    """The reply is an `InputEntry`, or None if the job has never had that file."""
+
+    scope: int
+    path: bytes
+
+
+StoreRequest = (
+    StoreChunk | FetchChunk | StartInputs | GetDirectory | GetSpan | ListInbox | GetInboxEntry
+)
+
+
+class Call(Message, frozen=True):
+    """A request that may wait for the store. Replies come in any order."""
+
+    call_id: int
+    request: StoreRequest
+
+
+ToServer = (
+    Load | Attach | Detach | DropConnections | AddConnection | TakeSnapshot | WritePiece | Reply
+)
+ToAgent = (
+    Loaded
+    | SnapshotTaken
+    | SnapshotRefused
+    | PieceWritten
+    | RequestConnection
+    | LinkLost
+    | Failed
+    | Problem
+    | Call
+)

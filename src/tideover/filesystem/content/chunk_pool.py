@@ -1,0 +1,188 @@
+"""The chunks that a group's files refer to.
+
+Invariant: a referenced chunk is *pending*, and then on this node and in each snapshot, or it is in
+the store, which deletes no chunk while the job can be resumed.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from tideover.errors import CorruptDataError
+from tideover.filesystem.agent_messages import FetchChunk, StoreChunk, StoreRequest
+from tideover.filesystem.content.chunks import compute_digest, verify_chunk
+from tideover.filesystem.content.disk_cache import DiskCache, Location
+from tideover.filesystem.content.shared_calls import SharedCalls
+
+# Writers wait above this. It bounds a piece, and so the duration of a takeover.
+MAX_PENDING_BYTES = 256 << 20
+# The same for the pending chunks that the disk has refused.
+MAX_MEMORY_BYTES = 8 << 20
+MEMORY_CACHE_CHUNK_COUNT = 8
+UPLOAD_COUNT = 16
+# A chunk that is overwritten or deleted this soon never reaches the store.
+UPLOAD_DELAY_SECONDS = 2.0
+
+CallAgent = Callable[[StoreRequest], Awaitable[bytes]]
+
+
+class PendingChunk(NamedTuple):
+    """A chunk that the store is not known to have. `read` is thread-safe."""
+
+    digest: bytes
+    size: int
+    holder: Location | bytes
+    due_time: float
+
+    def read(self) -> bytes:
+        """Return the verified chunk, or raise `CorruptDataError`."""
+        if isinstance(self.holder, bytes):
+            return self.holder
+        data = self.holder.read(0, self.size)
+        verify_chunk(self.digest, data, "this node's disk")
+        return data
+
+
+class ChunkPool:
+    """Uploads new chunks in the background, and fetches evicted ones on demand."""
+
+    def __init__(self, call_agent: CallAgent, directory: str, disk_budget_bytes: int) -> None:
+        self._call_agent = call_agent
+        self._disk = DiskCache(directory, disk_budget_bytes)
+        self._max_pending_bytes = min(
+            max(disk_budget_bytes // 2, MAX_MEMORY_BYTES), MAX_PENDING_BYTES
+        )
+        self._reference_counts: Counter[bytes] = Counter()
+        self._pending: dict[bytes, PendingChunk] = {}
+        self._queue: dict[bytes, PendingChunk] = {}  # Pending, and not being uploaded.
+        self._pending_bytes = self._memory_bytes = 0
+        self._snapshot_due_time = 0.0  # No chunk of the last snapshot is due later.
+        self._memory_cache: dict[bytes, bytes] = {}
+        self._fetches: SharedCalls[bytes, bytes] = SharedCalls()
+        self._lost_digests: set[bytes] = set()
+        self._disk_errors: asyncio.Queue[CorruptDataError] = asyncio.Queue()
+        self._has_room, self._has_work = asyncio.Event(), asyncio.Event()
+
+    def add(self, data: bytes) -> bytes:
+        """Return the digest of a chunk, which the caller must `retain` before it next awaits."""
+        digest = compute_digest(data)
+        if digest not in self._reference_counts:
+            self._add_pending(digest, data)
+        return digest
+
+    def restore(self, digest: bytes, data: memoryview) -> None:
+        """Copy a chunk of a piece, if a loaded extent refers to it."""
+        if digest in self._reference_counts:
+            self._add_pending(digest, data)
+
+    def retain(self, digest: bytes) -> None:
+        self._reference_counts[digest] += 1
+
+    def release(self, digest: bytes) -> None:
+        self._reference_counts[digest] -= 1
+        if not self._reference_counts[digest]:
+            del self._reference_counts[digest]
+            self._remove_pending(digest)
+            self._disk.remove(digest)
+
+    def take_snapshot(self) -> list[PendingChunk]:
+        """Return the pending chunks, which stay readable, and upload them without delay."""
+        self._snapshot_due_time = time.monotonic() + UPLOAD_DELAY_SECONDS
+        self._has_work.set()
+        return list(self._pending.values())
+
+    async def wait_for_room(self) -> None:
+        """Return when the store has caught up enough for another chunk."""
+        while self._compute_fill_share() >= 1:
+            self._has_room.clear()
+            await self._has_room.wait()
+
+    def read_local(self, digest: bytes, offset: int, size: int) -> bytes | None:
+        """Return a range of a chunk, or None if it must be fetched."""
+        chunk = self._pending.get(digest)
+        holder = (
+            chunk.holder if chunk else self._disk.find(digest) or self._memory_cache.get(digest)
+        )
+        if not isinstance(holder, Location):
+            return holder and holder[offset : offset + size]
+        try:
+            return holder.read(offset, size)
+        except CorruptDataError as error:
+            if chunk:
+                self._lost_digests.add(digest)
+                self._disk_errors.put_nowait(error)
+            else:
+                self._disk.remove(digest)
+            return None
+
+    async def fetch(self, digest: bytes) -> bytes:
+        """Return a chunk from the store, and cache it."""
+        return await self._fetches.call(digest, self._fetch)
+
+    async def upload_chunks(self) -> None:
+        """Run until cancelled. Raise `CorruptDataError` if the disk has lost a pending chunk."""
+
+        async def raise_disk_error() -> None:
+            raise await self._disk_errors.get()
+
+        await asyncio.gather(
+            raise_disk_error(), *(self._run_uploader() for _ in range(UPLOAD_COUNT))
+        )
+
+    async def _fetch(self, digest: bytes) -> bytes:
+        if digest in self._lost_digests:
+            await asyncio.Future()  # `upload_chunks` ends the server. The program is not to blame.
+        data = await self._call_agent(FetchChunk(digest))
+        if not self._disk.add(digest, data, is_pinned=False):
+            self._memory_cache[digest] = data
+            if len(self._memory_cache) > MEMORY_CACHE_CHUNK_COUNT:
+                del self._memory_cache[next(iter(self._memory_cache))]
+        return data
+
+    async def _run_uploader(self) -> None:
+        while True:
+            if (delay_seconds := self._compute_delay()) == 0:
+                await self._upload(next(iter(self._queue)))
+                continue
+            self._has_work.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_seconds):
+                    await self._has_work.wait()
+
+    async def _upload(self, digest: bytes) -> None:
+        await self._call_agent(StoreChunk(digest, self._queue.pop(digest).read()))
+        self._remove_pending(digest)
+
+    def _compute_delay(self) -> float | None:
+        """Return the seconds until the oldest queued chunk is due, or None if there is none."""
+        if not self._queue:
+            return None
+        due_time = next(iter(self._queue.values())).due_time
+        if due_time <= self._snapshot_due_time or self._compute_fill_share() >= 0.5:
+            return 0
+        return max(0, due_time - time.monotonic())
+
+    def _compute_fill_share(self) -> float:
+        pending_share = self._pending_bytes / self._max_pending_bytes
+        return max(pending_share, self._memory_bytes / MAX_MEMORY_BYTES)
+
+    def _add_pending(self, digest: bytes, data: bytes | memoryview) -> None:
+        holder = self._disk.add(digest, data, is_pinned=True) or bytes(data)
+        chunk = PendingChunk(digest, len(data), holder, time.monotonic() + UPLOAD_DELAY_SECONDS)
+        self._pending[digest] = self._queue[digest] = chunk
+        self._count_pending(chunk, 1)
+        self._has_work.set()
+
+    def _count_pending(self, chunk: PendingChunk, sign: int) -> None:
+        self._pending_bytes += sign * chunk.size
+        self._memory_bytes += sign * chunk.size * isinstance(chunk.holder, bytes)
+
+    def _remove_pending(self, digest: bytes) -> None:
+        if chunk := self._pending.pop(digest, None):
+            self._queue.pop(digest, None)
+            self._disk.unpin(digest)
+            self._count_pending(chunk, -1)
+            self._has_room.set()

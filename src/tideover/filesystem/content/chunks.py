@@ -1,0 +1,54 @@
+"""Chunks: immutable byte strings that are named by their digest. The functions block."""
+
+import threading
+from collections.abc import Callable
+
+import xxhash
+
+from tideover.errors import CorruptDataError
+from tideover.store.base import Bytes, Store
+from tideover.store.verified_reads import repeat_failed_read
+
+# A server's upload and a publication often have the same chunk at the same time.
+_upload_locks = [threading.Lock() for _ in range(256)]
+
+
+def compute_digest(data: Bytes) -> bytes:
+    return xxhash.xxh3_128_digest(data)
+
+
+def get_chunk_key(digest: bytes) -> str:
+    return f"chunks/{digest.hex()}"
+
+
+def verify_chunk(digest: bytes, data: Bytes | None, source: str) -> None:
+    """Raise a `CorruptDataError` that names `source`, unless `data` has `digest`."""
+    if data is None:
+        raise CorruptDataError(f"{get_chunk_key(digest)} is missing from {source}")
+    if (actual_digest := compute_digest(data)) != digest:
+        raise CorruptDataError(
+            f"{get_chunk_key(digest)} is corrupt in {source} (its digest is {actual_digest.hex()})"
+        )
+
+
+def upload_chunk(store: Store, digest: bytes, data: Bytes, consume: Callable[[int], None]) -> None:
+    """Make a verified chunk durable. `consume` is called with its size before a transfer."""
+    key = get_chunk_key(digest)
+    if store.get_size(key) != len(data):
+        consume(len(data))  # It may sleep, so the lock is not held.
+        with _upload_locks[digest[0]]:
+            if store.get_size(key) != len(data):
+                store.put(key, data)
+                return
+    store.sync_keys([key])
+
+
+def download_chunk(store: Store, digest: bytes) -> bytes:
+    """Return the verified chunk, or raise `CorruptDataError`."""
+
+    def read_chunk() -> bytes:
+        data = store.get(get_chunk_key(digest))
+        verify_chunk(digest, data, "the store")
+        return data or b""
+
+    return repeat_failed_read(read_chunk)

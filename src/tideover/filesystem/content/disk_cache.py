@@ -1,0 +1,101 @@
+"""Chunks on the node's disk, in unnamed files that vanish with the server."""
+
+import os
+import tempfile
+import weakref
+from typing import NamedTuple
+
+from tideover.errors import CorruptDataError
+from tideover.filesystem.content.extents import BLOCK_BYTES
+
+MAX_FILE_COUNT = 64
+
+
+class CacheFile:
+    """An append-only file, which is closed when its last reference goes."""
+
+    def __init__(self, directory: str) -> None:
+        with tempfile.TemporaryFile(dir=directory) as file:
+            self.descriptor = os.dup(file.fileno())
+        weakref.finalize(self, os.close, self.descriptor)
+        self.size = 0
+        self.digests: set[bytes] = set()
+        self.pinned_digests: set[bytes] = set()
+
+
+class Location(NamedTuple):
+    """A chunk in a file. It stays readable after its eviction."""
+
+    file: CacheFile
+    offset: int
+    size: int
+
+    def read(self, offset: int, size: int) -> bytes:
+        """Return a range of the chunk, or raise `CorruptDataError`."""
+        try:
+            data = os.pread(self.file.descriptor, size, self.offset + offset)
+        except OSError as error:
+            raise CorruptDataError(f"cannot read a chunk from this node's disk: {error}") from error
+        if len(data) != size:
+            raise CorruptDataError(f"read {len(data)} bytes of a cached chunk, expected {size}")
+        return data
+
+
+class DiskCache:
+    """Holds at most `budget_bytes`. It evicts whole files, oldest first, but no pinned chunk."""
+
+    def __init__(self, directory: str, budget_bytes: int) -> None:
+        self._directory = directory
+        self._budget_bytes = budget_bytes
+        self._file_bytes = max(budget_bytes // MAX_FILE_COUNT, BLOCK_BYTES)
+        self._files: list[CacheFile] = []
+        self._locations: dict[bytes, Location] = {}
+
+    def find(self, digest: bytes) -> Location | None:
+        return self._locations.get(digest)
+
+    def add(self, digest: bytes, data: bytes | memoryview, *, is_pinned: bool) -> Location | None:
+        """Return None if the budget or the disk has no room, or the disk has failed."""
+        while digest not in self._locations and not self._append(digest, data):
+            if not self._evict_file():
+                return None
+        location = self._locations[digest]
+        if is_pinned:
+            location.file.pinned_digests.add(digest)
+        return location
+
+    def unpin(self, digest: bytes) -> None:
+        if location := self._locations.get(digest):
+            location.file.pinned_digests.discard(digest)
+
+    def remove(self, digest: bytes) -> None:
+        self.unpin(digest)
+        if location := self._locations.pop(digest, None):
+            location.file.digests.remove(digest)
+            if not location.file.digests:
+                self._files.remove(location.file)
+
+    def _append(self, digest: bytes, data: bytes | memoryview) -> bool:
+        if sum(file.size for file in self._files) + len(data) > self._budget_bytes:
+            return False
+        try:
+            if not self._files or self._files[-1].size >= self._file_bytes:
+                self._files.append(CacheFile(self._directory))
+            file = self._files[-1]
+            if os.pwrite(file.descriptor, data, file.size) != len(data):
+                return False
+        except OSError:
+            return False
+        self._locations[digest] = Location(file, file.size, len(data))
+        file.digests.add(digest)
+        file.size += len(data)
+        return True
+
+    def _evict_file(self) -> bool:
+        for file in self._files:
+            if not file.pinned_digests:
+                self._files.remove(file)
+                for digest in file.digests:
+                    del self._locations[digest]
+                return True
+        return False

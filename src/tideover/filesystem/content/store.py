@@ -1,0 +1,247 @@
+"""The bytes of the inodes on one group, as sparse arrays that have no size of their own.
+
+A write changes a *dirty* copy of its block, in memory. *Sealing* turns that block's new bytes into
+a chunk and updates the block table, so no byte is hashed or uploaded twice.
+"""
+
+from collections import OrderedDict, defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+
+from tideover.errors import ProgramError
+from tideover.filesystem.content.chunk_pool import ChunkPool
+from tideover.filesystem.content.extents import (
+    BLOCK_BYTES,
+    Block,
+    BlockKey,
+    Extent,
+    InputBase,
+    count_base_bytes,
+    cover_range,
+    find_overlap,
+    open_base_table,
+    open_block_table,
+    replace_range,
+    split_range,
+)
+from tideover.filesystem.inputs.records import SPAN_BYTES
+from tideover.filesystem.tables import TableSet
+
+MAX_DIRTY_BYTES = 16 << 20
+# A block with more extents is read and written whole at its next change.
+MAX_EXTENT_COUNT = 256
+# New blocks of at most this size share a chunk. Appends do not: the reader of one growing file
+# would have to fetch the appends to all others.
+MAX_PACKED_BYTES = 64 << 10
+
+ReadInput = Callable[[bytes, int, int], Awaitable[bytes]]
+
+
+@dataclass(slots=True)
+class _DirtyBlock:
+    extents: Block
+    allocated_bytes: int = 0
+
+
+class ContentStore:
+    """An unknown inode is all holes. Calls may be concurrent, may wait, and raise no `OSError`."""
+
+    def __init__(self, pool: ChunkPool, read_input: ReadInput) -> None:
+        self._pool = pool
+        self._read_input = read_input
+        self._dirty_blocks: OrderedDict[BlockKey, _DirtyBlock] = OrderedDict()  # Oldest first.
+        self._dirty_bytes = 0
+        self._block_indices: defaultdict[int, set[int]] = defaultdict(set)
+        self._unread_bases: set[int] = set()
+        self.load(())
+
+    def load(self, segments: Iterable[bytes]) -> None:
+        """Start from a result of `save`, before any other call. May raise `CorruptDataError`."""
+        self._tables = TableSet(segments)
+        self._blocks = open_block_table(self._tables)
+        self._bases = open_base_table(self._tables)
+        for (inode, index), block in self._blocks.items():
+            self._block_indices[inode].add(index)
+            for extent in block:
+                self._pool.retain(extent.source)
+
+    async def read(self, inode: int, offset: int, size: int) -> bytes:
+        """Return exactly `size` bytes, as they were at the call. A hole reads as zeros."""
+        base, parts = self._bases.get(inode), list[bytes]()
+        absent: list[tuple[int, int, Extent]] = []  # The indices of a part and of its block.
+        for index, start, end in split_range(offset, size):
+            for extent in cover_range(self._get_block((inode, index)), start, end):
+                if isinstance(extent.source, bytearray):
+                    part = bytes(_get_dirty_view(extent))
+                elif extent.source:
+                    part = self._pool.read_local(extent.source, extent.offset, extent.size) or b""
+                else:
+                    part = b"" if count_base_bytes(base, index, extent) else bytes(extent.size)
+                if not part:
+                    absent.append((len(parts), index, extent))
+                parts.append(part)
+        for part_index, index, extent in absent:
+            parts[part_index] = await self._read_absent(base, index, extent)
+        return b"".join(parts)
+
+    async def write(self, inode: int, offset: int, data: bytes | memoryview) -> None:
+        """Wait while the store is too far behind, then write all of `data`."""
+        if inode in self._unread_bases:
+            # The read stores a small input with the job, so its publication needs no host.
+            if (base := self._bases.get(inode)) and 0 < base.size <= SPAN_BYTES:
+                await self._read_base(base, 0, 1)
+            self._unread_bases.discard(inode)
+        rest = memoryview(data)
+        for index, start, end in split_range(offset, len(rest)):
+            while self._dirty_bytes >= MAX_DIRTY_BYTES:
+                await self._pool.wait_for_room()
+                self._seal_oldest_blocks()
+            while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
+                whole = await self.read(inode, index * BLOCK_BYTES, block[-1].end)
+                if self._get_block((inode, index)) is block:
+                    self._write_block((inode, index), 0, memoryview(whole))
+            self._write_block((inode, index), start, rest[: end - start])
+            rest = rest[end - start :]
+
+    async def truncate(self, inode: int, size: int) -> None:
+        """Make all bytes from `size` on a hole."""
+        if (base := self._bases.get(inode)) and size < base.size:
+            self._bases[inode] = InputBase(base.path, size)
+        last_index, end = divmod(size, BLOCK_BYTES)
+        for index in [item for item in self._block_indices.get(inode, ()) if item >= last_index]:
+            key, start = (inode, index), end if index == last_index else 0
+            if block := replace_range(self._get_block(key), start, BLOCK_BYTES):
+                self._open_dirty_block(key).extents = block
+            else:
+                self._store_block(key, ())
+
+    def adopt_input(self, inode: int, path: bytes, size: int) -> None:
+        """Let the first `size` bytes of `inode` read as the host's file `path`."""
+        self._bases[inode] = InputBase(path, size)
+        self._unread_bases.add(inode)
+
+    def delete(self, inode: int) -> None:
+        self._bases.pop(inode, None)
+        self._unread_bases.discard(inode)
+        for index in list(self._block_indices.get(inode, ())):
+            self._store_block((inode, index), ())
+
+    def save(self) -> list[bytes]:
+        """Seal all dirty blocks, and return the segments of the tables."""
+        while self._dirty_blocks:
+            self._seal_oldest_blocks()
+        return self._tables.save()
+
+    async def _read_absent(self, base: InputBase | None, index: int, extent: Extent) -> bytes:
+        if extent.source:
+            return (
+                self._pool.read_local(extent.source, extent.offset, extent.size)
+                or (
+                    (await self._pool.fetch(extent.source))[
+                        extent.offset : extent.offset + extent.size
+                    ]
+                )
+            )
+        assert base is not None
+        offset, size = index * BLOCK_BYTES + extent.start, count_base_bytes(base, index, extent)
+        return (await self._read_base(base, offset, size)).ljust(extent.size, b"\0")
+
+    async def _read_base(self, base: InputBase, offset: int, size: int) -> bytes:
+        try:
+            return await self._read_input(base.path, offset, size)
+        except OSError as error:
+            message = f"the program changed an input that cannot be read: {error}"
+            raise ProgramError(message) from error
+
+    def _get_block(self, key: BlockKey) -> Block:
+        dirty = self._dirty_blocks.get(key)
+        return dirty.extents if dirty else self._blocks.get(key, ())
+
+    def _open_dirty_block(self, key: BlockKey) -> _DirtyBlock:
+        if key not in self._dirty_blocks:
+            self._dirty_blocks[key] = _DirtyBlock(self._blocks.get(key, ()))
+            self._block_indices[key[0]].add(key[1])
+        return self._dirty_blocks[key]
+
+    def _write_block(self, key: BlockKey, start: int, data: memoryview) -> None:
+        dirty, end = self._open_dirty_block(key), start + len(data)
+        first, last = find_overlap(dirty.extents, start - 1, start)
+        previous = dirty.extents[first] if first < last else None
+        if (
+            previous
+            and isinstance(buffer := previous.source, bytearray)
+            and (end <= previous.end or previous.offset + previous.size == len(buffer))
+        ):
+            previous_bytes, offset = len(buffer), previous.offset + start - previous.start
+            buffer[offset : offset + len(data)] = data
+            extent = Extent(previous.start, max(end, previous.end), buffer, previous.offset)
+            new_bytes = len(buffer) - previous_bytes
+        else:
+            extent, new_bytes = Extent(start, end, bytearray(data)), len(data)  # type: ignore[arg-type]
+        dirty.extents = replace_range(dirty.extents, extent.start, extent.end, extent)
+        # Buffers that later writes have replaced are free already.
+        new_bytes = min(new_bytes, BLOCK_BYTES - dirty.allocated_bytes)
+        dirty.allocated_bytes += new_bytes
+        self._dirty_bytes += new_bytes
+
+    def _seal_oldest_blocks(self) -> None:
+        """Create at most one chunk."""
+        keys, byte_count = list[BlockKey](), 0
+        for key, dirty in self._dirty_blocks.items():
+            if key in self._blocks or dirty.allocated_bytes > MAX_PACKED_BYTES:
+                keys = keys or [key]
+                break
+            if (byte_count := byte_count + dirty.allocated_bytes) > BLOCK_BYTES:
+                break
+            keys.append(key)
+        blocks = [self._dirty_blocks[key].extents for key in keys]
+        data = b"".join(
+            _get_dirty_view(extent)
+            for block in blocks
+            for extent in block
+            if isinstance(extent.source, bytearray)
+        )
+        digest, offset = self._pool.add(data) if data else b"", 0
+        for key, block in zip(keys, blocks, strict=True):
+            sealed: list[Extent] = []
+            for extent in block:
+                if isinstance(extent.source, bytearray):
+                    sealed.append(Extent(extent.start, extent.end, digest, offset))
+                    offset += extent.size
+                else:
+                    sealed.append(extent)
+            self._store_block(key, _merge_extents(sealed))
+
+    def _store_block(self, key: BlockKey, block: Block) -> None:
+        """Replace the block's row and its dirty copy."""
+        if dirty := self._dirty_blocks.pop(key, None):
+            self._dirty_bytes -= dirty.allocated_bytes
+        for extent in block:
+            self._pool.retain(extent.source)
+        for extent in self._blocks.pop(key, ()):
+            self._pool.release(extent.source)
+        if block:
+            self._blocks[key] = block
+            return
+        self._block_indices[key[0]].remove(key[1])
+        if not self._block_indices[key[0]]:
+            del self._block_indices[key[0]]
+
+
+def _get_dirty_view(extent: Extent) -> memoryview:
+    return memoryview(extent.source)[extent.offset : extent.offset + extent.size]
+
+
+def _merge_extents(extents: list[Extent]) -> Block:
+    merged: list[Extent] = []
+    for extent in extents:
+        last = merged[-1] if merged else None
+        if last and (last.end, last.source, last.offset + last.size) == (
+            extent.start,
+            extent.source,
+            extent.offset,
+        ):
+            merged[-1] = Extent(last.start, extent.end, last.source, last.offset)
+        else:
+            merged.append(extent)
+    return tuple(merged)

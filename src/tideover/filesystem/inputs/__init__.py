@@ -1,0 +1,1 @@
+"""The files of the host, as the job first saw them."""

@@ -1,0 +1,181 @@
+"""The job's input records in the store, which is the one place where all nodes agree.
+
+A record is created if absent, before any rank sees what it describes. So it holds for all groups,
+and through every rollback.
+"""
+
+import functools
+import os
+import stat
+import threading
+import time
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from tideover.filesystem.content.chunks import compute_digest, download_chunk, upload_chunk
+from tideover.filesystem.content.extents import BLOCK_BYTES, split_range
+from tideover.filesystem.content.stored_records import (
+    get_record_prefix,
+    read_or_create_record,
+    read_record,
+)
+from tideover.filesystem.inputs.records import (
+    SPAN_BLOCK_COUNT,
+    InputDirectory,
+    InputEntry,
+    InputSpan,
+    create_input_error,
+    get_span_name,
+    is_below,
+    read_verified_block,
+)
+from tideover.filesystem.inputs.scanner import read_span, scan_directory, scan_trees
+from tideover.filesystem.settings import FileServerSettings
+from tideover.store.base import Store
+
+INBOX_DIRECTORY_NAME = "inbox"
+
+_entry_decoder: msgspec.msgpack.Decoder[InputEntry | None] = msgspec.msgpack.Decoder(
+    InputEntry | None
+)
+
+
+def list_inbox(store: Store, settings: FileServerSettings) -> list[bytes]:
+    """Return the paths in the launch directory at which the inbox's files appear."""
+    root = settings.shared_directories[0]
+    names = (key.partition("/")[2] for key in store.list_keys(INBOX_DIRECTORY_NAME))
+    return [os.fsencode(os.path.join(root, name)) for name in names]
+
+
+class InputRegistry:
+    """Methods block and are thread-safe. Those named `get` return MessagePack.
+
+    `scope` is the `run_index` of the job's launch. So a job that has saved nothing sees the host
+    anew when the user starts it again. `consume` is called with a byte count before an upload.
+    """
+
+    def __init__(
+        self, store: Store, settings: FileServerSettings, scope: int, consume: Callable[[int], None]
+    ) -> None:
+        self._store = store
+        self._settings = settings
+        self._consume = consume
+        self._prefix = f"{get_record_prefix(settings.job_id)}/inputs/{scope}"
+        self._hidden_paths = frozenset(map(os.fsencode, settings.hidden_paths))
+        self._index: dict[bytes, msgspec.Raw] | None = None
+        self._index_lock = threading.Lock()
+        self._find_entry = functools.lru_cache(1024)(self._read_entry)
+        self._find_span = functools.lru_cache(64)(self._read_span)
+
+    def has_index(self) -> bool:
+        return self._store.get_size(f"{self._prefix}/index") is not None
+
+    def create_index(self, linked_paths: Iterable[str] = ()) -> dict[bytes, msgspec.Raw]:
+        """Record the shared directories and `linked_paths`, unless another call has."""
+
+        def scan_host() -> dict[bytes, InputDirectory]:
+            return scan_trees(
+                map(os.fsencode, self._settings.shared_directories),
+                map(os.fsencode, linked_paths),
+                self._hidden_paths,
+                frozenset(map(os.fsencode, self._settings.read_only_directories)),
+            )
+
+        with self._index_lock:
+            if self._index is None:
+                data = read_or_create_record(self._store, f"{self._prefix}/index", scan_host)
+                self._index = msgspec.msgpack.decode(data, type=dict[bytes, msgspec.Raw])
+            return self._index
+
+    def get_directory(self, path: bytes, name: bytes) -> bytes:
+        """Return the `InputDirectory` of `path`, or with a `name` one for that entry alone."""
+        if not name and (indexed := self.create_index().get(path)) is not None:
+            return bytes(indexed)
+        owner = self._settings.group if self._is_private(path) else "all"
+        key = f"{self._prefix}/directories/{owner}/{compute_digest(path + b'//' + name).hex()}"
+        scan = functools.partial(scan_directory, path, name, self._hidden_paths)
+        return read_or_create_record(self._store, key, scan)
+
+    def get_span(self, path: bytes, entry: InputEntry, index: int, *, may_store: bool) -> bytes:
+        """Return an `InputSpan`. Raise `ProgramError` if it is new and the file has changed."""
+
+        def create_span() -> InputSpan:
+            blocks = read_span(path, entry, index)
+            digest_block = self._upload_block if may_store else compute_digest
+            return InputSpan(tuple(map(digest_block, blocks)), may_store)
+
+        key = f"{self._prefix}/spans/{get_span_name(path, entry, index)}"
+        return read_or_create_record(self._store, key, create_span)
+
+    def get_inbox_entry(self, path: bytes) -> bytes:
+        """Return the `InputEntry` of the first file that the inbox had for `path`, or None."""
+        name = os.path.relpath(os.fsdecode(path), self._settings.shared_directories[0])
+
+        def copy_file() -> InputEntry:
+            digests, size, rest = [], 0, bytearray()
+            for part in self._store.get_stream(f"{INBOX_DIRECTORY_NAME}/{name}"):
+                size, rest = size + len(part), rest + part
+                while len(rest) >= BLOCK_BYTES:
+                    digests.append(self._upload_block(bytes(rest[:BLOCK_BYTES])))
+                    del rest[:BLOCK_BYTES]
+            if rest:
+                digests.append(self._upload_block(bytes(rest)))
+            return InputEntry(
+                stat.S_IFREG | 0o644, size, time.time_ns(), inbox_digests=tuple(digests)
+            )
+
+        key = f"{self._prefix}/inbox/{compute_digest(path).hex()}"
+        if path not in list_inbox(self._store, self._settings):
+            return read_record(self._store, key) or msgspec.msgpack.encode(None)
+        try:
+            return read_or_create_record(self._store, key, copy_file)
+        except FileNotFoundError:
+            return msgspec.msgpack.encode(None)
+
+    def read(self, path: bytes, offset: int, size: int) -> bytes:
+        """Return a verified range of a file in a shared directory, or raise `ProgramError`."""
+        entry, parts = self._find_entry(path), []
+        for index, start, end in split_range(offset, size):
+            if entry.inbox_digests:
+                block = download_chunk(self._store, entry.inbox_digests[index])
+            else:
+                span = self._find_span(path, index // SPAN_BLOCK_COUNT)
+                block = read_verified_block(path, entry, span, index) or download_chunk(
+                    self._store, span.digests[index % SPAN_BLOCK_COUNT]
+                )
+            parts.append(block[start:end])
+        return b"".join(parts)
+
+    def _read_entry(self, path: bytes) -> InputEntry:
+        parent, name = os.path.split(path)
+        directory = msgspec.msgpack.decode(self.get_directory(parent, b""), type=InputDirectory)
+        if not directory.is_listable:
+            directory = msgspec.msgpack.decode(
+                self.get_directory(parent, name), type=InputDirectory
+            )
+        entry = directory.entries.get(name) or _entry_decoder.decode(self.get_inbox_entry(path))
+        if entry is None:
+            raise create_input_error(path, "has no record in the store")
+        return entry
+
+    def _read_span(self, path: bytes, index: int) -> InputSpan:
+        data = self.get_span(path, self._find_entry(path), index, may_store=False)
+        return msgspec.msgpack.decode(data, type=InputSpan)
+
+    def _upload_block(self, data: bytes) -> bytes:
+        digest = compute_digest(data)
+        upload_chunk(self._store, digest, data, self._consume)
+        return digest
+
+    def _is_private(self, path: bytes) -> bool:
+        """Temporary directories and caches differ between nodes, so each group has its own."""
+        settings = self._settings
+        if is_below(path, map(os.fsencode, settings.shared_directories)):
+            return False
+        return (
+            is_below(path, map(os.fsencode, settings.private_directories))
+            or is_below(os.fsencode(settings.home_directory or "/"), [path])
+            or path.startswith(os.fsencode(f"{settings.home_directory}/."))
+            or b"__pycache__" in path.split(b"/")
+        )

@@ -1,0 +1,180 @@
+"""Reads the host's directories and files, to create their records. The functions block."""
+
+import contextlib
+import functools
+import os
+import stat
+from collections import deque
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+import xxhash
+from msgspec.structs import replace
+
+from tideover.errors import ProgramError
+from tideover.filesystem.content.chunks import compute_digest
+from tideover.filesystem.content.extents import BLOCK_BYTES
+from tideover.filesystem.inputs.records import (
+    SPAN_BLOCK_COUNT,
+    SPAN_BYTES,
+    InputDirectory,
+    InputEntry,
+    create_input_error,
+    is_below,
+    open_input,
+    read_block,
+)
+
+# At a launch, the smallest files are hashed up to these totals.
+MAX_HASHED_BYTES = 512 << 20
+MAX_HASHED_FILE_COUNT = 20_000
+# A link may lead to a whole file system. Directories beyond this are recorded at their first use.
+MAX_LINKED_ENTRY_COUNT = 100_000
+
+_SECOND_NS = 10**9
+
+
+def scan_directory(path: bytes, name: bytes, hidden_paths: Collection[bytes]) -> InputDirectory:
+    """Return the record of `path`, or with a `name` that of this entry alone.
+
+    Raises:
+        ProgramError: The directory is absent, or cannot be read for another reason than its mode.
+    """
+    entries = {}
+    try:
+        for item in [name] if name else sorted(os.listdir(path)):
+            if (item_path := os.path.join(path, item)) not in hidden_paths:
+                with contextlib.suppress(FileNotFoundError):
+                    entries[item] = _read_entry(item_path)
+    except PermissionError:
+        return InputDirectory({}, is_listable=False)
+    except OSError as error:
+        raise create_input_error(
+            path, f"cannot be listed on this node ({error.strerror})"
+        ) from error
+    return InputDirectory(entries, is_listable=not name)
+
+
+def scan_trees(
+    roots: Iterable[bytes],
+    linked_paths: Iterable[bytes],
+    hidden_paths: Collection[bytes],
+    skipped_directories: Collection[bytes],
+) -> dict[bytes, InputDirectory]:
+    """Return the directories below `roots`, and those at `linked_paths` and behind their links."""
+    directories: dict[bytes, InputDirectory] = {}
+    targets = deque(linked_paths)
+
+    def add_directory(path: bytes, queue: deque[bytes]) -> int:
+        if path in directories or not os.path.isdir(path):
+            return 0
+        directories[path] = scan_directory(path, b"", hidden_paths)
+        for name, entry in directories[path].entries.items():
+            item_path = os.path.join(path, name)
+            if stat.S_ISLNK(entry.mode):
+                targets.append(item_path)
+            elif stat.S_ISDIR(entry.mode) and item_path not in skipped_directories:
+                queue.append(item_path)
+        return len(directories[path].entries)
+
+    pending = deque(roots)
+    while pending:
+        add_directory(pending.popleft(), pending)
+    entry_count = 0
+    while targets and entry_count < MAX_LINKED_ENTRY_COUNT:
+        path = os.path.realpath(targets.popleft())
+        if is_below(path, hidden_paths) or is_below(path, skipped_directories):
+            continue
+        if os.path.isdir(path):
+            entry_count += add_directory(path, targets)
+        elif os.path.exists(path):
+            entry_count += add_directory(os.path.dirname(path), deque())
+    _hash_smallest_files(directories)
+    return directories
+
+
+def read_span(path: bytes, entry: InputEntry, index: int) -> list[bytes]:
+    """Return the blocks of a span. Raise `ProgramError` if the file is not that of `entry`."""
+    end_index = min((index + 1) * SPAN_BLOCK_COUNT, -(-entry.size // BLOCK_BYTES))
+    try:
+        with open(open_input(path), "rb", buffering=0) as file:
+            indices = range(index * SPAN_BLOCK_COUNT, end_index)
+            blocks = [read_block(file.fileno(), entry, item) for item in indices]
+            status = os.fstat(file.fileno())
+    except OSError as error:
+        raise create_input_error(path, f"cannot be read on this node ({error.strerror})") from error
+    if entry.span_digests:
+        is_equal = _compute_span_digest(blocks) == entry.span_digests[index]
+        reason = None if is_equal else "has other bytes on this node"
+    else:
+        reason = _describe_change(entry, status)
+    if reason:
+        raise create_input_error(path, reason)
+    return blocks
+
+
+def _read_entry(path: bytes) -> InputEntry:
+    status = os.lstat(path)
+    return InputEntry(
+        status.st_mode,
+        status.st_size,
+        status.st_mtime_ns,
+        os.readlink(path) if stat.S_ISLNK(status.st_mode) else b"",
+        stat.S_ISREG(status.st_mode) and os.access(path, os.R_OK),
+        status.st_ctime_ns,
+        _compute_identity(status),
+    )
+
+
+@functools.cache
+def _read_boot_id() -> bytes:
+    return Path("/proc/sys/kernel/random/boot_id").read_bytes()
+
+
+def _compute_identity(status: os.stat_result) -> int:
+    return xxhash.xxh3_64_intdigest(b"%s %d %d" % (_read_boot_id(), status.st_dev, status.st_ino))
+
+
+def _compute_span_digest(blocks: list[bytes]) -> bytes:
+    return compute_digest(b"".join(map(compute_digest, blocks)))
+
+
+def _describe_change(entry: InputEntry, status: os.stat_result) -> str | None:
+    """Compare a file that has no digest. A copy from an archive has only whole seconds."""
+    if status.st_size != entry.size:
+        return f"has {status.st_size} bytes on this node, expected {entry.size}"
+    earlier, later = sorted((entry.mtime_ns, status.st_mtime_ns))
+    if earlier not in (later, later - later % _SECOND_NS):
+        seconds, nanoseconds = divmod(entry.mtime_ns, _SECOND_NS)
+        return (
+            "has another modification time on this node (if its bytes are unchanged, set it with "
+            f"`touch -d @{seconds}.{nanoseconds:09d}` on a copy that replaces it)"
+        )
+    if _compute_identity(status) == entry.identity and status.st_ctime_ns != entry.ctime_ns:
+        return (
+            "has another change time (if its bytes are unchanged, replace it with a copy from "
+            "`cp -p`)"
+        )
+    return None
+
+
+def _hash_smallest_files(directories: dict[bytes, InputDirectory]) -> None:
+    """With its digests, a file may be replaced by any copy."""
+    files = sorted(
+        (entry.size, path, name)
+        for path, directory in directories.items()
+        for name, entry in directory.entries.items()
+        if entry.is_readable and entry.size
+    )
+    byte_count = 0
+    for size, path, name in files[:MAX_HASHED_FILE_COUNT]:
+        if (byte_count := byte_count + size) > MAX_HASHED_BYTES:
+            break
+        entries, file_path = directories[path].entries, os.path.join(path, name)
+        # A file that is being written, such as a log, stops the job only if the program reads it.
+        with contextlib.suppress(ProgramError):
+            spans = (
+                read_span(file_path, entries[name], item) for item in range(-(-size // SPAN_BYTES))
+            )
+            digests = tuple(map(_compute_span_digest, spans))
+            entries[name] = replace(entries[name], span_digests=digests)

@@ -1,0 +1,236 @@
+"""The host's tree as the ranks see it: immutable, apart from the files of the job's inbox."""
+
+import asyncio
+import contextlib
+import errno
+import math
+import os
+import stat
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from tideover.errors import CorruptDataError
+from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunk_pool import CallAgent
+from tideover.filesystem.content.extents import split_range
+from tideover.filesystem.content.shared_calls import SharedCalls
+from tideover.filesystem.inputs.records import (
+    SPAN_BLOCK_COUNT,
+    SPAN_BYTES,
+    InputDirectory,
+    InputEntry,
+    InputSpan,
+    create_input_error,
+    get_span_name,
+    is_below,
+    read_verified_block,
+)
+from tideover.filesystem.settings import FileServerSettings
+
+HostStatus = InputEntry
+
+# A group stores small inputs up to this total. Beyond it, only those of `MAX_TINY_BYTES`.
+MAX_STORED_BYTES = 256 << 20
+MAX_TINY_BYTES = 64 << 10
+MAX_SAVED_SPAN_COUNT = 4096
+CACHED_BLOCK_COUNT = 8
+MAX_PROBLEM_COUNT = 5
+# Each group lists the inbox at most once a second, and all together at most this often.
+INBOX_LISTINGS_PER_SECOND = 16
+FIRST_INBOX_TIMEOUT_SECONDS = 2.0
+
+_ROOT_ENTRY = InputEntry(stat.S_IFDIR | 0o755, 4096, 0)
+_EMPTY_DIRECTORY = InputDirectory({})
+_entry_decoder: msgspec.msgpack.Decoder[InputEntry | None] = msgspec.msgpack.Decoder(
+    InputEntry | None
+)
+
+
+class _SavedRecords(msgspec.Struct):
+    """The records that a group has used. They are in its piece, so a restore needs no store."""
+
+    directories: dict[tuple[bytes, bytes], bytes] = {}  # By path, and a single entry's name.
+    spans: dict[str, InputSpan] = {}  # The most recently used one is the last.
+    stored_bytes: int = 0
+
+
+class HostView:
+    """Paths are absolute and free of symbolic links. A changed input raises `ProgramError`."""
+
+    def __init__(
+        self,
+        settings: FileServerSettings,
+        call_agent: CallAgent,
+        report_problem: Callable[[str], None],
+    ) -> None:
+        self.scope = 0
+        self._call_agent = call_agent
+        self._report_problem = report_problem
+        self._shared_directories = [os.fsencode(path) for path in settings.shared_directories]
+        self._hidden_paths = frozenset(map(os.fsencode, settings.hidden_paths))
+        self._output_directory = os.fsencode(settings.output_directory)
+        self._records = _SavedRecords()
+        self._directories: dict[tuple[bytes, bytes], InputDirectory] = {}
+        self._blocks: dict[bytes, bytes] = {}  # By digest.
+        self._directory_calls: SharedCalls[tuple[bytes, bytes], InputDirectory] = SharedCalls()
+        self._span_calls: SharedCalls[tuple[bytes, InputEntry, int], InputSpan] = SharedCalls()
+        self._reported_paths: set[bytes] = set()
+        self._inbox_paths: set[bytes] = set()
+        self._inbox_entries: dict[bytes, InputEntry] = {}
+        self._inbox_seconds = max(1, settings.group_count / INBOX_LISTINGS_PER_SECOND)
+        self._inbox_time = -math.inf
+        self._inbox_task: asyncio.Task[None] | None = None
+        self._is_inbox_listed = asyncio.Event()
+
+    def load(self, scope: int, saved_records: memoryview | None) -> None:
+        """`saved_records` is a result of `save`, or None at a launch."""
+        self.scope = scope
+        if saved_records is not None:
+            try:
+                self._records = msgspec.msgpack.decode(saved_records, type=_SavedRecords)
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise CorruptDataError(f"the piece's input records are invalid: {error}") from error
+        self._refresh_inbox()
+
+    def save(self) -> bytes:
+        return msgspec.msgpack.encode(self._records)
+
+    async def get_status(self, path: bytes) -> HostStatus | None:
+        """Return the recorded `lstat` of `path`, or None if it is absent or hidden."""
+        entry = await self._find_entry(path)
+        if (
+            entry
+            or not is_below(path, self._shared_directories)
+            or is_below(path, self._hidden_paths)
+        ):
+            return entry
+        if path in await self._list_inbox():
+            return await self._find_inbox_entry(path)
+        if os.path.lexists(path):
+            self._report_once(
+                path,
+                "was created after the job's launch, so the ranks do not see it; to give them a "
+                "new file, move it into inbox/ in the job's directory in the store",
+            )
+        return None
+
+    async def list_directory(self, path: bytes) -> list[tuple[bytes, int]]:
+        """Return the names and the modes of the entries, or none if `path` is no directory."""
+        directory = await self._get_directory(path, b"")
+        if not directory.is_listable:
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
+        modes = {name: entry.mode for name, entry in directory.entries.items()}
+        if is_below(path, self._shared_directories[:1]):
+            for parent, name in map(os.path.split, sorted(await self._list_inbox())):
+                if parent == path:
+                    modes.setdefault(name, stat.S_IFREG)
+        return [
+            item for item in modes.items() if os.path.join(path, item[0]) not in self._hidden_paths
+        ]
+
+    async def read(self, path: bytes, offset: int, size: int) -> bytes:
+        """Return the recorded bytes of a range, up to the file's recorded end."""
+        entry = await self._find_entry(path) or await self._find_inbox_entry(path)
+        if entry is None:
+            raise create_input_error(path, "has no record in the store")
+        if not entry.is_readable:
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
+        ranges = split_range(offset, min(size, entry.size - offset))
+        parts = [
+            (await self._read_block(path, entry, index))[start:end] for index, start, end in ranges
+        ]
+        return b"".join(parts)
+
+    async def _find_entry(self, path: bytes) -> InputEntry | None:
+        parent, name = os.path.split(path)
+        if not name:
+            return _ROOT_ENTRY
+        if path in self._hidden_paths or path == self._output_directory:
+            return None
+        directory = await self._get_directory(parent, b"")
+        if not directory.is_listable:
+            directory = await self._get_directory(parent, name)
+        return directory.entries.get(name)
+
+    async def _get_directory(self, path: bytes, name: bytes) -> InputDirectory:
+        if (directory := self._directories.get((path, name))) is not None:
+            return directory
+        if path not in self._shared_directories:
+            entry = await self._find_entry(path)
+            if entry is None or not stat.S_ISDIR(entry.mode):
+                return _EMPTY_DIRECTORY
+        return await self._directory_calls.call((path, name), self._load_directory)
+
+    async def _load_directory(self, key: tuple[bytes, bytes]) -> InputDirectory:
+        if (data := self._records.directories.get(key)) is None:
+            data = await self._call_agent(messages.GetDirectory(self.scope, *key))
+            self._records.directories[key] = data
+        self._directories[key] = msgspec.msgpack.decode(data, type=InputDirectory)
+        return self._directories[key]
+
+    async def _get_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan:
+        spans, name = self._records.spans, get_span_name(path, entry, index)
+        spans[name] = span = spans.pop(name, None) or await self._span_calls.call(
+            (path, entry, index), self._load_span
+        )
+        if len(spans) > MAX_SAVED_SPAN_COUNT:
+            del spans[next(iter(spans))]
+        return span
+
+    async def _load_span(self, key: tuple[bytes, InputEntry, int]) -> InputSpan:
+        size = key[1].size
+        has_room = self._records.stored_bytes + size <= MAX_STORED_BYTES
+        may_store = size <= (SPAN_BYTES if has_room else MAX_TINY_BYTES)
+        self._records.stored_bytes += size * may_store
+        data = await self._call_agent(messages.GetSpan(self.scope, *key, may_store))
+        return msgspec.msgpack.decode(data, type=InputSpan)
+
+    async def _read_block(self, path: bytes, entry: InputEntry, index: int) -> bytes:
+        span = None
+        if entry.inbox_digests:
+            digest = entry.inbox_digests[index]
+        else:
+            span = await self._get_span(path, entry, index // SPAN_BLOCK_COUNT)
+            digest = span.digests[index % SPAN_BLOCK_COUNT]
+        data = self._blocks.pop(digest, None)
+        if data is None and span is not None:
+            data = await asyncio.to_thread(read_verified_block, path, entry, span, index)
+            if data is None:
+                self._report_once(path, "differs on this node; the ranks read the job's copy of it")
+        self._blocks[digest] = data = data or await self._call_agent(messages.FetchChunk(digest))
+        if len(self._blocks) > CACHED_BLOCK_COUNT:
+            del self._blocks[next(iter(self._blocks))]
+        return data
+
+    async def _list_inbox(self) -> set[bytes]:
+        """Return the last listing. Only the first call waits, so an outage stops no rank."""
+        self._refresh_inbox()
+        if not self._is_inbox_listed.is_set():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_inbox_listed.wait(), FIRST_INBOX_TIMEOUT_SECONDS)
+            self._is_inbox_listed.set()
+        return self._inbox_paths
+
+    def _refresh_inbox(self) -> None:
+        async def list_inbox() -> None:
+            data = await self._call_agent(messages.ListInbox())
+            self._inbox_paths = msgspec.msgpack.decode(data, type=set[bytes])
+            self._inbox_time, self._inbox_task = time.monotonic(), None
+            self._is_inbox_listed.set()
+
+        if self._inbox_task is None and time.monotonic() >= self._inbox_time + self._inbox_seconds:
+            self._inbox_task = asyncio.get_running_loop().create_task(list_inbox())
+
+    async def _find_inbox_entry(self, path: bytes) -> InputEntry | None:
+        if path not in self._inbox_entries:
+            data = await self._call_agent(messages.GetInboxEntry(self.scope, path))
+            if entry := _entry_decoder.decode(data):
+                self._inbox_entries[path] = entry
+        return self._inbox_entries.get(path)
+
+    def _report_once(self, path: bytes, description: str) -> None:
+        if path not in self._reported_paths and len(self._reported_paths) < MAX_PROBLEM_COUNT:
+            self._reported_paths.add(path)
+            self._report_problem(f"{os.fsdecode(path)!r} {description}")

@@ -1,0 +1,1 @@
+"""Derives `output/` in the store from the snapshots of a commit."""

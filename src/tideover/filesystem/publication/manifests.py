@@ -1,0 +1,51 @@
+"""The groups' manifests in the store. A file's name and its stripes can be on any groups."""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import msgspec
+
+from tideover.filesystem.content.chunks import upload_chunk, verify_chunk
+from tideover.filesystem.content.piece import FilePiece, GroupManifest
+from tideover.filesystem.content.stored_records import put_record, read_record
+from tideover.store.base import Store
+
+THREAD_COUNT = 8
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
+    """Return the result for each item. An exception cancels the calls that have not started."""
+    with ThreadPoolExecutor(THREAD_COUNT, "tideover-files") as executor:
+        return list(executor.map(function, items))
+
+
+def upload_piece(
+    store: Store, piece: FilePiece, prefix: str, group: int, consume: Callable[[int], None]
+) -> None:
+    """Make the piece's chunks durable, and then its manifest, as `prefix/group`."""
+
+    def upload_verified_chunk(digest: bytes) -> None:
+        verify_chunk(digest, piece.chunks[digest], "the piece")
+        upload_chunk(store, digest, piece.chunks[digest], consume)
+
+    map_in_threads(upload_verified_chunk, piece.chunks)
+    put_record(store, f"{prefix}/{group}", piece.manifest)
+
+
+def has_all_groups(store: Store, prefix: str, group_count: int) -> bool:
+    return {f"{prefix}/{group}" for group in range(group_count)} <= set(store.list_keys(prefix))
+
+
+def read_manifests(store: Store, prefix: str, group_count: int) -> list[GroupManifest] | None:
+    """Return the manifest of each group, or None if one is absent."""
+    if not has_all_groups(store, prefix, group_count):
+        return None
+    records = map_in_threads(
+        lambda group: read_record(store, f"{prefix}/{group}"), range(group_count)
+    )
+    manifests = [msgspec.msgpack.decode(item, type=GroupManifest) for item in records if item]
+    return manifests if len(manifests) == group_count else None

@@ -1,0 +1,162 @@
+"""The output files of one checkpoint, put together from all groups' manifests."""
+
+import functools
+import os
+import stat
+from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from tideover.filesystem.content.chunks import compute_digest, download_chunk
+from tideover.filesystem.content.extents import (
+    BLOCK_BYTES,
+    InputBase,
+    count_base_bytes,
+    cover_range,
+    open_base_table,
+    open_block_table,
+    split_range,
+)
+from tideover.filesystem.content.piece import GroupManifest
+from tideover.filesystem.inputs.registry import InputRegistry
+from tideover.filesystem.manifest import STRIPE_BYTES, PublishedFile, list_published_files
+from tideover.filesystem.publication.manifests import map_in_threads
+from tideover.filesystem.publication.paths import assign_output_paths
+from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.tables import TableSet
+from tideover.store.base import Bytes, Store
+
+CACHED_CHUNK_COUNT = 16
+MAX_LINK_COUNT = 40  # As in Linux.
+
+
+class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """At most one block of a chunk or of the host's file `input_path`, or else of zeros."""
+
+    size: int
+    offset: int = 0
+    digest: bytes = b""
+    input_path: bytes = b""
+
+
+class OutputFile(NamedTuple):
+    """Files with the same `version` have the same bytes."""
+
+    size: int
+    parts: list[Part]
+    version: bytes
+
+
+class OutputTree:
+    """Methods block and are thread-safe, and so does the constructor.
+
+    Attributes:
+        files: By their path below `output/`.
+        segments: The tables' segments by digest. A later tree takes them as `known_segments`.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        settings: FileServerSettings,
+        manifests: list[GroupManifest],
+        known_segments: Mapping[bytes, bytes],
+        consume: Callable[[int], None],
+    ) -> None:
+        self._store = store
+        self._consume = consume
+        self._inputs = InputRegistry(store, settings, manifests[0].input_scope, consume)
+        self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
+            functools.partial(download_chunk, store)
+        )
+        digests = {digest for item in manifests for digest in (*item.metadata, *item.contents)}
+        self.segments = dict(
+            map_in_threads(
+                lambda digest: (
+                    digest,
+                    known_segments.get(digest) or download_chunk(store, digest),
+                ),
+                digests,
+            )
+        )
+        tables = [TableSet(map(self.segments.__getitem__, item.contents)) for item in manifests]
+        self._blocks = list(map(open_block_table, tables))
+        self._bases = list(map(open_base_table, tables))
+        metadata = ([self.segments[digest] for digest in item.metadata] for item in manifests)
+        sources = _select_regular_files(list_published_files(metadata))
+        self.files = {
+            name: self._describe_file(sources[path])
+            for name, path in assign_output_paths(sources, settings).items()
+        }
+
+    def read_file(self, file: OutputFile) -> Iterator[Bytes]:
+        """Yield the verified bytes of `file`."""
+        for part in file.parts:
+            self._consume(part.size)
+            yield self._read_part(part)
+
+    def is_stored(self, key: str, file: OutputFile) -> bool:
+        """Return whether the object `key` has the bytes of `file`. This reads all of them."""
+        if self._store.get_size(key) != file.size:
+            return False
+        stream, buffer = self._store.get_stream(key), bytearray()
+        try:
+            for part in file.parts:
+                while len(buffer) < part.size and (received := next(stream, None)) is not None:
+                    buffer += received
+                data = buffer[: part.size]
+                del buffer[: part.size]
+                is_whole_chunk = (part.offset, part.digest) == (0, compute_digest(data))
+                if len(data) != part.size or not (is_whole_chunk or data == self._read_part(part)):
+                    return False
+        except FileNotFoundError:
+            return False
+        return True
+
+    def _read_part(self, part: Part) -> bytes:
+        if part.digest:
+            return self._read_chunk(part.digest)[part.offset : part.offset + part.size]
+        if part.input_path:
+            return self._inputs.read(part.input_path, part.offset, part.size)
+        return bytes(part.size)
+
+    def _describe_file(self, file: PublishedFile) -> OutputFile:
+        parts = []
+        for index, start, end in split_range(0, file.size):
+            group = file.stripe_groups.get(index * BLOCK_BYTES // STRIPE_BYTES, file.home_group)
+            base = self._bases[group].get(file.inode)
+            if file.host_path is not None:
+                base = InputBase(file.host_path, file.size)
+            for extent in cover_range(self._blocks[group].get((file.inode, index), ()), start, end):
+                if extent.source:
+                    parts.append(Part(extent.size, extent.offset, extent.source))
+                    continue
+                if (size := count_base_bytes(base, index, extent)) and base:
+                    parts.append(Part(size, index * BLOCK_BYTES + extent.start, b"", base.path))
+                if size < extent.size:
+                    parts.append(Part(extent.size - size))
+        return OutputFile(file.size, parts, compute_digest(msgspec.msgpack.encode(parts)))
+
+
+def _select_regular_files(files: Iterator[PublishedFile]) -> dict[bytes, PublishedFile]:
+    """A store has no links. One that leads to an output file becomes a copy of that file."""
+    by_path = {file.path: file for file in files if b"/__pycache__/" not in file.path}
+
+    def follow_links(path: bytes) -> PublishedFile | None:
+        resolved, names, link_count = b"/", path.split(b"/")[::-1], 0
+        while names and link_count <= MAX_LINK_COUNT:
+            next_path = os.path.normpath(os.path.join(resolved, names.pop()))
+            if (link := by_path.get(next_path)) and stat.S_ISLNK(link.mode):
+                names += link.link_target.split(b"/")[::-1]
+                resolved = b"/" if link.link_target.startswith(b"/") else resolved
+                link_count += 1
+            else:
+                resolved = next_path
+        return None if names else by_path.get(resolved)
+
+    targets = (
+        (path, follow_links(path) if stat.S_ISLNK(file.mode) else file)
+        for path, file in by_path.items()
+    )
+    return {path: file for path, file in targets if file and stat.S_ISREG(file.mode)}

@@ -1,0 +1,29 @@
+"""The process of a group's file server."""
+
+import asyncio
+import os
+import traceback
+from typing import NoReturn
+
+from tideover.filesystem.agent_link import AgentLink
+from tideover.filesystem.file_system import FileSystem
+from tideover.filesystem.settings import FileServerSettings
+
+
+def run_file_server(
+    settings: FileServerSettings, fuse_descriptor: int, agent_descriptor: int
+) -> NoReturn:
+    """Serve the mount until the agent closes its channel, and then end the process."""
+
+    async def serve() -> None:
+        file_system = FileSystem(settings, fuse_descriptor)
+        link = AgentLink(settings, agent_descriptor, file_system)
+        file_system.connect_storage(link)
+        await link.run()
+
+    try:
+        asyncio.new_event_loop().run_until_complete(serve())
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)

@@ -1,0 +1,31 @@
+"""Derives a file server's settings from the node's."""
+
+import os
+import sys
+
+from tideover.filesystem.settings import FileServerSettings
+from tideover.node.context import NodeContext
+
+OUTPUT_DIRECTORY = "/tideover/output"
+# The rest is for the piece cache, and for the server of a standby.
+DISK_SHARE = 0.25
+
+
+def create_server_settings(context: NodeContext, group: int) -> FileServerSettings:
+    settings = context.settings
+    options = settings.program.sandbox
+    assert options is not None
+    temporary_directories = ("/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp")
+    return FileServerSettings(
+        job_id=context.job_id,
+        group=group,
+        group_count=settings.parameters.group_count,
+        shared_directories=(options.launch_directory, *options.job_directories),
+        output_directory=OUTPUT_DIRECTORY,
+        work_directory=os.path.realpath(settings.work_directory),
+        private_directories=tuple(sorted(set(map(os.path.realpath, temporary_directories)))),
+        read_only_directories=("/dev", "/proc", "/sys", "/usr", os.path.realpath(sys.prefix)),
+        hidden_paths=settings.hidden_paths,
+        home_directory=os.path.realpath(os.path.expanduser("~")),
+        disk_share=DISK_SHARE * settings.memory_share,
+    )
