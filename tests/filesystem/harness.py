@@ -2,11 +2,14 @@
 
 import contextlib
 import dataclasses
+import fcntl
 import pickle
 import select
 import socket
+import struct
 import subprocess
 import sys
+import termios
 import textwrap
 import threading
 import time
@@ -96,9 +99,12 @@ class Group:
     def restore_ranks(self, images):
         for image in images:
             self.add_rank().run("files = operations.restore_image(image)", image=image)
+            self.ranks[-1].run(image.restore_source)
         self.ranks[0].run("references.finish_restore()")
 
     def kill(self):
+        if self._status.fileno() < 0:
+            return
         send_object(self._status, None)
         receive_result(self._status)
         ranks = (rank.connection for rank in self.ranks)
@@ -174,8 +180,6 @@ class Job:
 
     def roll_back(self, checkpoint):
         """Replace every group. Each restores before any peer is reachable."""
-        for group in self.groups:
-            group.run_command("detach")
         with self._lock:
             for group in self.groups:
                 group.kill()
@@ -192,6 +196,7 @@ class Job:
         checkpoint = self.take_checkpoint()
         with self._lock:
             self.groups[index].kill()
+            self.break_connections(index)
             replacement = self.groups[index] = self._start_group(index, checkpoint[index])
             replacement.restore_ranks(checkpoint[index].rank_images)
             for group in self.groups:
@@ -201,9 +206,16 @@ class Job:
 
     def break_connections(self, index):
         with self._lock:
-            for groups, connection in self.connections:
+            for groups, outgoing, _ in self.connections:
                 if index in groups:
-                    connection.shutdown(socket.SHUT_RDWR)
+                    outgoing.shutdown(socket.SHUT_RDWR)
+
+    def get_connection(self, source, target):
+        return [ends for groups, *ends in self.connections if groups == (source, target)][-1]
+
+    def count_unread_bytes(self, source, target):
+        incoming = self.get_connection(source, target)[1]
+        return struct.unpack("i", fcntl.ioctl(incoming, termios.FIONREAD, bytes(4)))[0]
 
     def make_reachable(self):
         with self._lock:
@@ -222,7 +234,8 @@ class Job:
 
     def _close_connections(self):
         while self.connections:
-            self.connections.pop()[1].close()
+            for end in self.connections.pop()[1:]:
+                end.close()
 
     def _start_group(self, index, checkpoint):
         group = Group(self, index, checkpoint)
@@ -247,10 +260,9 @@ class Job:
             if source not in self.groups:
                 return
             outgoing, incoming = socket.socketpair()
+            self.connections.append(((source.index, target), outgoing, incoming))
             ends = (self.groups[target], source.index, incoming), (source, target, outgoing)
             for group, peer, end in ends:
                 with contextlib.suppress(OSError):  # The group has been killed.
                     command = "add_connection", peer, generation, end is outgoing
                     group.send_command(*command, descriptors=[end.fileno()])
-            incoming.close()
-            self.connections.append(((source.index, target), outgoing))

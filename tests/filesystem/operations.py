@@ -6,9 +6,11 @@ import hashlib
 import os
 import stat
 import struct
+from pathlib import Path
 
 from tideover.filesystem import references
 from tideover.filesystem.references import FileReference, LockKind
+from tideover.support.libc import Call
 
 FLOCK = struct.Struct("hhqqi4x")
 
@@ -17,6 +19,7 @@ FLOCK = struct.Struct("hhqqi4x")
 class Image:
     references: list  # The working directory is the first.
     files: dict  # For each key: the reference, the flags, the offset and the locks.
+    restore_source: str = "None"  # Runs in the rank before the restore is finished.
 
 
 def create_reference(link):
@@ -57,6 +60,14 @@ def set_lock(descriptor, kind, lock_type, start=0, length=0):
     else:
         command = fcntl.F_SETLK if kind == LockKind.POSIX else fcntl.F_OFD_SETLK
         fcntl.fcntl(descriptor, command, FLOCK.pack(lock_type, 0, start, length, 0))
+
+
+def get_state(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+
+
+def is_waiting(pid, call_name):
+    return Path(f"/proc/{pid}/syscall").read_text().split()[0] == str(Call[call_name].value)
 
 
 def describe_status(status):

@@ -72,8 +72,14 @@ def resolve_paths(operation, directory):
     return [str(directory / item) if isinstance(item, Path) else item for item in operation]
 
 
-def draw_path(generator):
-    return Path(*generator.choices(NAMES, k=generator.choice((1, 1, 1, 2, 2, 3))))
+def draw_path(generator, directory):
+    """Return an existing path, a name in an existing directory, or a name below any file."""
+    paths = sorted(path.relative_to(directory) for path in directory.rglob("*"))
+    directories = [Path(), *(path for path in paths if (directory / path).is_dir())]
+    if paths and generator.random() < 0.5:
+        return generator.choice(paths)
+    parents = directories if generator.random() < 0.9 else directories + paths
+    return generator.choice(parents) / generator.choice(NAMES)
 
 
 def draw_offset(generator):
@@ -82,8 +88,8 @@ def draw_offset(generator):
     return generator.randrange(generator.choice((100, 10_000, 300_000)))
 
 
-def draw_operation(generator, files, key):
-    path, choice = draw_path(generator), generator.choice
+def draw_operation(generator, directory, files, key):
+    path, choice = draw_path(generator, directory), generator.choice
     if files and generator.random() < 0.55:
         key, data = choice(sorted(files)), generator.randbytes(choice((1, 80, 5000, 70_000)))
         lock_type = choice((fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK))
@@ -112,9 +118,9 @@ def draw_operation(generator, files, key):
             ("mkdir", path),
             ("rmdir", path),
             ("unlink", path),
-            ("rename", path, draw_path(generator)),
-            ("rename", path, draw_path(generator)),
-            ("link", path, draw_path(generator)),
+            ("rename", path, draw_path(generator, directory)),
+            ("rename", path, draw_path(generator, directory)),
+            ("link", path, draw_path(generator, directory)),
             ("symlink", choice(NAMES), path),
             ("readlink", path),
             ("truncate", path, draw_offset(generator)),
@@ -148,7 +154,7 @@ def compare_operations(directory, seed, operation_count, group_count, is_private
         checkpoint, saved_count = job.take_checkpoint(), 0
         for index in range(operation_count):
             group = 0 if is_private else generator.randrange(group_count)
-            operation = draw_operation(generator, plain.files[group], index)
+            operation = draw_operation(generator, plain.directory, plain.files[group], index)
             expected = plain.apply_operation(group, operation)
             source = "operations.apply_operation(files, *operation)"
             actual = job[group].run(source, operation=resolve_paths(operation, root))

@@ -12,6 +12,7 @@ from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.invalidations import InvalidationThreads
 from tideover.filesystem.kernel_protocol import InitFlag, Opcode
+from tideover.filesystem.node_ids import NodeIds
 from tideover.filesystem.records import Name
 
 _MOUNT_POLL_SECONDS = 0.002
@@ -24,6 +25,7 @@ class Request:
     """`pid` is the calling thread's id in the PID namespace of the mount."""
 
     inode: int
+    node_id: int
     pid: int
     body: bytes
     interrupted: asyncio.Event | None = None  # Only a wait for a lock can be interrupted.
@@ -36,10 +38,10 @@ Handler = Callable[[Request], bytes | Coroutine[Any, Any, bytes]]
 class FuseDevice:
     """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success."""
 
-    def __init__(self, descriptor: int, root_inode: int, tasks: TaskSet) -> None:
+    def __init__(self, descriptor: int, node_ids: NodeIds, tasks: TaskSet) -> None:
         self.handlers: dict[int, Handler] = {}
         self.can_map_direct_files = False
-        self._descriptor, self._root_inode, self._tasks = descriptor, root_inode, tasks
+        self._descriptor, self._node_ids, self._tasks = descriptor, node_ids, tasks
         self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
         self._lock_waits: dict[int, asyncio.Event] = {}
         os.set_blocking(descriptor, False)
@@ -59,9 +61,6 @@ class FuseDevice:
         self._send_reply(fuse.IN_HEADER.unpack_from(self._buffer)[1], 0, self._negotiate(body))
         asyncio.get_running_loop().add_reader(self._descriptor, self.read_requests)
 
-    def get_inode(self, node_id: int) -> int:
-        return self._root_inode if node_id == fuse.ROOT_NODE_ID else node_id
-
     def read_requests(self) -> None:
         """Dispatch every request that the kernel has queued."""
         while True:
@@ -76,7 +75,8 @@ class FuseDevice:
                 return
             opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
             body = bytes(self._buffer[fuse.IN_HEADER.size : size])
-            self._dispatch(opcode, unique, Request(self.get_inode(node_id), pid, body))
+            inode = self._node_ids.get_inode(node_id)
+            self._dispatch(opcode, unique, Request(inode, node_id, pid, body))
 
     async def invalidate_pages(self, inode: int, offset: int, size: int) -> None:
         """Write back and drop a file's cached pages, to its end if `size` is 0."""
@@ -87,10 +87,10 @@ class FuseDevice:
 
     def invalidate_name(self, name: Name) -> None:
         """Have the kernel drop a directory entry soon."""
-        parent = fuse.ROOT_NODE_ID if name[0] == self._root_inode else name[0]
-        body = fuse.INVAL_ENTRY_OUT.pack(parent, len(name[1])) + name[1] + b"\0"
-        notification = fuse.pack_notification(fuse.NOTIFY_INVAL_ENTRY, body)
-        self._tasks.start_task(self._name_threads.send_notification(notification))
+        for parent_id in self._node_ids.list_ids(name[0]):
+            body = fuse.INVAL_ENTRY_OUT.pack(parent_id, len(name[1])) + name[1] + b"\0"
+            notification = fuse.pack_notification(fuse.NOTIFY_INVAL_ENTRY, body)
+            self._tasks.start_task(self._name_threads.send_notification(notification))
 
     def _negotiate(self, body: bytes) -> bytes:
         low_flags, high_flags = fuse.INIT_IN.unpack_from(body)

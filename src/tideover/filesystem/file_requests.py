@@ -65,7 +65,9 @@ class FileRequests:
         )
         if flags & os.O_TRUNC and not is_new:  # Another group created it after the lookup.
             attributes = await self.data.set_attributes(attributes.inode, AttributeChange(size=0))
-        return self.names.pack_entry(name, attributes) + await self._open(attributes.inode, flags)
+        return self.names.pack_entry(request, name, attributes) + await self._open(
+            attributes.inode, flags
+        )
 
     async def _handle_open(self, request: Request) -> bytes:
         (flags,) = fuse.UINT32.unpack_from(request.body)

@@ -58,14 +58,15 @@ class FileSystem:
         """Start to serve, from a snapshot or, with None, from the host's tree."""
         settings, tables = self._settings, TableSet(segments or ())
         layout = Layout(settings)
+        kernel = KernelInodes(tables, get_anchor_attributes(layout.root))
         context = self._context = ServerContext(
             Placement(settings.group, settings.group_count),
             layout,
             tables,
             self._tasks,
             self._peers,
-            FuseDevice(self._fuse_descriptor, layout.root.inode, self._tasks),
-            KernelInodes(tables, get_anchor_attributes(layout.root)),
+            FuseDevice(self._fuse_descriptor, kernel.node_ids, self._tasks),
+            kernel,
             self._storage.host,
             self._storage.contents,
             checks_permissions=os.geteuid() != 0,

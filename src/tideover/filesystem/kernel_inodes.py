@@ -5,6 +5,7 @@ import stat
 
 import msgspec
 
+from tideover.filesystem.node_ids import NodeIds
 from tideover.filesystem.records import Attributes, Name
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.tables import Table, TableSet
@@ -45,6 +46,7 @@ class KernelInodes:
     """The mirror, and the part of it that a restore needs."""
 
     def __init__(self, tables: TableSet, root: Attributes) -> None:
+        self.node_ids = NodeIds(root.inode)
         self._root = root.inode
         self._inodes = {root.inode: KernelInode(root, lookup_count=1)}
         self._names: dict[Name, int] = {}
@@ -89,6 +91,7 @@ class KernelInodes:
             for name in known.names:
                 del self._names[name]
             del self._inodes[inode]
+            self.node_ids.forget_inode(inode)
 
     def set_name(self, name: Name, inode: int | None) -> None:
         """Record what the kernel's directory entry `name` now refers to."""

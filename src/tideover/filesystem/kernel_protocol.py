@@ -116,13 +116,14 @@ def pack_attributes_reply(attributes: Attributes, timeout_seconds: int) -> bytes
 
 
 def pack_entry_reply(
-    attributes: Attributes | None, name_timeout_seconds: int, attribute_timeout_seconds: int
+    node_id: int, attributes: Attributes, name_timeout_seconds: int, attribute_timeout_seconds: int
 ) -> bytes:
-    """With None, the reply says that the name is absent."""
-    if attributes is None:
-        return _ENTRY_PREFIX.pack(0, name_timeout_seconds, 0) + bytes(_ATTRIBUTES.size)
-    prefix = _ENTRY_PREFIX.pack(attributes.inode, name_timeout_seconds, attribute_timeout_seconds)
+    prefix = _ENTRY_PREFIX.pack(node_id, name_timeout_seconds, attribute_timeout_seconds)
     return prefix + _pack_attributes(attributes)
+
+
+def pack_absent_reply(timeout_seconds: int) -> bytes:
+    return _ENTRY_PREFIX.pack(0, timeout_seconds, 0) + bytes(_ATTRIBUTES.size)
 
 
 def pack_directory_entry(name: bytes, entry: Entry, next_offset: int) -> bytes:

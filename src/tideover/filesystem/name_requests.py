@@ -50,16 +50,18 @@ class NameRequests:
             Opcode.STATFS: self._handle_statfs,
         }
 
-    def pack_entry(self, name: Name, attributes: Attributes | None) -> bytes:
+    def pack_entry(self, request: Request, name: Name, attributes: Attributes | None) -> bytes:
         """Return the reply for `name`, whose inode's lookup has been counted."""
         self._kernel.set_name(name, attributes.inode if attributes else None)
-        name_timeout = self._get_timeout(name[0])
+        name_timeout = 0 if name[1].startswith(INODE_NAME_PREFIX) else self._get_timeout(name[0])
         if attributes is None:
-            return fuse.pack_entry_reply(None, name_timeout, 0)
+            return fuse.pack_absent_reply(name_timeout)
         self._kernel[attributes.inode].attributes = attributes
-        is_directory = stat.S_ISDIR(attributes.mode)  # Only GETATTR brings its times up to date.
-        attribute_timeout = 0 if is_directory else self._get_timeout(attributes.inode)
-        return fuse.pack_entry_reply(attributes, name_timeout, attribute_timeout)
+        node_id, attribute_timeout = attributes.inode, self._get_timeout(attributes.inode)
+        if stat.S_ISDIR(attributes.mode):
+            node_id = self._kernel.node_ids.assign_directory_id(attributes.inode, request.node_id)
+            attribute_timeout = 0  # Only GETATTR brings a directory's times up to date.
+        return fuse.pack_entry_reply(node_id, attributes, name_timeout, attribute_timeout)
 
     async def check_access(self, request: Request, mask: int) -> None:
         """Raise `EACCES` unless the owner's mode bits permit `mask`, as for `access`."""
@@ -99,20 +101,18 @@ class NameRequests:
             if (attributes := self._hold_referenced(int(number))) is None:
                 raise_errno(errno.ENOENT)
             # A stale size would make the kernel drop pages of a mapping.
-            attributes = await self._refresh_attributes(attributes.inode)
-            self._kernel.set_name(name, attributes.inode)
-            return fuse.pack_entry_reply(attributes, 0, 0)
+            return self.pack_entry(request, name, await self._refresh_attributes(attributes.inode))
         if is_restoring and name in self._unlinked_sockets:
-            return self.pack_entry(name, None)
+            return self.pack_entry(request, name, None)
         if is_restoring and name in self._kernel.restored_names:
             inode = self._kernel.restored_names[name]
             self._hold_referenced(inode)
-            return self.pack_entry(name, await self._refresh_attributes(inode))
+            return self.pack_entry(request, name, await self._refresh_attributes(inode))
         is_anchor = name[1] in self._context.layout.get_anchors(name[0])
         if is_restoring and not is_private(name[0]) and not is_anchor:
-            return self.pack_entry(name, None)
+            return self.pack_entry(request, name, None)
         await self.check_access(request, os.X_OK)
-        return self.pack_entry(name, await self._namespace.look_up(name))
+        return self.pack_entry(request, name, await self._namespace.look_up(name))
 
     def _handle_forget(self, request: Request) -> bytes:
         self._kernel.forget_lookups(request.inode, *fuse.UINT64.unpack_from(request.body))
@@ -120,7 +120,7 @@ class NameRequests:
 
     def _handle_batch_forget(self, request: Request) -> bytes:
         for node_id, count in fuse.FORGET_ONE.iter_unpack(request.body[8:]):
-            self._kernel.forget_lookups(self._context.device.get_inode(node_id), count)
+            self._kernel.forget_lookups(self._kernel.node_ids.get_inode(node_id), count)
         return b""
 
     async def _handle_getattr(self, request: Request) -> bytes:
@@ -165,26 +165,36 @@ class NameRequests:
     def _handle_readlink(self, request: Request) -> bytes:
         return self._kernel[request.inode].attributes.link_target
 
-    async def _create_inode(self, name: Name, mode: int, link_target: bytes = b"") -> bytes:
-        return self.pack_entry(name, (await self._namespace.create(name, mode, link_target))[0])
+    async def _create_inode(
+        self, request: Request, name: Name, mode: int, link_target: bytes = b""
+    ) -> bytes:
+        return self.pack_entry(
+            request, name, (await self._namespace.create(name, mode, link_target))[0]
+        )
 
     async def _handle_symlink(self, request: Request) -> bytes:
         name, target = _split_names(request.body)[:2]
-        return await self._create_inode((request.inode, name), stat.S_IFLNK | 0o777, target)
+        return await self._create_inode(
+            request, (request.inode, name), stat.S_IFLNK | 0o777, target
+        )
 
     async def _handle_mknod(self, request: Request) -> bytes:
         (mode,) = fuse.UINT32.unpack_from(request.body)
         name = request.inode, _split_names(request.body, 16)[0]
         if self._context.is_restoring and self._is_restored_socket(name):
             self._unlinked_sockets.discard(name)
-            return self.pack_entry(name, self._hold_referenced(self._kernel.restored_names[name]))
+            return self.pack_entry(
+                request, name, self._hold_referenced(self._kernel.restored_names[name])
+            )
         if stat.S_ISCHR(mode) or stat.S_ISBLK(mode):
             raise_errno(errno.EPERM)
-        return await self._create_inode(name, mode)
+        return await self._create_inode(request, name, mode)
 
     async def _handle_mkdir(self, request: Request) -> bytes:
         mode = stat.S_IMODE(*fuse.UINT32.unpack_from(request.body)) | stat.S_IFDIR
-        return await self._create_inode((request.inode, _split_names(request.body, 8)[0]), mode)
+        return await self._create_inode(
+            request, (request.inode, _split_names(request.body, 8)[0]), mode
+        )
 
     def _is_restored_socket(self, name: Name) -> bool:
         saved = self._kernel.find_saved_attributes(self._kernel.restored_names.get(name, 0))
@@ -215,18 +225,21 @@ class NameRequests:
         return await self._rename(request, 16, may_replace=not flags)
 
     async def _rename(self, request: Request, names_offset: int, may_replace: bool) -> bytes:
-        new_parent = self._context.device.get_inode(*fuse.UINT64.unpack_from(request.body))
+        (new_parent_id,) = fuse.UINT64.unpack_from(request.body)
+        new_parent = self._kernel.node_ids.get_inode(new_parent_id)
         old_name, new_name = _split_names(request.body, names_offset)[:2]
         old, new = (request.inode, old_name), (new_parent, new_name)
         await self._namespace.rename(old, new, may_replace=may_replace)
-        self._kernel.set_name(new, self._kernel.find_name(old))
+        moved = self._kernel.find_name(old)
+        self._kernel.node_ids.move_directory(moved or 0, request.node_id, new_parent_id)
+        self._kernel.set_name(new, moved)
         self._kernel.set_name(old, None)
         return b""
 
     async def _handle_link(self, request: Request) -> bytes:
         (inode,) = fuse.UINT64.unpack_from(request.body)
         name = request.inode, _split_names(request.body, 8)[0]
-        return self.pack_entry(name, await self._namespace.link(inode, name))
+        return self.pack_entry(request, name, await self._namespace.link(inode, name))
 
     def _handle_statfs(self, request: Request) -> bytes:
         # The job's files are not limited by a disk, and every node must report the same.

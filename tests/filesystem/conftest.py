@@ -1,0 +1,22 @@
+import pytest
+
+from tests.filesystem.harness import Job
+
+
+@pytest.fixture
+def job(kernel_support, tmp_path):
+    """Three groups. The launch directory is below a private directory, and has some inputs."""
+    job = Job(tmp_path.resolve(), 3)
+    for name in (
+        "input",
+        "inputs/forcing",
+        "store/record",
+        ".venv/module.py",
+        "../../outside/file",
+    ):
+        path = job.launch_directory / name
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(b"host" * 2048)
+    (job.directory / "home").mkdir()
+    with job:
+        yield job

@@ -1,0 +1,161 @@
+"""Reads, writes and mappings from several groups."""
+
+import pytest
+
+from tideover.filesystem.records import STRIPE_BYTES
+
+MAP_FILE = """
+    files['f'] = os.open(path, os.O_RDWR if is_writable else os.O_RDONLY)
+    protection = mmap.PROT_READ | (mmap.PROT_WRITE if is_writable else 0)
+    mapping = mmap.mmap(files['f'], 0, prot=protection)
+    mapping[:4]
+"""
+UNMAP_FILE = "mapping.close(); os.close(files.pop('f'))"
+
+
+@pytest.fixture(params=["input", "created"])
+def path(request, job):
+    job[2].run("Path('created').write_bytes(b'host' * 2048)")
+    return request.param
+
+
+def test_concurrent_appends_are_whole_and_ordered(job):
+    source = """
+        descriptor = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        for index in range(200):
+            os.write(descriptor, b'%d %d %s\\n' % (group, index, b'x' * 3000))
+    """
+    for group in range(3):
+        job[group].start(source, group=group)
+    for group in range(3):
+        job[group].get_result()
+    lines = [line.split() for line in job[0].run("Path('log').read_text()").splitlines()]
+    for group in "012":
+        expected = [[group, str(index), "x" * 3000] for index in range(200)]
+        assert [line for line in lines if line[0] == group] == expected
+
+
+def test_groups_write_neighbouring_bytes_of_one_page(job):
+    source = """
+        descriptor = os.open('f', os.O_RDWR | os.O_CREAT)
+        for offset in range(group, 600, 3):
+            os.pwrite(descriptor, b'%d' % group, offset)
+    """
+    for group in range(3):
+        job[group].start(source, group=group)
+    for group in range(3):
+        job[group].get_result()
+    assert job[1].run("os.pread(descriptor, 1000, 0)") == b"012" * 200
+
+
+def test_each_group_stores_its_own_part_of_a_large_file(job):
+    source = "os.pwrite(os.open('f', os.O_RDWR | os.O_CREAT), b'x' * (group + 1), offset)"
+    for group in range(3):
+        job[group].run(source, group=group, offset=group * STRIPE_BYTES)
+    assert job.count_stored_bytes(job[0].run("os.stat('f').st_ino")) == [1, 2, 3]
+    source = "os.pread(os.open('f', os.O_RDONLY), 9, offset)"
+    assert job[0].run(source, offset=2 * STRIPE_BYTES - 2) == b"\0\0xxx"
+
+
+@pytest.mark.parametrize("flags", ["O_RDONLY", "O_RDWR"])
+@pytest.mark.parametrize("writer", [0, 1])
+def test_open_reader_sees_each_write(job, path, flags, writer):
+    job[0].run("files['r'] = os.open(path, getattr(os, flags))", path=path, flags=flags)
+    read = "os.pread(files['r'], 20_000, 0)"
+    assert job[0].run(read) == b"host" * 2048
+    job.take_over(2)
+    job[writer].run("files['w'] = os.open(path, os.O_WRONLY)", path=path)
+    job[writer].run("os.pwrite(files['w'], b'edit', 0)")
+    assert job[0].run(read) == b"edit" + b"host" * 2047
+    job[writer].run("os.pwrite(files['w'], b'more', 8192)")
+    assert job[0].run(read) == b"edit" + b"host" * 2047 + b"more"
+    job[writer].run("os.ftruncate(files['w'], 2); os.ftruncate(files['w'], 4)")
+    assert job[0].run(read) == b"ed\0\0"
+
+
+def test_unchanged_input_is_read_without_a_peer(job):
+    for group in range(3):
+        job[group].run("files['f'] = os.open('input', os.O_RDWR)")
+    for group in job.groups:
+        group.run_command("detach")
+    for group in range(3):
+        assert job[group].run("os.read(files['f'], 8)") == b"hosthost"
+
+
+def test_read_only_mappings_see_a_write(job, path):
+    for group in (0, 1):
+        assert job[group].run(MAP_FILE, path=path, is_writable=False) == b"host"
+    job.take_over(2)
+    job[2].run("os.pwrite(os.open(path, os.O_WRONLY), b'edit', 0)", path=path)
+    assert [job[group].run("mapping[:4]") for group in (0, 1)] == [b"edit", b"edit"]
+
+
+def test_mapping_is_shared_within_a_group_and_saved(job, path):
+    """Traps: direct I/O refuses `MAP_SHARED`, and only `fsync` writes dirty pages back."""
+    ranks = job[0], job.groups[0].add_rank()
+    for index, rank in enumerate(ranks):
+        rank.run(MAP_FILE, path=path, is_writable=True)
+        rank.run("mapping[index] = 48 + index", index=index)
+    assert ranks[0].run("mapping[:4]") == b"01st"
+    job.roll_back(job.take_checkpoint())
+    assert job[1].run("Path(path).read_bytes()[:4]", path=path) == b"01st"
+
+
+def test_read_sees_a_dirty_mapped_page_of_another_group(job, path):
+    job[1].run("reader = os.open(path, os.O_RDWR)", path=path)
+    job[0].run(MAP_FILE, path=path, is_writable=True)
+    for data in (b"once", b"more"):
+        job[0].run("mapping[:4] = data", data=data)
+        assert job[1].run("os.pread(reader, 4, 0)") == data
+    assert job.failures == []
+
+
+def test_groups_may_map_a_file_in_turn(job, path):
+    for index in range(30):
+        job[index % 3].run(MAP_FILE, path=path, is_writable=True)
+        job[index % 3].run(f"mapping[{index}] = 48; {UNMAP_FILE}")
+    assert job[0].run("Path(path).read_bytes()[:32]", path=path) == b"0" * 30 + b"st"
+    assert job.failures == []
+
+
+@pytest.mark.parametrize("access", ["writable mapping", "read-only mapping", "write"])
+def test_mapped_write_beside_another_group_stops_the_job(job, path, access):
+    """Trap: the page is written back whole, which would undo the other group's write."""
+    job[0].run(MAP_FILE, path=path, is_writable=True)
+    if access == "write":
+        job[1].run("os.pwrite(os.open(path, os.O_WRONLY), b'x', 1)", path=path)
+    else:
+        job[1].run(MAP_FILE, path=path, is_writable=access == "writable mapping")
+    job[0].start("mapping[0] = 48; mapping.flush()")
+    expected = f"group 0 writes {str(job.launch_directory / path)!r} through a shared mapping"
+    assert expected in job.wait_for_failure()
+
+
+def test_private_mapping_of_a_remote_file_is_restored_without_a_peer(job):
+    job[0].run("Path('f').write_bytes(b'file' * 2048)")
+    job[1].run("files['f'] = os.open('f', os.O_RDONLY)")
+    checkpoint = job.take_checkpoint()
+    checkpoint[1].rank_images[0].restore_source = """
+        mapping = mmap.mmap(files['f'], 8192, access=mmap.ACCESS_COPY)
+        mapping[4096:] = b'page' * 1024
+    """
+    job.roll_back(checkpoint)
+    assert job[1].run("mapping[:]") == b"file" * 1024 + b"page" * 1024
+
+
+def test_allocation_never_shortens_a_file(job):
+    job[0].run("descriptor = os.open('f', os.O_RDWR | os.O_CREAT)")
+    job[1].run("Path('f').write_bytes(b'abcd')")
+    job[0].run("os.posix_fallocate(descriptor, 0, 2)")
+    assert job[2].run("Path('f').read_bytes()") == b"abcd"
+    job[0].run("os.posix_fallocate(descriptor, 2, 4)")
+    assert job[2].run("Path('f').read_bytes()") == b"abcd\0\0"
+
+
+def test_copy_with_sendfile_has_the_newest_bytes(job):
+    job[1].run("Path('f').touch(); source = os.open('f', os.O_RDONLY)")
+    for data in (b"first", b"second"):
+        job[0].run("Path('f').write_bytes(data)", data=data)
+        job[1].run("target = os.open('g', os.O_WRONLY | os.O_CREAT)")
+        job[1].run("os.sendfile(target, source, 0, os.fstat(source).st_size)")
+        assert job[2].run("Path('g').read_bytes()") == data
