@@ -171,6 +171,8 @@ class Job:
             [rank.run("operations.capture_image(files)") for rank in group.ranks]
             for group in self.groups
         ]
+        for group in self.groups:
+            group.ranks[0].run("references.prepare_snapshot()")
         return [
             GroupCheckpoint(
                 *group.run_command("save", [r for image in ranks for r in image.references]), ranks

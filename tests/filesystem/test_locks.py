@@ -8,6 +8,7 @@ import pytest
 
 from tests.filesystem import operations
 from tests.filesystem.harness import wait_until
+from tideover.errors import RetryError
 from tideover.filesystem.references import FileLock, LockKind
 
 OPEN_FILE = "files['f'] = os.open('input', os.O_RDWR)"
@@ -71,6 +72,18 @@ def test_image_learns_the_kind_and_process_of_each_lock(job):
         FileLock(LockKind.POSIX, fcntl.F_WRLCK, pid, 5, 3),
         FileLock(LockKind.OPEN_FILE, fcntl.F_WRLCK, pid, 20, 3),
     ]
+
+
+def test_lock_that_only_a_mapping_holds_prevents_a_snapshot(job):
+    job[0].run("""
+        descriptor = os.open('input', os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        ctypes.CDLL(None).mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None)
+        os.close(descriptor)
+    """)
+    assert not try_lock(job[1], LockKind.FLOCK, fcntl.F_RDLCK)
+    with pytest.raises(RetryError, match="input' is locked through a descriptor that is closed"):
+        job.take_checkpoint()
 
 
 def test_ranges_split_and_merge_as_in_the_kernel(job, tmp_path):

@@ -44,6 +44,7 @@ class FuseDevice:
         self._descriptor, self._node_ids, self._tasks = descriptor, node_ids, tasks
         self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
         self._lock_waits: dict[int, asyncio.Event] = {}
+        self._mapped_writes: set[asyncio.Task[None]] = set()
         os.set_blocking(descriptor, False)
 
     async def start(self) -> None:
@@ -78,12 +79,20 @@ class FuseDevice:
             inode = self._node_ids.get_inode(node_id)
             self._dispatch(opcode, unique, Request(inode, node_id, pid, body))
 
+    async def wait_for_mapped_writes(self) -> bool:
+        """Wait for the writes of mapped pages that are queued now. Return whether any was."""
+        self.read_requests()
+        if tasks := [task for task in self._mapped_writes if not task.done()]:
+            await asyncio.wait(tasks)
+        return bool(tasks)
+
     async def invalidate_pages(self, inode: int, offset: int, size: int) -> None:
         """Write back and drop a file's cached pages, to its end if `size` is 0."""
         body = fuse.INVAL_INODE_OUT.pack(inode, offset, size)
         await self._page_threads.send_notification(
             fuse.pack_notification(fuse.NOTIFY_INVAL_INODE, body)
         )
+        await self.wait_for_mapped_writes()  # An older kernel only queues the dirty pages.
 
     def invalidate_name(self, name: Name) -> None:
         """Have the kernel drop a directory entry soon."""
@@ -128,7 +137,10 @@ class FuseDevice:
             self._send_error(unique, error)
         else:
             if not isinstance(result, bytes):
-                self._tasks.start_task(self._await_reply(unique, result))
+                task = self._tasks.start_task(self._await_reply(unique, result))
+                if opcode == Opcode.WRITE and fuse.is_mapped_write(request.body):
+                    self._mapped_writes.add(task)
+                    task.add_done_callback(self._mapped_writes.remove)
             elif opcode not in _OPCODES_WITHOUT_REPLY:
                 self._send_reply(unique, 0, result)
 

@@ -97,9 +97,9 @@ class FileRequests:
         return await self.data.read(request.inode, offset, size, is_for_cache=is_for_cache)
 
     async def _handle_write(self, request: Request) -> bytes:
-        _, offset, size, write_flags, flags = fuse.TRANSFER_IN.unpack_from(request.body)
+        _, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
         inode, data = request.inode, request.body[fuse.TRANSFER_IN.size :]
-        is_mapped = bool(write_flags & fuse.WRITE_CACHE)
+        is_mapped = fuse.is_mapped_write(request.body)
         if flags & os.O_APPEND and not is_mapped and not is_private(inode):
             end = await self.data.append(inode, data)
         else:
@@ -174,6 +174,8 @@ class FileRequests:
         if command == references.GET_LOCK_IOCTL:
             (index,) = fuse.UINT32.unpack_from(request.body, fuse.IOCTL_IN.size)
             return fuse.IOCTL_OUT + self._pack_lock_record(request.inode, handle, index)
+        if command == references.PREPARE_SNAPSHOT_IOCTL:
+            return fuse.IOCTL_OUT + await self._prepare_snapshot()
         if command != references.FINISH_RESTORE_IOCTL:
             raise_errno(errno.ENOTTY)
         await self._finish_restore()
@@ -191,6 +193,17 @@ class FileRequests:
         return references.LOCK_RECORD.pack(
             index, kind, lock.lock_type, lock.pid, lock.start, lock.end
         )
+
+    async def _prepare_snapshot(self) -> bytes:
+        """Return the path of a file with a lock that the image lacks, if there is one."""
+        while await self.context.device.wait_for_mapped_writes():
+            pass
+        listed_owners, self._description_owners = self._description_owners, {}
+        for inode, lock in self.locks.list_all_locks():
+            if lock.handle not in listed_owners:
+                path = self.context.kernel.describe_inode(inode).encode()
+                return path[-references.MAX_MESSAGE_BYTES :]
+        return b""
 
     async def _finish_restore(self) -> None:
         context = self.context

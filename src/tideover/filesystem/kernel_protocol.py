@@ -93,6 +93,10 @@ _DIRENT = struct.Struct("<QQII")
 _PREFERRED_TRANSFER_BYTES = 64 << 10
 
 
+def is_mapped_write(body: bytes) -> bool:
+    return bool(TRANSFER_IN.unpack_from(body)[3] & WRITE_CACHE)
+
+
 def _pack_attributes(attributes: Attributes) -> bytes:
     times = (attributes.atime_ns, attributes.mtime_ns, attributes.ctime_ns)
     return _ATTRIBUTES.pack(

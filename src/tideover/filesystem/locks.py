@@ -80,6 +80,9 @@ class Locks:
     def get_locks(self, inode: int) -> list[Lock]:
         return self._held.get(inode, [])
 
+    def list_all_locks(self) -> list[tuple[int, Lock]]:
+        return [(inode, lock) for inode, locks in self._held.items() for lock in locks]
+
     async def find_conflict(self, inode: int, request: Lock) -> Lock | None:
         placement = self._context.placement
         home = placement.get_home(inode)

@@ -18,12 +18,16 @@ import struct
 
 import msgspec
 
+from tideover.errors import RetryError
+
 INODE_NAME_PREFIX = b".tideover-inode-"
 MAX_LOCK_OFFSET = (1 << 63) - 1
+MAX_MESSAGE_BYTES = 1024
 # The index, and in the reply: kind, type, pid, start and end.
 LOCK_RECORD = struct.Struct("<IIIIQQ")
 GET_LOCK_IOCTL = 3 << 30 | LOCK_RECORD.size << 16 | 0x7701  # _IOWR('w', 1, LOCK_RECORD)
 FINISH_RESTORE_IOCTL = 0x7702  # _IO('w', 2)
+PREPARE_SNAPSHOT_IOCTL = 2 << 30 | MAX_MESSAGE_BYTES << 16 | 0x7703  # _IOR('w', 3, char[])
 _FLOCK = struct.Struct("hhqqi4x")
 
 
@@ -83,10 +87,27 @@ def list_locks(descriptor: int) -> list[FileLock]:
         locks.append(FileLock(LockKind(kind), lock_type, pid, start, length))
 
 
+def prepare_snapshot() -> None:
+    """Wait for the kernel's writes of pages that were mapped, which can outlast `munmap`.
+
+    Call it on a frozen group, after `list_locks` and before any group takes its snapshot. Raise
+    `RetryError` if a lock is held that `list_locks` has not returned.
+    """
+    if path := _control_server(PREPARE_SNAPSHOT_IOCTL).rstrip(b"\0"):
+        raise RetryError(
+            f"{os.fsdecode(path)!r} is locked through a descriptor that is closed, but whose file "
+            "is still mapped; keep that descriptor open, or unlock it"
+        )
+
+
 def finish_restore() -> None:
     """Tell the server that every reference is open and locked again. Call it before the thaw."""
+    _control_server(FINISH_RESTORE_IOCTL)
+
+
+def _control_server(command: int) -> bytes:
     descriptor = os.open("/", os.O_RDONLY | os.O_DIRECTORY)
     try:
-        fcntl.ioctl(descriptor, FINISH_RESTORE_IOCTL)
+        return fcntl.ioctl(descriptor, command, bytes(MAX_MESSAGE_BYTES))
     finally:
         os.close(descriptor)
