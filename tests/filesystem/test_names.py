@@ -235,6 +235,7 @@ def test_write_outside_the_job_stops_it_by_name(job, source, path):
     assert f"the program writes {str(path)!r}" in job.wait_for_failure()
     with pytest.raises(ProgramError, match="outside the job's directories"):
         job.groups[1].run_command("save", [])
+    assert job.groups[1].run_command("save", [], True)[0]
     assert not job[1].has_result()
 
 

@@ -90,12 +90,15 @@ class FileSystem:
 
         self._tasks.start_task(serve_requests())
 
-    def save_metadata(self, references: list[FileReference]) -> list[bytes]:
+    def save_metadata(
+        self, references: list[FileReference], is_evidence: bool = False
+    ) -> list[bytes]:
         """Return the snapshot's segments. The ranks of all groups are frozen.
 
         Raise `ProgramError` if the job has been stopped, so that no later checkpoint commits.
+        A snapshot that `is_evidence` of that stop is never restored, and may have partial changes.
         """
-        if self._tasks.failure is not None:
+        if self._tasks.failure is not None and not is_evidence:
             raise ProgramError(self._tasks.failure)
         self._context.kernel.save_references(references)
         self._listings.drop_unreferenced({reference.inode for reference in references})

@@ -54,9 +54,11 @@ def list_published_files(segments_by_group: Iterable[list[bytes]]) -> Iterator[P
                 records[inode] = group, record
 
     @functools.cache
-    def get_directory_path(inode: int) -> bytes:
+    def get_directory_path(inode: int) -> bytes | None:
         names = []
         while not (record := records[inode][1]).is_anchor:
+            if not record.names:  # Only a failed job's snapshot has a name in a removed directory.
+                return None
             inode, name = record.names[0]
             names.append(name)
         return os.path.join(record.host_path or b"/", *reversed(names))
@@ -65,8 +67,10 @@ def list_published_files(segments_by_group: Iterable[list[bytes]]) -> Iterator[P
         is_published_type = stat.S_IFMT(record.mode) in (stat.S_IFREG, stat.S_IFLNK, stat.S_IFDIR)
         if record.is_changed and not record.is_anchor and is_published_type:
             for parent, name in record.names:
+                if (directory := get_directory_path(parent)) is None:
+                    continue
                 yield PublishedFile(
-                    os.path.join(get_directory_path(parent), name),
+                    os.path.join(directory, name),
                     inode,
                     record.mode,
                     record.size,
