@@ -3,8 +3,8 @@
 import contextlib
 import dataclasses
 import fcntl
+import multiprocessing.connection
 import pickle
-import select
 import socket
 import struct
 import subprocess
@@ -31,7 +31,7 @@ def wait_until(condition):
 
 
 def receive_result(connection):
-    assert select.select([connection], [], [], TIMEOUT_SECONDS)[0], "no reply"
+    assert multiprocessing.connection.wait([connection], TIMEOUT_SECONDS), "no reply"
     result, _ = receive_object(connection)
     if isinstance(result, Exception):
         raise result
@@ -51,7 +51,7 @@ class Rank:
         send_object(self.connection, (textwrap.dedent(source), variables))
 
     def has_result(self):
-        return bool(select.select([self.connection], [], [], 0)[0])
+        return bool(multiprocessing.connection.wait([self.connection], 0))
 
     def get_result(self):
         return receive_result(self.connection)

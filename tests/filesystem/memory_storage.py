@@ -4,6 +4,7 @@ import asyncio
 import os
 import pickle
 import stat
+import time
 import types
 
 from tests.filesystem.channel import receive_object, send_object
@@ -17,7 +18,7 @@ class MemoryContents:
     """Every call suspends once, as a real store's may."""
 
     def __init__(self, blocks):
-        self.blocks = blocks
+        self.blocks, self.write_error = blocks, None
 
     async def read(self, inode, offset, size):
         await asyncio.sleep(0)
@@ -28,6 +29,8 @@ class MemoryContents:
 
     async def write(self, inode, offset, data):
         await asyncio.sleep(0)
+        if self.write_error:
+            raise self.write_error
         self._store(inode, offset, data)
 
     async def truncate(self, inode, size):
@@ -72,6 +75,7 @@ class PlainHost:
             size=status.st_size,
             mtime_ns=status.st_mtime_ns,
             link_target=target,
+            is_readable=True,
         )
 
     async def list_directory(self, path):
@@ -88,7 +92,7 @@ class MemoryStorage:
     """Executes the harness's commands from `commands`, and sends its requests on `events`."""
 
     def __init__(self, settings, fuse_descriptor, commands, events, snapshot):
-        self._commands, self._events = commands, events
+        self._commands, self._events, self._segments = commands, events, []
         segments, blocks = snapshot or (None, {})
         self.contents, self.host = MemoryContents(blocks), PlainHost(settings.hidden_paths)
         self._file_system = FileSystem(settings, fuse_descriptor)
@@ -117,6 +121,13 @@ class MemoryStorage:
         try:
             if name == "save":
                 result = self._file_system.save_metadata(*arguments), self.contents.blocks
+            elif name == "fail_writes":
+                result, self.contents.write_error = None, OSError(*arguments, "injected")
+            elif name == "measure_save":
+                start, previous = time.process_time(), self._segments
+                self._segments = self._file_system.save_metadata([])
+                seconds = time.process_time() - start
+                result = seconds, sum(map(len, set(self._segments) - set(previous)))
             elif name == "count_bytes":
                 blocks = self.contents.blocks.items()
                 result = {inode: sum(map(len, parts.values())) for inode, parts in blocks}

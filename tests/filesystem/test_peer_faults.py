@@ -1,6 +1,7 @@
 """Unreachable, stale and dead peers give a wait or a rollback, never an error."""
 
 import contextlib
+import errno
 import os
 import signal
 import socket
@@ -72,6 +73,17 @@ def test_call_that_loses_its_connection_asks_for_a_rollback(job):
     job.roll_back(checkpoint)
     job[1].run("os.write(files['f'], b'once')")
     assert job[2].run("Path('f').read_bytes()") == b"old" * 4096 + b"once"
+
+
+def test_error_of_a_peers_disk_ends_its_server_and_never_reaches_the_program(job):
+    job.groups[0].run_command("fail_writes", errno.EIO)
+    job[1].start("os.write(files['f'], b'new')")
+    status = Path(f"/proc/{job.groups[0].server_pid}/stat")
+    wait_until(lambda: status.read_text().split()[2] == "Z")
+    job.break_connections(0)
+    assert wait_until(lambda: job.lost_links)[0] == 0
+    assert not job[1].has_result()
+    assert job.failures == []
 
 
 @pytest.mark.parametrize("claims_new_generation", [False, True])

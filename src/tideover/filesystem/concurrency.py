@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import os
 import traceback
 from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
 from typing import Any
 
-from tideover.errors import TideoverError
+from tideover.errors import CorruptDataError, TideoverError
 
 
 class TaskSet:
@@ -24,6 +25,10 @@ class TaskSet:
         return task
 
     def record_failure(self, error: BaseException) -> None:
+        """Stop the job. For a fault of the node, end the process, so that the job rolls back."""
+        if isinstance(error, OSError | MemoryError | CorruptDataError):
+            traceback.print_exception(error)
+            os._exit(1)
         if self.failure is None:
             self.failure = str(error)
             if not isinstance(error, TideoverError):

@@ -13,7 +13,7 @@ from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.invalidations import InvalidationThreads
 from tideover.filesystem.kernel_protocol import InitFlag, Opcode
 from tideover.filesystem.node_ids import NodeIds
-from tideover.filesystem.records import Name
+from tideover.filesystem.records import PROGRAM_ERRORS, Name
 
 _MOUNT_POLL_SECONDS = 0.002
 _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
@@ -133,8 +133,8 @@ class FuseDevice:
             return
         try:
             result = self.handlers[opcode](request)
-        except OSError as error:
-            self._send_error(unique, error)
+        except PROGRAM_ERRORS as error:
+            self._send_reply(unique, error.errno or errno.EACCES, b"")
         else:
             if not isinstance(result, bytes):
                 task = self._tasks.start_task(self._await_reply(unique, result))
@@ -147,15 +147,10 @@ class FuseDevice:
     async def _await_reply(self, unique: int, result: Coroutine[Any, Any, bytes]) -> None:
         try:
             reply = await result
-        except OSError as error:
-            self._send_error(unique, error)
+        except PROGRAM_ERRORS as error:
+            self._send_reply(unique, error.errno or errno.EACCES, b"")
         else:
             self._send_reply(unique, 0, reply)
-
-    def _send_error(self, unique: int, error: OSError) -> None:
-        if not error.errno:
-            raise error
-        self._send_reply(unique, error.errno, b"")
 
     def _send_reply(self, unique: int, code: int, body: bytes) -> None:
         self._lock_waits.pop(unique, None)

@@ -64,8 +64,9 @@ class Inodes:
         self, inode: int, name: Name, path: bytes, status: HostStatus, is_read_only: bool
     ) -> None:
         if inode not in self.records:
+            # The job's user owns every file, so the owner's bit must show whether it can be read.
             self.records[inode] = Inode(
-                status.mode,
+                status.mode if status.is_readable else status.mode & ~stat.S_IRUSR,
                 status.size,
                 status.mtime_ns,
                 status.mtime_ns,

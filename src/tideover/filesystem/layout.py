@@ -36,6 +36,11 @@ class Layout:
             (Zone.SHARED, (*settings.shared_directories, settings.output_directory)),
         ):
             zones.update({os.fsencode(os.path.normpath(path)): zone for path in paths})
+        if any(
+            zone is Zone.SHARED and (self._home + b"/").startswith(path + b"/")
+            for path, zone in zones.items()
+        ):
+            zones.setdefault(os.path.join(self._home, b".cache"), Zone.PRIVATE)
         self.anchors: dict[int, Anchor] = {}
         self._children: dict[int, dict[bytes, Anchor]] = {}
         self.root = self._add_anchor((0, b""), b"/", zones[b"/"])

@@ -9,9 +9,9 @@ call that is marked as repeatable is sent again.
 import asyncio
 import contextlib
 import dataclasses
+import errno
 import functools
 import itertools
-import os
 import socket
 import struct
 import typing
@@ -21,6 +21,7 @@ from typing import Any, ParamSpec, Protocol, TypeVar
 import msgspec
 
 from tideover.filesystem.concurrency import TaskSet
+from tideover.filesystem.records import PROGRAM_ERRORS, raise_errno
 from tideover.protocol.identifiers import Epoch
 
 Parameters = ParamSpec("Parameters")
@@ -127,7 +128,7 @@ class Peers:
             self._request_connection(group)
         code, body = await reply
         if code:
-            raise OSError(code, os.strerror(code))
+            raise_errno(code)
         return typing.cast(Result, endpoint.result_decoder.decode(body))
 
     def set_generation(self, generation: Epoch | None) -> None:
@@ -233,10 +234,8 @@ class Peers:
                 return
             try:
                 result = await endpoint.method(*endpoint.argument_decoder.decode(body))
-            except OSError as error:
-                if not error.errno:
-                    raise
-                self._send_frame(writer, call_id, error.errno, b"")
+            except PROGRAM_ERRORS as error:
+                self._send_frame(writer, call_id, error.errno or errno.EACCES, b"")
             else:
                 self._send_frame(writer, call_id, 0, msgspec.msgpack.encode(result))
 

@@ -19,9 +19,17 @@ _NUMBER_MASK = PRIVATE_BIT - 1
 Name = tuple[int, bytes]  # A directory's inode, and a name in it.
 
 
+class SystemCallError(OSError):
+    """The result of the program's system call, as on any file system."""
+
+
+# No other error reaches a program. A `PermissionError` is the host's, for an input.
+PROGRAM_ERRORS = (SystemCallError, PermissionError)
+
+
 def raise_errno(code: int) -> NoReturn:
     """Fail the program's system call with `code`."""
-    raise OSError(code, os.strerror(code))
+    raise SystemCallError(code, os.strerror(code))
 
 
 def is_private(inode: int) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import traceback
 from typing import NoReturn
 
@@ -21,6 +22,9 @@ def run_file_server(
         file_system.connect_storage(link)
         await link.run()
 
+    # There can be two connections for each group.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     try:
         asyncio.new_event_loop().run_until_complete(serve())
     except BaseException:

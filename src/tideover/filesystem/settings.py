@@ -8,8 +8,9 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     The longest listed directory that contains a path decides whether it is shared, private or
     read-only. Any other path is read-only, except for `__pycache__` and the names directly below
-    `home_directory` that start with a dot, which are private. Each directory of these fields
-    exists for the ranks even if the host lacks it, and the server resolves it without a peer.
+    `home_directory` that start with a dot, which are private. If that directory is shared,
+    only its `.cache` is private. Each directory of these fields exists for the ranks even if the
+    host lacks it, and the server resolves it without a peer.
     """
 
     job_id: str
