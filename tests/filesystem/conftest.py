@@ -4,9 +4,14 @@ from tests.filesystem.harness import Job
 
 
 @pytest.fixture
-def job(kernel_support, tmp_path):
+def is_old_kernel():
+    return False
+
+
+@pytest.fixture
+def job(kernel_support, tmp_path, is_old_kernel):
     """Three groups. The launch directory is below a private directory, and has some inputs."""
-    job = Job(tmp_path.resolve(), 3)
+    job = Job(tmp_path.resolve(), 3, is_old_kernel=is_old_kernel)
     for name in (
         "input",
         "inputs/forcing",

@@ -22,7 +22,7 @@ from pathlib import Path
 from tests.filesystem import operations
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
-from tideover.filesystem import references
+from tideover.filesystem import kernel_protocol, references
 from tideover.support.libc import Call, call_kernel
 
 CLONE_NEWNS, CLONE_NEWUSER, CLONE_NEWPID = 0x20000, 0x10000000, 0x20000000
@@ -73,7 +73,9 @@ def run_init(settings, fuse_descriptor, connection):
             fork_process(run_rank, rank_connection)
 
 
-def run_group(settings, user_id, snapshot_bytes, descriptors):
+def run_group(settings, user_id, is_old_kernel, snapshot_bytes, descriptors):
+    if is_old_kernel:
+        kernel_protocol.REQUESTED_FLAGS &= ~int(kernel_protocol.InitFlag.DIRECT_IO_ALLOW_MMAP)
     status, commands, events, init = (socket.socket(fileno=number) for number in descriptors)
     host_user_id, host_group_id = os.geteuid(), os.getegid()
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)

@@ -78,7 +78,7 @@ class Group:
         pairs = [create_socket_pair() for _ in range(4)]
         self._status, self._commands, self.events, self._init = (pair[0] for pair in pairs)
         snapshot = checkpoint and (checkpoint.segments, checkpoint.blocks)
-        arguments = job.get_settings(index), job.user_id, pickle.dumps(snapshot)
+        arguments = job.get_settings(index), job.user_id, job.is_old_kernel, pickle.dumps(snapshot)
         send_object(job.spawner, arguments, [pair[1].fileno() for pair in pairs])
         for pair in pairs:
             pair[1].close()
@@ -114,9 +114,13 @@ class Group:
 
 
 class Job:
-    """`job[group]` is that group's first rank. Use it as a context manager."""
+    """`job[group]` is that group's first rank. Use it as a context manager.
 
-    def __init__(self, directory, group_count, user_id=0):
+    With `is_old_kernel`, the servers do without FUSE_DIRECT_IO_ALLOW_MMAP, as before Linux 6.6.
+    """
+
+    def __init__(self, directory, group_count, user_id=0, is_old_kernel=False):
+        self.is_old_kernel = is_old_kernel
         self.directory, self.group_count, self.user_id = Path(directory), group_count, user_id
         self.launch_directory = self.directory / "tmp" / "launch"
         self.launch_directory.mkdir(parents=True, exist_ok=True)

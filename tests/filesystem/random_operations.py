@@ -30,6 +30,7 @@ OPEN_FLAGS = (
     os.O_RDWR | os.O_CREAT | os.O_TRUNC,
     os.O_WRONLY | os.O_CREAT | os.O_APPEND,
 )
+VARIANTS = ("shared", "old kernel", "private")
 FAULT_PROBABILITY = 0.02
 
 
@@ -140,10 +141,11 @@ def close_directories(job, plain, group):
             job[group].run("os.close(files.pop(key))", key=key)
 
 
-def compare_operations(directory, seed, operation_count, group_count, is_private=False):
+def compare_operations(directory, seed, operation_count, group_count, variant):
     """Raise `AssertionError` at the first difference. Return the counts of what was done."""
     generator, counts = random.Random(seed), collections.Counter()
-    job = Job(directory, group_count)
+    job = Job(directory, group_count, is_old_kernel=variant == "old kernel")
+    is_private = variant == "private"
     root = (job.directory / "tmp" if is_private else job.launch_directory) / "tree"
     create_inputs(root)
     host_tree = operations.describe_tree(root)
@@ -191,11 +193,12 @@ def main():
     parser.add_argument("--groups", type=int, default=3)
     options = parser.parse_args()
     for seed in range(options.first_seed, options.first_seed + options.seeds):
+        variant = VARIANTS[seed % len(VARIANTS)]
         with tempfile.TemporaryDirectory() as directory:
             counts = compare_operations(
-                Path(directory).resolve(), seed, options.operations, options.groups, seed % 5 == 4
+                Path(directory).resolve(), seed, options.operations, options.groups, variant
             )
-        print(f"seed {seed}: equal, {dict(sorted(counts.items()))}", flush=True)
+        print(f"seed {seed}, {variant}: equal, {dict(sorted(counts.items()))}", flush=True)
 
 
 if __name__ == "__main__":

@@ -13,10 +13,23 @@ MAP_FILE = """
 UNMAP_FILE = "mapping.close(); os.close(files.pop('f'))"
 
 
+@pytest.fixture(params=[False, True], ids=["new kernel", "old kernel"])
+def is_old_kernel(request):
+    return request.param
+
+
 @pytest.fixture(params=["input", "created"])
 def path(request, job):
     job[2].run("Path('created').write_bytes(b'host' * 2048)")
     return request.param
+
+
+@pytest.fixture
+def writable_path(job, path, is_old_kernel):
+    """An old kernel can map an input for writing only once it has been changed."""
+    if is_old_kernel:
+        job[0].run("os.truncate(path, 8192)", path=path)
+    return path
 
 
 def test_concurrent_appends_are_whole_and_ordered(job):
@@ -46,6 +59,21 @@ def test_groups_write_neighbouring_bytes_of_one_page(job):
     for group in range(3):
         job[group].get_result()
     assert job[1].run("os.pread(descriptor, 1000, 0)") == b"012" * 200
+
+
+def test_ranks_read_their_own_writes_while_others_write_the_same_page(job):
+    source = """
+        descriptor = os.open('f', os.O_RDWR | os.O_CREAT)
+        for index in range(150):
+            os.pwrite(descriptor, b'%04d' % index, 4 * rank)
+            assert os.pread(descriptor, 4, 4 * rank) == b'%04d' % index
+    """
+    ranks = [rank for group in job.groups for rank in (group.ranks[0], group.add_rank())]
+    for index, rank in enumerate(ranks):
+        rank.start(source, rank=index)
+    for rank in ranks:
+        rank.get_result()
+    assert [rank.run("os.pread(descriptor, 99, 0)") for rank in ranks] == [b"0149" * 6] * 6
 
 
 def test_each_group_stores_its_own_part_of_a_large_file(job):
@@ -90,44 +118,60 @@ def test_read_only_mappings_see_a_write(job, path):
     assert [job[group].run("mapping[:4]") for group in (0, 1)] == [b"edit", b"edit"]
 
 
-def test_mapping_is_shared_within_a_group_and_saved(job, path):
+def test_mapping_is_shared_within_a_group_and_saved(job, writable_path):
     """Traps: direct I/O refuses `MAP_SHARED`, and only `fsync` writes dirty pages back."""
     ranks = job[0], job.groups[0].add_rank()
     for index, rank in enumerate(ranks):
-        rank.run(MAP_FILE, path=path, is_writable=True)
+        rank.run(MAP_FILE, path=writable_path, is_writable=True)
         rank.run("mapping[index] = 48 + index", index=index)
     assert ranks[0].run("mapping[:4]") == b"01st"
     job.roll_back(job.take_checkpoint())
-    assert job[1].run("Path(path).read_bytes()[:4]", path=path) == b"01st"
+    assert job[1].run("Path(path).read_bytes()[:4]", path=writable_path) == b"01st"
 
 
-def test_read_sees_a_dirty_mapped_page_of_another_group(job, path):
-    job[1].run("reader = os.open(path, os.O_RDWR)", path=path)
-    job[0].run(MAP_FILE, path=path, is_writable=True)
+def test_mapping_and_system_calls_of_one_group_agree_after_a_takeover(job, writable_path):
+    job[0].run(MAP_FILE, path=writable_path, is_writable=True)
+    job.take_over(0)
+    job[0].run("mapping = mmap.mmap(files['f'], 0); mapping[0] = 48")
+    job[0].run("os.pwrite(os.open(path, os.O_WRONLY), b'1', 1)", path=writable_path)
+    job[0].run("mapping[2] = 50; os.pwrite(files['f'], b'3', 3)")
+    assert job[0].run("os.read(os.open(path, os.O_RDWR | os.O_APPEND), 4)") == b"0123"
+    assert job[0].run("mapping[:4]") == b"0123"
+
+
+def test_read_sees_a_dirty_mapped_page_of_another_group(job, writable_path):
+    job[0].run(MAP_FILE, path=writable_path, is_writable=True)
+    job[1].run("reader = os.open(path, os.O_RDWR)", path=writable_path)
     for data in (b"once", b"more"):
         job[0].run("mapping[:4] = data", data=data)
         assert job[1].run("os.pread(reader, 4, 0)") == data
     assert job.failures == []
 
 
-def test_groups_may_map_a_file_in_turn(job, path):
+def test_groups_may_map_a_file_in_turn(job, writable_path):
     for index in range(30):
-        job[index % 3].run(MAP_FILE, path=path, is_writable=True)
+        job[index % 3].run(MAP_FILE, path=writable_path, is_writable=True)
         job[index % 3].run(f"mapping[{index}] = 48; {UNMAP_FILE}")
-    assert job[0].run("Path(path).read_bytes()[:32]", path=path) == b"0" * 30 + b"st"
+    assert job[0].run("Path(path).read_bytes()[:32]", path=writable_path) == b"0" * 30 + b"st"
     assert job.failures == []
 
 
 @pytest.mark.parametrize("access", ["writable mapping", "read-only mapping", "write"])
-def test_mapped_write_beside_another_group_stops_the_job(job, path, access):
+def test_mapped_write_beside_another_group_stops_the_job(job, writable_path, access):
     """Trap: the page is written back whole, which would undo the other group's write."""
-    job[0].run(MAP_FILE, path=path, is_writable=True)
+    job[0].run(MAP_FILE, path=writable_path, is_writable=True)
     if access == "write":
-        job[1].run("os.pwrite(os.open(path, os.O_WRONLY), b'x', 1)", path=path)
+        job[1].run("os.pwrite(os.open(path, os.O_WRONLY), b'x', 1)", path=writable_path)
+    elif access == "writable mapping" and job.is_old_kernel:
+        with pytest.raises(OSError, match="No such device"):
+            job[1].run(MAP_FILE, path=writable_path, is_writable=True)
+        return
     else:
-        job[1].run(MAP_FILE, path=path, is_writable=access == "writable mapping")
+        job[1].run(MAP_FILE, path=writable_path, is_writable=access == "writable mapping")
     job[0].start("mapping[0] = 48; mapping.flush()")
-    expected = f"group 0 writes {str(job.launch_directory / path)!r} through a shared mapping"
+    expected = (
+        f"group 0 writes {str(job.launch_directory / writable_path)!r} through a shared mapping"
+    )
     assert expected in job.wait_for_failure()
 
 

@@ -1,10 +1,10 @@
 import pytest
 
-from tests.filesystem.random_operations import compare_operations
+from tests.filesystem.random_operations import VARIANTS, compare_operations
 
 
-@pytest.mark.parametrize(("seed", "is_private"), [(0, False), (1, False), (2, True)])
-def test_operations_with_faults_equal_a_plain_directory(kernel_support, tmp_path, seed, is_private):
-    counts = compare_operations(tmp_path.resolve(), seed, 800, 3, is_private)
+@pytest.mark.parametrize(("seed", "variant"), list(enumerate(VARIANTS)))
+def test_operations_with_faults_equal_a_plain_directory(kernel_support, tmp_path, seed, variant):
+    counts = compare_operations(tmp_path.resolve(), seed, 800, 3, variant)
     for name in ("rollback", "takeover", "rename", "link", "unlink", "write", "lock"):
         assert counts[name], name

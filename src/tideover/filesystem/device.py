@@ -94,6 +94,11 @@ class FuseDevice:
         )
         await self.wait_for_mapped_writes()  # An older kernel only queues the dirty pages.
 
+    async def extend_file(self, inode: int, size: int) -> None:
+        """Raise the kernel's size of a file to at least `size`."""
+        body = fuse.STORE_OUT.pack(inode, size)
+        await self._page_threads.send_notification(fuse.pack_notification(fuse.NOTIFY_STORE, body))
+
     def invalidate_name(self, name: Name) -> None:
         """Have the kernel drop a directory entry soon."""
         for parent_id in self._node_ids.list_ids(name[0]):
@@ -103,9 +108,10 @@ class FuseDevice:
 
     def _negotiate(self, body: bytes) -> bytes:
         low_flags, high_flags = fuse.INIT_IN.unpack_from(body)
-        # Without FUSE_ASYNC_READ, no readahead is under way while the ranks are frozen.
-        flags = (low_flags | high_flags << 32) & sum(InitFlag)
+        flags = (low_flags | high_flags << 32) & fuse.REQUESTED_FLAGS
         self.can_map_direct_files = bool(flags & InitFlag.DIRECT_IO_ALLOW_MMAP)
+        if self.can_map_direct_files:
+            flags &= ~int(InitFlag.AUTO_INVAL_DATA)  # See `PageCaches.finish_cached_write`.
         return fuse.INIT_OUT.pack(
             fuse.MAJOR_VERSION,
             fuse.MINOR_VERSION,

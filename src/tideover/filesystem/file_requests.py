@@ -24,6 +24,7 @@ from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.records import is_private, raise_errno
 from tideover.filesystem.references import LockKind
 
+_CACHED_HANDLE_BIT = 1 << 62
 _ACCESS_MASKS = {os.O_RDONLY: os.R_OK, os.O_WRONLY: os.W_OK, os.O_RDWR: os.R_OK | os.W_OK}
 
 
@@ -77,34 +78,50 @@ class FileRequests:
 
     async def _open(self, inode: int, flags: int) -> bytes:
         known, access_mode = self.context.kernel[inode], flags & os.O_ACCMODE
-        session = self.caches.add_handle(inode, access_mode == os.O_RDWR)
+        session, handle = self.caches.add_handle(inode), next(self._handles)
         if is_private(inode):
-            return fuse.OPEN_OUT.pack(next(self._handles), fuse.FOPEN_KEEP_CACHE)
-        # A kernel before 6.6 refuses every shared mapping of a direct file.
-        is_cached = access_mode == os.O_RDONLY and (
-            known.get_input_path() is not None or not self.context.device.can_map_direct_files
-        )
+            return fuse.OPEN_OUT.pack(handle | _CACHED_HANDLE_BIT, fuse.FOPEN_KEEP_CACHE)
+        is_input = known.get_input_path() is not None
+        if self.context.device.can_map_direct_files:
+            is_cached = access_mode == os.O_RDONLY and is_input
+            session.is_writable |= access_mode == os.O_RDWR
+        else:
+            # An input that is opened for update, as Fortran does, must stay readable in place.
+            is_cached = access_mode == os.O_RDONLY or (
+                flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR
+                and not is_input
+                and await self.caches.claim_cached_writes(inode, session)
+            )
         if is_cached or session.registered_as_writable is not None:
             await self.caches.register_session(inode)
         open_flags = 0 if is_cached else fuse.FOPEN_DIRECT_IO
         if session.has_read_pages or (is_cached and known.get_input_path() is not None):
             open_flags |= fuse.FOPEN_KEEP_CACHE
-        return fuse.OPEN_OUT.pack(next(self._handles), open_flags)
+        return fuse.OPEN_OUT.pack(handle | (_CACHED_HANDLE_BIT if is_cached else 0), open_flags)
 
     async def _handle_read(self, request: Request) -> bytes:
-        _, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(request.body)
+        handle, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(request.body)
         is_for_cache = not read_flags & fuse.READ_LOCKOWNER
+        if not is_for_cache and not handle & _CACHED_HANDLE_BIT:
+            await self.caches.evict_range(request.inode, offset, size)
         return await self.data.read(request.inode, offset, size, is_for_cache=is_for_cache)
 
     async def _handle_write(self, request: Request) -> bytes:
-        _, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
+        handle, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
         inode, data = request.inode, request.body[fuse.TRANSFER_IN.size :]
         is_mapped = fuse.is_mapped_write(request.body)
+        is_direct = not is_mapped and not handle & _CACHED_HANDLE_BIT
+        if is_direct:
+            await self.caches.evict_range(inode, offset, 0 if flags & os.O_APPEND else size)
         if flags & os.O_APPEND and not is_mapped and not is_private(inode):
             end = await self.data.append(inode, data)
         else:
             await self.data.write(inode, offset, data, is_mapped=is_mapped)
             end = offset + size
+        if is_direct:
+            await self.caches.evict_range(inode, end - size, size)
+        elif not is_mapped:
+            self.caches.finish_cached_write(inode, offset, size)
         self._record_size(inode, end)
         return fuse.WRITE_OUT.pack(size)
 

@@ -77,7 +77,7 @@ class FileSystem:
         namespace, locks = Namespace(context, inodes, directories), Locks(context)
         data = FileData(context, inodes, directories, caches)
         self._listings = Listings(context, inodes, directories)
-        names = NameRequests(context, namespace, data)
+        names = NameRequests(context, namespace, data, caches)
         FileRequests(context, names, namespace, data, caches, locks, self._listings)
         collector = OrphanCollector(context, inodes, directories, data, caches, locks)
 

@@ -11,14 +11,15 @@ from tideover.filesystem.references import FileReference
 from tideover.filesystem.tables import Table, TableSet
 
 
-@dataclasses.dataclass(slots=True)
-class CacheSession:
+class CacheSession(msgspec.Struct, array_like=True):
     """The time from an inode's first open in this kernel to its last release."""
 
     token: int
-    handle_count: int = 0
     is_writable: bool = False  # A handle permits a writable shared mapping.
     registered_as_writable: bool | None = None  # None until the home knows the session.
+    has_cached_writes: bool = False  # See `PageCaches.claim_cached_writes`.
+    is_invalidated: bool = False
+    handle_count: int = 0
     has_read_pages: bool = False
 
 
@@ -40,6 +41,7 @@ class KernelInode:
 class _SavedReference(msgspec.Struct, array_like=True):
     attributes: Attributes
     names: list[Name]
+    session: CacheSession | None
 
 
 class KernelInodes:
@@ -71,6 +73,10 @@ class KernelInodes:
 
     def find_saved_attributes(self, inode: int) -> Attributes | None:
         return self._saved[inode].attributes if inode in self._saved else None
+
+    def find_saved_session(self, inode: int) -> CacheSession | None:
+        saved = self._saved[inode].session if inode in self._saved else None
+        return saved and msgspec.structs.replace(saved)
 
     def is_in_use(self, inode: int) -> bool:
         """A reference of the last snapshot counts, since a replacement may still open it."""
@@ -127,7 +133,10 @@ class KernelInodes:
                     attributes = msgspec.structs.replace(
                         known.attributes, host_path=known.get_input_path()
                     )
-                    names = saved.setdefault(inode, _SavedReference(attributes, [])).names
+                    session = known.session and msgspec.structs.replace(
+                        known.session, handle_count=0, has_read_pages=False
+                    )
+                    names = saved.setdefault(inode, _SavedReference(attributes, [], session)).names
                     if name and name not in names:
                         names.append(name)
         for inode in self._saved.keys() - saved.keys():

@@ -52,6 +52,7 @@ class InitFlag(enum.IntFlag):
     BIG_WRITES = 1 << 5
     FLOCK_LOCKS = 1 << 10
     HAS_IOCTL_DIR = 1 << 11
+    AUTO_INVAL_DATA = 1 << 12
     PARALLEL_DIROPS = 1 << 18
     MAX_PAGES = 1 << 22
     CACHE_SYMLINKS = 1 << 23
@@ -59,13 +60,15 @@ class InitFlag(enum.IntFlag):
     DIRECT_IO_ALLOW_MMAP = 1 << 36
 
 
+# Without FUSE_ASYNC_READ, no readahead is under way while the ranks are frozen.
+REQUESTED_FLAGS = sum(InitFlag)
 FATTR_MODE, FATTR_UID, FATTR_GID, FATTR_SIZE = 1, 2, 4, 8
 FATTR_ATIME, FATTR_MTIME, FATTR_FH, FATTR_ATIME_NOW, FATTR_MTIME_NOW = 16, 32, 64, 128, 256
 FOPEN_DIRECT_IO, FOPEN_KEEP_CACHE = 1, 2
 FMODE_EXEC = 0x20  # In the flags of an open for `execve`.
-WRITE_CACHE, READ_LOCKOWNER, LK_FLOCK = 1, 2, 1
+WRITE_CACHE, READ_LOCKOWNER, LK_FLOCK, GETATTR_FH = 1, 2, 1, 1
 RENAME_NOREPLACE, FALLOC_FL_KEEP_SIZE = 1, 1
-NOTIFY_INVAL_INODE, NOTIFY_INVAL_ENTRY = 2, 3
+NOTIFY_INVAL_INODE, NOTIFY_INVAL_ENTRY, NOTIFY_STORE = 2, 3, 4
 
 IN_HEADER = struct.Struct("<4xIQQ8xI4x")  # opcode, unique, nodeid, pid
 OUT_HEADER = struct.Struct("<IiQ")  # len, error, unique
@@ -84,6 +87,7 @@ FALLOCATE_IN = struct.Struct("<8xQQI")
 FORGET_ONE = struct.Struct("<QQ")
 STATFS_OUT = struct.Struct("<5Q3I28x")
 INVAL_INODE_OUT = struct.Struct("<Qqq")
+STORE_OUT = struct.Struct("<QQ8x")  # nodeid and offset, with no data
 INVAL_ENTRY_OUT = struct.Struct("<QI4x")
 UINT32, UINT64 = struct.Struct("<I"), struct.Struct("<Q")
 _ATTRIBUTES = struct.Struct("<3Q3q10I")

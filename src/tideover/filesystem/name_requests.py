@@ -14,6 +14,7 @@ from tideover.filesystem.device import Request
 from tideover.filesystem.file_data import NOW, AttributeChange, FileData
 from tideover.filesystem.kernel_protocol import Opcode
 from tideover.filesystem.namespace import MAX_NAME_BYTES, Namespace
+from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.records import Attributes, Name, is_private, raise_errno
 from tideover.filesystem.references import INODE_NAME_PREFIX
 
@@ -27,9 +28,11 @@ def _split_names(body: bytes, offset: int = 0) -> list[bytes]:
 
 
 class NameRequests:
-    def __init__(self, context: ServerContext, namespace: Namespace, data: FileData) -> None:
+    def __init__(
+        self, context: ServerContext, namespace: Namespace, data: FileData, caches: PageCaches
+    ) -> None:
         self._context, self._namespace, self._data = context, namespace, data
-        self._kernel = context.kernel
+        self._kernel, self._caches = context.kernel, caches
         self._unlinked_sockets: set[Name] = set()  # Those that a restore is binding again.
         context.device.handlers |= {
             Opcode.LOOKUP: self._handle_lookup,
@@ -124,8 +127,13 @@ class NameRequests:
         return b""
 
     async def _handle_getattr(self, request: Request) -> bytes:
-        attributes = await self._refresh_attributes(request.inode)
-        return fuse.pack_attributes_reply(attributes, self._get_timeout(request.inode))
+        known = self._kernel[request.inode]
+        await self._caches.wait_for_evictions(request.inode)
+        # A request with a handle is for `read` or `lseek`, which need only the size.
+        is_for_size = fuse.UINT32.unpack_from(request.body)[0] & fuse.GETATTR_FH
+        if not is_for_size or is_private(request.inode) or known.get_input_path() is None:
+            await self._refresh_attributes(request.inode)
+        return fuse.pack_attributes_reply(known.attributes, self._get_timeout(request.inode))
 
     async def _handle_setattr(self, request: Request) -> bytes:
         valid, size, atime, mtime, atime_part, mtime_part, mode, uid, gid = (
@@ -148,10 +156,11 @@ class NameRequests:
             atime_ns=get_time(fuse.FATTR_ATIME, fuse.FATTR_ATIME_NOW, atime, atime_part),
             mtime_ns=get_time(fuse.FATTR_MTIME, fuse.FATTR_MTIME_NOW, mtime, mtime_part),
         )
-        if change == AttributeChange() or self._context.is_restoring:
-            return await self._handle_getattr(request)
         known = self._kernel[request.inode]
-        known.attributes = await self._data.set_attributes(request.inode, change)
+        if change == AttributeChange() or self._context.is_restoring:
+            await self._refresh_attributes(request.inode)
+        else:
+            known.attributes = await self._data.set_attributes(request.inode, change)
         return fuse.pack_attributes_reply(known.attributes, self._get_timeout(request.inode))
 
     async def _handle_access(self, request: Request) -> bytes:

@@ -7,8 +7,13 @@ invalidates the other sessions' pages before it returns.
 A mapped page is written back whole, which would undo another group's write to it. So a session is
 *overlapped* once another group has written or cached the file during it, and a write through a
 mapping in such a session stops the job.
+
+A kernel before 6.6 refuses shared mappings of a handle that bypasses the cache. There, reading
+handles use the cache, and so do the updating handles of one group at a time. Two groups could
+deadlock: each write would hold a page's lock while it waits to invalidate the other's page.
 """
 
+import asyncio
 import os
 
 import msgspec
@@ -37,17 +42,19 @@ class PageCaches:
         self._registrations: Table[int, dict[int, _Registration]] = context.tables.open_table(
             "cache_sessions", int, dict[int, _Registration]
         )
-        self._forwarding_mutexes = KeyedMutexes()
+        self._forwarding_mutexes, self._writer_mutexes = KeyedMutexes(), KeyedMutexes()
+        self._evictions: dict[int, set[asyncio.Task[None]]] = {}
         context.peers.register_service(self)
 
     # On a group whose kernel has the file open.
 
-    def add_handle(self, inode: int, is_writable: bool) -> CacheSession:
+    def add_handle(self, inode: int) -> CacheSession:
         known = self._context.kernel[inode]
+        if known.session is None and self._context.is_restoring:
+            known.session = self._context.kernel.find_saved_session(inode)
         if known.session is None:
             known.session = CacheSession(int.from_bytes(os.urandom(7), "little"))
         known.session.handle_count += 1
-        known.session.is_writable |= is_writable
         return known.session
 
     def remove_handle(self, inode: int) -> None:
@@ -66,6 +73,44 @@ class PageCaches:
                 await self._call(home, self.add_session, inode, placement.group, token, is_writable)
                 session.registered_as_writable = is_writable
 
+    async def claim_cached_writes(self, inode: int, session: CacheSession) -> bool:
+        """Return whether this group's updating handles may use the cache during `session`."""
+        if not session.has_cached_writes and not self._context.is_restoring:
+            home, group = self._context.placement.get_home(inode), self._context.placement.group
+            if await self._call(home, self.add_only_writer, inode, group, session.token):
+                session.has_cached_writes = True
+                session.is_writable = session.registered_as_writable = True
+        return session.has_cached_writes
+
+    async def evict_range(self, inode: int, offset: int, size: int) -> None:
+        """Call around a transfer that bypasses the cache, if this kernel does not do the same."""
+        session = self._context.kernel[inode].session
+        if session and session.has_cached_writes:
+            await self._context.device.invalidate_pages(inode, offset, size)
+
+    def finish_cached_write(self, inode: int, offset: int, size: int) -> None:
+        """Drop the written pages, which may have been invalidated and read again meanwhile.
+
+        The writer holds a page's lock until the reply, so the next `read` waits instead. With
+        FUSE_AUTO_INVAL_DATA it starts with a GETATTR, which calls `wait_for_evictions`.
+        """
+        session = self._context.kernel[inode].session
+        if session and session.is_invalidated:
+            device, tasks = self._context.device, self._evictions.setdefault(inode, set())
+
+            def remove_task(task: "asyncio.Task[None]") -> None:
+                tasks.remove(task)
+                if not tasks:
+                    del self._evictions[inode]
+
+            task = self._context.tasks.start_task(device.invalidate_pages(inode, offset, size))
+            tasks.add(task)
+            task.add_done_callback(remove_task)
+
+    async def wait_for_evictions(self, inode: int) -> None:
+        if inode in self._evictions:
+            await asyncio.wait(set(self._evictions[inode]))
+
     @remote
     async def is_session_open(self, inode: int, token: int) -> bool:
         self._context.device.read_requests()  # `close` does not wait for its RELEASE.
@@ -73,9 +118,15 @@ class PageCaches:
         return bool(known and known.session and known.session.token == token)
 
     @remote
-    async def invalidate_pages(self, inode: int, token: int, offset: int, size: int) -> bool:
+    async def invalidate_pages(
+        self, inode: int, token: int, offset: int, size: int, file_size: int
+    ) -> bool:
         """Write back and drop the pages, if the session is open. Return whether it is."""
-        if is_open := await self.is_session_open(inode, token):
+        is_open = await self.is_session_open(inode, token)
+        if is_open and (session := self._context.kernel[inode].session):
+            session.is_invalidated = True
+            # The kernel discards attributes that it requested before an invalidation.
+            await self._context.device.extend_file(inode, file_size)
             await self._context.device.invalidate_pages(inode, offset, size)
         return is_open
 
@@ -103,6 +154,19 @@ class PageCaches:
                     own.is_overlapped = other.is_overlapped = True
                 else:
                     self._remove_session(inode, other_group, other)
+
+    @remote
+    async def add_only_writer(self, inode: int, group: int, token: int) -> bool:
+        """Register a writable session, unless another group has one."""
+        async with self._writer_mutexes.hold(inode):
+            for other_group, other in list(self._registrations.get(inode, {}).items()):
+                is_rival = other_group != group and other.is_writable
+                if is_rival and await self._call(
+                    other_group, self.is_session_open, inode, other.token
+                ):
+                    return False
+            await self.add_session(inode, group, token, True)
+        return True
 
     async def forward_input(self, inode: int) -> None:
         """Make every group read an input through its home from now on."""
@@ -166,8 +230,10 @@ class PageCaches:
         self, inode: int, offset: int, size: int, sessions: list[tuple[int, _Registration]]
     ) -> None:
         async def invalidate_session(group: int, session: _Registration) -> None:
-            token = session.token
-            if not await self._call(group, self.invalidate_pages, inode, token, offset, size):
+            token, file_size = session.token, self._inodes.records[inode].size
+            if not await self._call(
+                group, self.invalidate_pages, inode, token, offset, size, file_size
+            ):
                 self._remove_session(inode, group, session)
 
         await gather_results([invalidate_session(*session) for session in sessions])
