@@ -1,0 +1,210 @@
+/* Converts arguments between a caller's binding and MPICH's C binding, which the engine has.
+
+   The generated source defines IS_OPEN_MPI, the kinds of handles and the tables before this. */
+#include <limits.h>
+#include <pthread.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "core.h"
+
+#define EXPORT __attribute__((visibility("default")))
+#define HELPER __attribute__((unused)) static
+#define ALIAS(target, name) EXPORT extern __typeof__(target) name __attribute__((alias(#target)));
+#define CALL(name, binding, ...) \
+    tideover_call(name, binding, (int64_t[]){__VA_ARGS__}, sizeof((int64_t[]){__VA_ARGS__}) / 8)
+#define C_BINDING IS_OPEN_MPI
+#define IN_PLACE ((void *)-1)
+#define STATUS_IGNORE ((void *)1)
+
+typedef struct { int count_low, count_high_and_cancelled, source, tag, error; } EngineStatus;
+
+/* The special addresses of each ABI. An executable's own definitions take precedence. */
+#if IS_OPEN_MPI
+typedef int64_t Handle;
+typedef struct { int source, tag, error, cancelled; unsigned count_low, count_high; } Status;
+EXPORT int mpi_fortran_bottom_, mpi_fortran_in_place_, mpi_fortran_status_ignore_[6],
+    mpi_fortran_statuses_ignore_[6], mpi_fortran_unweighted_, mpi_fortran_weights_empty_,
+    mpi_fortran_errcodes_ignore_;
+EXPORT char mpi_fortran_argv_null_, mpi_fortran_argvs_null_;
+EXPORT void *MPI_F_STATUS_IGNORE = mpi_fortran_status_ignore_,
+    *MPI_F_STATUSES_IGNORE = mpi_fortran_statuses_ignore_,
+    *MPI_F08_STATUS_IGNORE = mpi_fortran_status_ignore_,
+    *MPI_F08_STATUSES_IGNORE = mpi_fortran_statuses_ignore_;
+#define IS_IN_PLACE(p) ((p) == (void *)1 || (p) == &mpi_fortran_in_place_)
+#define IS_BOTTOM(p) ((p) == &mpi_fortran_bottom_)
+#define IS_IGNORED(p) (!(p) || (p) == mpi_fortran_status_ignore_ || (p) == mpi_fortran_statuses_ignore_)
+#define IS_UNWEIGHTED(p) ((p) == &mpi_fortran_unweighted_)
+#define IS_WEIGHTS_EMPTY(p) ((p) == &mpi_fortran_weights_empty_)
+#else
+typedef int Handle;
+typedef EngineStatus Status;
+#define F08_CONSTANT(name) __mpi_f08_link_constants_MOD_mpi_##name
+EXPORT int mpipriv1_[7], mpipriv2_[6], mpifcmb5_, mpifcmb9_, mpifcmba_, MPIR_F08_MPI_BOTTOM,
+    MPIR_F08_MPI_IN_PLACE, MPIR_F08_MPI_STATUS_IGNORE_OBJ[5], MPIR_F08_MPI_STATUSES_IGNORE_OBJ[5],
+    F08_CONSTANT(unweighted), F08_CONSTANT(weights_empty), F08_CONSTANT(buffer_automatic),
+    F08_CONSTANT(errcodes_ignore);
+EXPORT char mpiprivc_[2], F08_CONSTANT(argv_null), F08_CONSTANT(argvs_null);
+EXPORT void *MPI_F_STATUS_IGNORE = mpipriv1_ + 2, *MPI_F_STATUSES_IGNORE = mpipriv2_,
+    *MPI_F08_STATUS_IGNORE = MPIR_F08_MPI_STATUS_IGNORE_OBJ,
+    *MPI_F08_STATUSES_IGNORE = MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
+EXPORT void *const MPI_UNWEIGHTED = (void *)UNWEIGHTED, *const MPI_WEIGHTS_EMPTY = (void *)WEIGHTS_EMPTY,
+    *const MPI_T_PVAR_ALL_HANDLES = (void *)-1;
+#define IS_IN_PLACE(p) ((p) == mpipriv1_ + 1 || (p) == &MPIR_F08_MPI_IN_PLACE)
+#define IS_BOTTOM(p) ((p) == mpipriv1_ || (p) == &MPIR_F08_MPI_BOTTOM)
+#define IS_IGNORED(p) ((p) == mpipriv1_ + 2 || (p) == mpipriv2_ || \
+    (p) == MPIR_F08_MPI_STATUS_IGNORE_OBJ || (p) == MPIR_F08_MPI_STATUSES_IGNORE_OBJ)
+#define IS_UNWEIGHTED(p) ((p) == &mpifcmb5_ || (p) == &F08_CONSTANT(unweighted))
+#define IS_WEIGHTS_EMPTY(p) ((p) == &mpifcmb9_ || (p) == &F08_CONSTANT(weights_empty))
+#endif
+
+HELPER void *import_buffer(void *address) {
+    return IS_IN_PLACE(address) ? IN_PLACE : IS_BOTTOM(address) ? NULL : address;
+}
+
+HELPER int64_t import_weights(void *address) {
+    return IS_UNWEIGHTED(address) ? UNWEIGHTED : IS_WEIGHTS_EMPTY(address) ? WEIGHTS_EMPTY : (int64_t)address;
+}
+
+/* Exchanges PROC_NULL with ANY_SOURCE, and the two values of ROOT. It is its own inverse. */
+HELPER int convert_rank(int rank) { return IS_OPEN_MPI && rank < 0 && rank >= -4 ? ~(~rank ^ 1) : rank; }
+
+/* Memory for one converted argument, until the entry point returns. */
+typedef struct { void *data; int64_t inline_words[32]; } Temporary;
+
+HELPER void *allocate_temporary(Temporary *temporary, int64_t size) {
+    if (size <= (int64_t)sizeof temporary->inline_words) return temporary->data = temporary->inline_words;
+    if (!(temporary->data = malloc(size))) CALL("Refuse_call", C_BINDING, (int64_t)"a call for which malloc fails");
+    return temporary->data;
+}
+
+HELPER void free_temporary(Temporary *temporary) {
+    if (temporary->data != temporary->inline_words) free(temporary->data);
+}
+
+#define TEMPORARY(name) __attribute__((cleanup(free_temporary))) Temporary name; name.data = name.inline_words
+
+#if IS_OPEN_MPI
+/* In C, a handle that is not predefined is this tag and the engine's handle. No handle is
+   dereferenced, since an argument that a rank does not need may hold anything. */
+#define HANDLE_TAG (INT64_C(0x7469) << 32)
+
+static int import_handle(int is_fortran, int kind, int64_t handle) {
+    if (is_fortran ? handle < 0 : handle >> 32 << 32 == HANDLE_TAG) return handle;
+    for (const Predefined *item = predefined_handles[kind]; item->object; item++)
+        if (handle == (is_fortran ? item->fortran_handle : (int64_t)item->object)) return item->handle;
+    return 0;
+}
+
+static int64_t export_handle(int is_fortran, int kind, int handle) {
+    for (const Predefined *item = predefined_handles[kind]; item->object; item++)
+        if (handle == item->handle) return is_fortran ? item->fortran_handle : (int64_t)item->object;
+    return is_fortran ? handle : HANDLE_TAG | (unsigned)handle;
+}
+
+/* An output starts as zeros, which `export_handles` skips. */
+static void *import_handles(Temporary *temporary, int is_fortran, int kind, const void *array, int64_t count, int is_input) {
+    if (!array) return NULL;
+    int *handles = allocate_temporary(temporary, 4 * count);
+    for (int64_t index = 0; index < count; index++)
+        handles[index] = is_input ? import_handle(is_fortran, kind, is_fortran ? ((int *)array)[index] : ((Handle *)array)[index]) : 0;
+    return handles;
+}
+
+static void export_handles(const int *handles, int is_fortran, int kind, void *array, int64_t count) {
+    for (int64_t index = 0; handles && index < count; index++) {
+        if (!handles[index]) continue;
+        if (is_fortran) ((int *)array)[index] = export_handle(1, kind, handles[index]);
+        else ((Handle *)array)[index] = export_handle(0, kind, handles[index]);
+    }
+}
+
+/* Marks a field that the routine has not written. */
+#define UNSET INT_MIN
+
+static void *import_statuses(Temporary *temporary, const void *array, int64_t count, int is_input) {
+    if (IS_IGNORED(array)) return STATUS_IGNORE;
+    const Status *status = array;
+    EngineStatus *statuses = allocate_temporary(temporary, count * sizeof *statuses);
+    for (int64_t index = 0; index < count; index++) statuses[index] = (EngineStatus){UNSET, UNSET, UNSET, UNSET, UNSET};
+    if (is_input) {
+        statuses->count_low = status->count_low;
+        statuses->count_high_and_cancelled = status->count_high << 1 | !!status->cancelled;
+    }
+    return statuses;
+}
+
+static void export_statuses(const EngineStatus *source, Status *target, int64_t count) {
+    for (; source != STATUS_IGNORE && count > 0; count--, source++, target++) {
+        if (source->source != UNSET) target->source = convert_rank(source->source);
+        if (source->tag != UNSET) target->tag = source->tag;
+        if (source->error != UNSET) target->error = error_classes[source->error & 127];
+        if (source->count_high_and_cancelled == UNSET) continue;
+        target->cancelled = source->count_high_and_cancelled & 1;
+        target->count_low = source->count_low;
+        target->count_high = (unsigned)source->count_high_and_cancelled >> 1;
+    }
+}
+
+/* These return 0 for an invalid communicator, which the routine itself then reports. */
+static int get_degree(int communicator, int index) {
+    int degrees[3] = {0};
+    CALL("Count_neighbors", C_BINDING, communicator, (int64_t)degrees, (int64_t)(degrees + 1), (int64_t)(degrees + 2));
+    return degrees[index];
+}
+#define get_size(communicator) get_degree(communicator, 0)
+#define get_indegree(communicator) get_degree(communicator, 1)
+#define get_outdegree(communicator) get_degree(communicator, 2)
+#else
+#define import_handle(is_fortran, kind, handle) (handle)
+#define export_handle(is_fortran, kind, handle) (handle)
+#endif
+
+/* Makes indices count from 1, as Fortran expects. */
+HELPER void export_indices(int *indices, int count) {
+    for (int index = 0; index < count; index++) indices[index] += indices[index] >= 0;
+}
+
+/* Returns a Fortran string as a C string, without the blanks at its end. */
+HELPER char *import_string(Temporary *temporary, const char *text, int length, int minimum_size) {
+    char *copy = allocate_temporary(temporary, length + 1 + minimum_size);
+    while (length > 0 && text[length - 1] == ' ') length--;
+    copy[length] = 0;
+    return memcpy(copy, text, length);
+}
+
+HELPER void export_string(const char *copy, char *text, int length) {
+    size_t used_length = strnlen(copy, length);
+    memcpy(text, copy, used_length);
+    memset(text + used_length, ' ', length - used_length);
+}
+
+/* Calls an error handler or an attribute's callback, with a handle in the callback's binding.
+
+   `word` has the handle in its low 32 bits, then a byte each for its kind, for whether it is
+   Fortran's, and for whether it is passed by reference. */
+static int run_callback(int (*function)(int64_t, int64_t, int64_t, int64_t, int64_t, int64_t, int64_t),
+                        int64_t word, int64_t a, int64_t b, int64_t c, int64_t d, int64_t e, int64_t f) {
+    int64_t handle = export_handle(word >> 40 & 1, word >> 32 & 255, (int)word);
+    return function(word >> 48 & 1 ? (int64_t)&handle : handle, a, b, c, d, e, f);
+}
+
+/* On a little-endian machine, the addresses of these 64-bit values also serve for an `int`. */
+typedef void UserFunction(void *, void *, int64_t *, int64_t *);
+
+static void run_c_operation(UserFunction *function, void *input, void *output, int64_t count, int64_t datatype) {
+    function(input, output, &count, &(int64_t){export_handle(0, KIND_TYPE, datatype)});
+}
+
+static void run_fortran_operation(UserFunction *function, void *input, void *output, int64_t count, int64_t datatype) {
+    function(input, output, &count, &(int64_t){export_handle(1, KIND_TYPE, datatype)});
+}
+
+static int64_t attribute_slots[ATTRIBUTE_SLOT_COUNT];
+
+/* The hidden arguments of the table of routines. */
+#define get_callback_adapter(is_fortran) run_callback
+#define get_operation_adapter(is_fortran) (is_fortran ? run_fortran_operation : run_c_operation)
+#define get_attribute_slots(is_fortran) attribute_slots
+#define get_thread(is_fortran) pthread_self()

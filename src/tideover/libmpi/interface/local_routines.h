@@ -1,0 +1,45 @@
+/* The routines that need no supervisor, and the predefined callbacks. */
+#include <stdio.h>
+#include <time.h>
+
+extern void _gfortran_flush_i4(int *unit) __attribute__((weak));
+
+/* A program's last lines usually say why it aborts, so they must leave its buffers. */
+static int run_Abort(int64_t binding, const int64_t *arguments) {
+    fflush(NULL);
+    if (_gfortran_flush_i4) _gfortran_flush_i4(NULL);
+    return tideover_call("Abort", binding, arguments, 2);
+}
+
+static int run_Get_address(int64_t binding, const int64_t *arguments) {
+    *(int64_t *)arguments[1] = arguments[0];
+    return 0;
+}
+
+static int run_Address(int64_t binding, const int64_t *arguments) {
+    if (binding == C_BINDING) return run_Get_address(binding, arguments);
+    *(int *)arguments[1] = arguments[0];
+    return 0;
+}
+
+static int run_Alloc_mem(int64_t binding, const int64_t *arguments) {
+    if (arguments[0] < 0) return CALL("Raise_error", binding, ERR_ARG, (int64_t)"The size for MPI_Alloc_mem is negative.");
+    if ((*(void **)arguments[2] = malloc(arguments[0]))) return 0;
+    return CALL("Raise_error", binding, ERR_NO_MEM, (int64_t)"MPI_Alloc_mem cannot allocate the size.");
+}
+
+static int run_Free_mem(int64_t binding, const int64_t *arguments) {
+    free((void *)arguments[0]);
+    return 0;
+}
+
+/* The sandbox's monotonic clock continues after a restore. */
+static double read_clock(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
+static double start_seconds;
+
+__attribute__((constructor)) static void record_start_time(void) { start_seconds = read_clock(); }

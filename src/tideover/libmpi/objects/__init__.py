@@ -1,0 +1,1 @@
+"""The handlers and object tables of MPI, which run in the supervisor."""
