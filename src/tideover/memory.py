@@ -15,6 +15,7 @@ _INTERFACES = {
     "": ("memory.max", "memory.current", ""),
     "memory": ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 }
+_OOM_FILE_NAMES = {"": "memory.events", "memory": "memory.oom_control"}
 
 
 @dataclass(frozen=True)
@@ -34,25 +35,40 @@ def read_memory() -> Memory:
     )
 
 
-def _read_cgroup_limits(machine_bytes: int) -> Iterator[Memory]:
+def count_oom_kills() -> int:
+    """Return how many processes of this process's control group were killed for lack of memory."""
+    for controller, directory in _iterate_cgroups():
+        with contextlib.suppress(OSError, KeyError):
+            return _read_counters(directory / _OOM_FILE_NAMES[controller])["oom_kill"]
+    return 0
+
+
+def _iterate_cgroups() -> Iterator[tuple[str, Path]]:
+    """Yield the controller and directory of this process's groups, and then of their ancestors.
+
+    A container sees only part of the hierarchy, so a directory may not exist.
+    """
     for line in MEMBERSHIP_FILE.read_text().splitlines() if MEMBERSHIP_FILE.exists() else ():
         _, controller, group = line.split(":", 2)
-        if controller not in _INTERFACES:
-            continue
+        if controller in _INTERFACES:
+            group_path = Path(group.lstrip("/"))
+            for ancestor in (group_path, *group_path.parents):
+                yield controller, CGROUP_ROOT / controller / ancestor
+
+
+def _read_counters(path: Path) -> dict[str, int]:
+    return {name: int(value) for name, value in map(str.split, path.read_text().splitlines())}
+
+
+def _read_cgroup_limits(machine_bytes: int) -> Iterator[Memory]:
+    for controller, directory in _iterate_cgroups():
         limit_name, usage_name, prefix = _INTERFACES[controller]
-        group_path = Path(group.lstrip("/"))
-        for ancestor in (group_path, *group_path.parents):
-            directory = CGROUP_ROOT / controller / ancestor
-            # A container sees only part of the hierarchy, and the root group has no limit.
-            with contextlib.suppress(OSError):
-                limit = (directory / limit_name).read_text().strip()
-                if limit == "max" or int(limit) >= machine_bytes:
-                    continue
-                statistics = dict(
-                    map(str.split, (directory / "memory.stat").read_text().splitlines())
-                )
-                used_bytes = int((directory / usage_name).read_text()) - sum(
-                    int(statistics.get(prefix + name, 0))
-                    for name in ("active_file", "inactive_file")
-                )
-                yield Memory(int(limit), max(0, int(limit) - used_bytes))
+        with contextlib.suppress(OSError):  # The root group has no limit.
+            limit = (directory / limit_name).read_text().strip()
+            if limit == "max" or int(limit) >= machine_bytes:
+                continue
+            statistics = _read_counters(directory / "memory.stat")
+            used_bytes = int((directory / usage_name).read_text()) - sum(
+                statistics.get(prefix + name, 0) for name in ("active_file", "inactive_file")
+            )
+            yield Memory(int(limit), max(0, int(limit) - used_bytes))

@@ -129,7 +129,7 @@ def test_disk_that_is_mounted_over_a_tmpfs_is_not_memory(tmp_path, monkeypatch):
 
 def test_replica_with_a_deferred_write_error_is_not_reported_as_held(tmp_path, monkeypatch):
     nodes = create_nodes(tmp_path, 0, {1})
-    nodes.target.settings.parameters.group_size = 1
+    nodes.target.settings.piece_count = 1
     monkeypatch.setattr(os, "fdatasync", raise_error(errno.EIO))
 
     async def run():

@@ -19,7 +19,7 @@ from tideover.listener import create_listener
 from tideover.node import supervisor_messages
 from tideover.node.cache.buffers import BufferPool, CacheError
 from tideover.node.cache.bundles import BundleCache
-from tideover.node.cache.capacity import get_free_memory, get_initial_budget
+from tideover.node.cache.capacity import get_initial_budget
 from tideover.node.cache.cores import RankCores
 from tideover.node.cache.peer_transfer import send_pieces
 from tideover.node.cache.spill import spill_bundle
@@ -35,6 +35,7 @@ from tideover.node.output_files import Publications
 from tideover.node.progress import ProgressClock
 from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.rank_supervisor import RankSupervisor
+from tideover.node.resources import NodeResources
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.input_comparison import compare_identities
 from tideover.node.startup.program import compute_identity
@@ -63,13 +64,14 @@ STATUS_WRITE_SECONDS = 2.0
 # A status lists every node, so a large job builds it less often.
 STATUS_SECONDS_PER_NODE = 0.002
 FORWARDING_TIMEOUT_SECONDS = 1.0  # Below the timeout of a command's query.
-MEMORY_SAMPLE_SECONDS = 2.0
 LOG_WRITE_SECONDS = 1.0  # The time that a warned node gives the store for its last lines.
-# An idle node writes the status and samples the memory this many times less often.
+# An idle node writes the status this many times less often.
 IDLE_SLOWDOWN = 5
 TIMER_RESOLUTION_SECONDS = 0.001
 # Larger jobs sample twice per heartbeat: any agent's wake-up can delay a step of the whole job.
 MAX_FINELY_SAMPLED_NODE_COUNT = 100
+# The failures of ranks that a lack of memory or disk space can cause.
+EXPLAINED_FAILURES = ("error", "crash", "mismatch")
 
 
 class Agent:
@@ -124,6 +126,7 @@ class Agent:
             inbound=TokenBucket(settings.link_bytes_per_second),
             get_committed_id=lambda: self._node.agent.directive.committed_id,
         )
+        self._resources = NodeResources(context)
         self._is_supervised = supervisor is not None
         self._reporter: Reporter = (
             SupervisedReporter(supervisor, self._handle_supervisor_request)
@@ -194,6 +197,7 @@ class Agent:
         self._loop.add_signal_handler(signal.SIGINT, self._request_stop)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [*NOTICE_SIGNALS, signal.SIGINT])
         context.tasks.start(self._reporter.run())
+        context.tasks.start(self._resources.run())
         context.tasks.start(self._sample_periodically())
         context.tasks.start(self._publish_status_periodically())
         context.tasks.start(
@@ -208,6 +212,8 @@ class Agent:
         """Events are applied at once, and instructions follow after all events that are ready."""
         if isinstance(event, events.SetupDone) and self._program_check:
             self._context.tasks.start(self._submit_after(self._program_check, event))
+        elif isinstance(event, events.InstanceFailed) and event.failure.kind in EXPLAINED_FAILURES:
+            self._context.tasks.start(self._submit_failure(event))
         else:
             self._apply(event)
 
@@ -216,6 +222,9 @@ class Agent:
         await asyncio.wait([check])
         if check.exception() is None:
             self._apply(event)
+
+    async def _submit_failure(self, event: events.InstanceFailed) -> None:
+        self._apply(await self._resources.explain_failure(event))
 
     def _apply(self, event: events.Event) -> None:
         now = time.monotonic()
@@ -251,6 +260,7 @@ class Agent:
             else:
                 self._execute(item)
         self._ranks.measure_slowdown(self._node.agent.directive.background_work)
+        self._resources.is_restoring = self._ranks.is_restoring
         self._ranks.reserve_buffers(self._node.agent.directive.spare_group_bytes)
         if self._poll_timer is None and (poll_time := self._node.get_poll_time()) is not None:
             delay_seconds = max(TIMER_RESOLUTION_SECONDS, poll_time - time.monotonic())
@@ -369,19 +379,16 @@ class Agent:
         return None
 
     async def _sample_periodically(self) -> None:
-        free_bytes, memory_period = 0, PeriodCounter()
         parameters = self._settings.parameters
         member_sample_count = 2 if parameters.group_count > MAX_FINELY_SAMPLED_NODE_COUNT else 4
         while True:
-            if memory_period.advance(self._scale_period(MEMORY_SAMPLE_SECONDS)):
-                free_bytes = get_free_memory(self._settings)
             instances = self._ranks.instances.values()
             measurements = Measurements(
                 step_seconds=max((item.step_seconds for item in instances), default=0.0),
                 setup_seconds=max((item.setup_seconds for item in instances), default=0.0),
                 capture_seconds=max((item.captures.pause_seconds for item in instances), default=0),
                 transfer_seconds=self._transfers.transfer_seconds,
-                free_memory_bytes=free_bytes,
+                free_memory_bytes=self._resources.free_bytes,
                 log_share=self._ranks.log_share,
                 checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
                 flush_share=self._ranks.slowdown.flush_share,
@@ -390,7 +397,8 @@ class Agent:
                 ),
             )
             failure_count = max(self._context.store_failure_counts.values(), default=None)
-            self._submit(events.Sampled(self._ranks.sample(), measurements, failure_count))
+            samples = self._ranks.sample(self._resources.activity.is_computing(time.monotonic()))
+            self._submit(events.Sampled(samples, measurements, failure_count))
             sample_count = 8 if self._node.coordinator else member_sample_count
             await self._ticker.wait(parameters.heartbeat_seconds / sample_count)
 
@@ -422,7 +430,7 @@ class Agent:
             identity = await run_in_thread(
                 compute_identity, settings.program, paths, settings.log_paths
             )
-            differences = compare_identities(self._job, identity, settings)
+            differences = await run_in_thread(compare_identities, self._job, identity, settings)
         except ConfigurationError as error:
             differences = [str(error)]
         if differences:

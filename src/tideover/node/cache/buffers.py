@@ -3,11 +3,13 @@
 import contextlib
 import errno
 import itertools
+import math
 import mmap
 import os
 import tempfile
 import threading
-from collections.abc import Hashable, Iterable, Iterator
+import time
+from collections.abc import Callable, Hashable, Iterable, Iterator
 
 from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
@@ -20,6 +22,8 @@ MAX_IDLE_CAPTURES = 4
 # Room for a piece's header and output manifest to grow.
 SLACK_BYTES = 64 << 10
 SLACK_SHARE = 128
+# An allocation measures the budget again if it is older than this.
+MAX_BUDGET_AGE_SECONDS = 0.2
 
 _buffer_ids = itertools.count()
 
@@ -78,12 +82,25 @@ class Buffer:
 
 
 class BufferPool:
-    """Reuses buffers, since a fresh one costs several copies' time. Thread-safe."""
+    """Reuses buffers, since a fresh one costs several copies' time. Thread-safe.
+
+    Attributes:
+        measure_budget: Returns the current `memory_budget_bytes`. It may block.
+        disk_budget_bytes: The last measured room for buffers on disk, with those that exist.
+        own_bundle_bytes: The capacity that one capture of this node's ranks takes; 0 if unknown.
+        has_disk: False if files in `spill_directory` would take the memory that the ranks need.
+    """
 
     def __init__(self, memory_budget_bytes: int, spill_directory: str) -> None:
         self.memory_budget_bytes = memory_budget_bytes
         self.spill_directory = spill_directory
-        self.memory_bytes = 0
+        self.memory_bytes = self.own_bundle_bytes = 0
+        self.measure_budget: Callable[[], int] = lambda: self.memory_budget_bytes
+        self.disk_budget_bytes = math.inf
+        self.has_disk = True
+        self._budget_lock = threading.Lock()
+        self._budget_time = -math.inf
+        self._allocation_count = 0
         self._free: list[Buffer] = []
         self._disk_capacities: dict[int, int] = {}  # By buffer id.
         self._lock = threading.Lock()
@@ -93,6 +110,14 @@ class BufferPool:
         """The size of the buffers that this pool has allocated on disk."""
         with self._lock:
             return sum(self._disk_capacities.values())
+
+    def update_budget(self, max_age_seconds: float = 0.0) -> None:
+        """Measure the budget, unless an allocation under way would falsify the result. Blocks."""
+        with self._budget_lock:
+            is_due = time.monotonic() - self._budget_time >= max_age_seconds
+            if is_due and not self._allocation_count:
+                self.memory_budget_bytes = self.measure_budget()
+                self._budget_time = time.monotonic()
 
     def take_free(
         self, byte_count: int, user: Hashable, *, may_use_memory: bool = True
@@ -186,6 +211,16 @@ class BufferPool:
         for buffer in idle:
             self.destroy(buffer)
 
+    def free_excess_buffers(self) -> None:
+        """Free the unused buffers in memory that exceed the budget. Blocks."""
+        while self.memory_bytes > self.memory_budget_bytes:
+            with self._lock:
+                buffer = next((item for item in self._free if item.is_in_memory), None)
+                if buffer is None:
+                    return
+                self._free.remove(buffer)
+            self.destroy(buffer)
+
     def destroy(self, buffer: Buffer) -> None:
         """Free a buffer's pages, even if a rank still maps it."""
         del buffer.view
@@ -215,9 +250,25 @@ class BufferPool:
         return self.memory_bytes + added_bytes <= self.memory_budget_bytes
 
     def _allocate(self, byte_count: int, *, may_use_memory: bool = True) -> Buffer:
+        self.update_budget(MAX_BUDGET_AGE_SECONDS)
+        with self._budget_lock:
+            self._allocation_count += 1
+        try:
+            return self._create_buffer(byte_count, may_use_memory)
+        finally:
+            with self._budget_lock:
+                self._allocation_count -= 1
+
+    def _create_buffer(self, byte_count: int, may_use_memory: bool) -> Buffer:
         capacity = get_capacity(byte_count)
         with self._lock:
             is_in_memory = may_use_memory and self._fits_in_memory(byte_count)
+            if not (is_in_memory or self.has_disk):
+                raise CacheError(
+                    f"the ranks leave the piece cache {format_size(self.memory_budget_bytes)} of "
+                    f"memory, too little for another {format_size(capacity)}, and "
+                    f"{self.spill_directory} is in memory too; see --cache-directory"
+                )
             self.memory_bytes += capacity * is_in_memory
             if smaller := self._find_smaller(byte_count, is_in_memory=is_in_memory):
                 self._free.remove(smaller)

@@ -36,7 +36,7 @@ def get_initial_budget(settings: NodeSettings) -> int:
     """Return the cache's memory budget for the time in which the size of the state is unknown."""
     if settings.cache_memory_bytes is not None:
         return settings.cache_memory_bytes
-    return int(get_free_memory(settings) * (1 - MEMORY_RESERVE_SHARE) * 2 / 3)
+    return compute_budget(get_free_memory(settings), 0, 0, settings.parameters.replica_count)
 
 
 def count_initial_bundles(context: NodeContext, piece_byte_counts: Sequence[int]) -> int:
@@ -76,14 +76,15 @@ def check_replica_room(context: NodeContext, bundle_bytes: int) -> None:
             required_bytes += capacity
     required_bytes += OWN_BUNDLE_COUNT * (sum(own_bytes.values()) if own_bytes else bundle_bytes)
     excess_bytes = required_bytes - cache.pool.memory_budget_bytes
-    if excess_bytes > 0 and excess_bytes > _measure_disk_budget(context):
+    if excess_bytes > 0 and excess_bytes > cache.pool.disk_budget_bytes:
         raise CacheError(
             f"a copy of {format_size(bundle_bytes)} would leave the piece cache no room for this "
             "node's own checkpoints; see --cache-memory and --cache-directory"
         )
 
 
-def _measure_disk_budget(context: NodeContext) -> int:
+def measure_disk_budget(context: NodeContext) -> int:
+    """Return the room for buffers on disk, with those that exist. Blocks."""
     pool = context.cache.pool
     try:
         if is_in_memory(pool.spill_directory):
@@ -106,19 +107,35 @@ def compute_default_budget(
     return max_bytes if is_short or usual_bytes < required_bytes else usual_bytes
 
 
+def compute_budget(
+    usable_bytes: int, bundle_bytes: int, disk_bytes: int, replica_count: int
+) -> int:
+    """Return the cache's part of the `usable_bytes` that the ranks leave at their peak.
+
+    `bundle_bytes` is 0 until the node has ranks of a known size, which then get a third.
+    """
+    if not bundle_bytes:
+        return int(usable_bytes * (1 - MEMORY_RESERVE_SHARE) * 2 / 3)
+    copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
+    required_bytes = copy_count * bundle_bytes - disk_bytes
+    return compute_default_budget(0, usable_bytes, bundle_bytes, required_bytes)
+
+
 def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int]) -> str | None:
-    """Fit the default budget to the memory that the ranks leave. Return why it is too small."""
+    """Fit the default budget to the memory that the ranks leave. Return why it is too small.
+
+    Blocks.
+    """
     settings, pool = context.settings, context.cache.pool
     state_bytes = sum(piece_byte_counts)
     replica_count = settings.parameters.replica_count
     copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
-    disk_bytes = _measure_disk_budget(context)
+    disk_bytes = measure_disk_budget(context)
     if settings.cache_memory_bytes is None:
-        bundle_bytes = sum(map(get_capacity, piece_byte_counts))
-        required_bytes = copy_count * bundle_bytes - disk_bytes
-        pool.memory_budget_bytes = compute_default_budget(
-            pool.memory_bytes, get_free_memory(settings), bundle_bytes, required_bytes
+        pool.own_bundle_bytes = max(
+            pool.own_bundle_bytes, sum(map(get_capacity, piece_byte_counts))
         )
+        pool.update_budget()
     if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
         return None
     return (

@@ -6,6 +6,7 @@ import select
 import tempfile
 import threading
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import IO, NamedTuple
 
 MAX_QUEUED_BYTES = 64 << 20
@@ -28,7 +29,10 @@ class LineWriter:
     ) -> None:
         self._write = write
         self._report_error = report_error
-        self._queue: queue.SimpleQueue[bytes | _Spilled | None] = queue.SimpleQueue()
+        self._queue: queue.SimpleQueue[bytes | Future[bytes | _Spilled] | None]
+        self._queue = queue.SimpleQueue()
+        self._spiller = ThreadPoolExecutor(1)
+        self._was_behind = False
         self._spill_file: IO[bytes] | None = None
         self._added_bytes = 0
         self._written_bytes = 0
@@ -36,12 +40,17 @@ class LineWriter:
         self._thread.start()
 
     def add(self, data: bytes) -> None:
-        """Queue `data`. Never waits for the reader."""
+        """Queue `data`. Never waits for the reader, or for the disk."""
         is_behind = self._added_bytes - self._written_bytes > MAX_QUEUED_BYTES
         self._added_bytes += len(data)
-        if not is_behind:
-            self._spill_file = None  # It is closed with its last queued reference.
-        self._queue.put(self._spill(data) if is_behind else data)
+        if self._was_behind and not is_behind:
+            self._spiller.submit(self._release_file)
+        self._was_behind = is_behind
+        self._queue.put(self._spiller.submit(self._spill, data) if is_behind else data)
+
+    def _release_file(self) -> None:
+        """The file is closed with its last queued reference."""
+        self._spill_file = None
 
     def _spill(self, data: bytes) -> bytes | _Spilled:
         try:
@@ -58,13 +67,14 @@ class LineWriter:
         """Wait until everything is written."""
         self._queue.put(None)
         self._thread.join()
+        self._spiller.shutdown()
 
     def _run(self) -> None:
         is_open = True
         while (item := self._queue.get()) is not None:
             data = b""
             try:
-                data = item if isinstance(item, bytes) else _read_spilled(item)
+                data = item if isinstance(item, bytes) else _read_spilled(item.result())
                 if is_open:
                     self._write(data)
             except OSError as error:
@@ -74,7 +84,9 @@ class LineWriter:
             self._written_bytes += len(data)
 
 
-def _read_spilled(item: _Spilled) -> bytes:
+def _read_spilled(item: bytes | _Spilled) -> bytes:
+    if isinstance(item, bytes):
+        return item
     return os.pread(item.file.fileno(), item.byte_count, item.offset)
 
 

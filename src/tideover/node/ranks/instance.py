@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import secrets
 import shutil
 import stat
 import time
@@ -16,7 +17,6 @@ from tideover.node.cache.bundles import Bundle
 from tideover.node.cache.capacity import check_cache_capacity, count_initial_bundles
 from tideover.node.context import NodeContext
 from tideover.node.evidence import report_evidence
-from tideover.node.local_faults import find_local_fault
 from tideover.node.output_files import prefetch_for_rank, read_section, stage_for_rank
 from tideover.node.ranks.captures import Captures
 from tideover.node.ranks.changed_files import upload_changed_files
@@ -34,6 +34,7 @@ from tideover.node.tasks import gather_all, run_in_thread
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import ChunkReference, Manifest, OutputSection
 from tideover.output.scanner import list_tree
+from tideover.output.write_errors import is_disk_full
 from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, NodeFault, Plan, Progress, Route
@@ -239,10 +240,13 @@ class Instance:
                     return read_section(self._context, bundle, rank.index)
         return None
 
-    def _list_searchable_files(self) -> dict[int, set[str]]:
+    async def _list_searchable_files(self) -> dict[int, set[str]]:
         """Return the files at the last checkpoint, or for a compiled model those at its exit."""
         if self._context.settings.program.model:
-            trees = {rank.rank: list_tree(rank.output_directory) for rank in self.ranks}
+            trees = {
+                rank.rank: await run_in_thread(list_tree, rank.output_directory)
+                for rank in self.ranks
+            }
             return {
                 rank: {path for path, status in tree.items() if stat.S_ISREG(status.st_mode)}
                 for rank, tree in trees.items()
@@ -367,7 +371,7 @@ class Instance:
         self._unpin()
         self._close_channels()
         for descriptor in self._log_descriptors:
-            os.close(descriptor)
+            self._context.tasks.start(_close_file(descriptor))
         self._log_descriptors.clear()
         for rank in self.ranks:
             rank.lines.close()
@@ -437,10 +441,20 @@ class Instance:
             self._report_partial_line(rank)
             self._fail(Failure("crash" if exit_code < 0 else "error", message))
         else:
+            self._context.tasks.start(self._finish_rank(rank))
+
+    async def _finish_rank(self, rank: RankProcess) -> None:
+        if await run_in_thread(is_disk_full, rank.output_directory):
+            message = (
+                f"the disk of {rank.output_directory} is full at the exit of rank {rank.rank}, so "
+                "its output may be incomplete. Free space, and resume the job"
+            )
+            self._fail(Failure("error", message))
+        elif not self._is_stopped:
             self._finished_ranks.add(rank.rank)
             if len(self._finished_ranks) == len(self.ranks):
                 self.flush_lines()
-                self._context.tasks.start(self._report_exit())
+                await self._report_exit()
 
     async def _report_exit(self) -> None:
         exit_balance = None
@@ -463,10 +477,6 @@ class Instance:
             if failure.kind == "mismatch":
                 message = f"could not replay earlier communication calls: {failure.message}"
                 self._context.record(history.Problem(message=message))
-            settings = self._context.settings
-            directories = filter(None, (settings.work_directory, settings.restart_directory))
-            if fault := find_local_fault(failure.message, directories):
-                self._context.submit(events.NodeFaulted(fault))
             step = min((rank.words[STEP] for rank in self.ranks), default=0)
             self._submit(events.InstanceFailed(self.instance_id, failure, step))
 
@@ -474,7 +484,11 @@ class Instance:
         context, result = self._context, self._setup_results[0]
         self.flush_lines()
         self._unpin()
-        if error := check_cache_capacity(context, [rank.piece_bytes for rank in self.ranks]):
+        piece_byte_counts = [rank.piece_bytes for rank in self.ranks]
+        error = await run_in_thread(check_cache_capacity, context, piece_byte_counts)
+        if self._is_stopped:
+            return
+        if error:
             context.submit(events.NodeFaulted(NodeFault(error)))
             self._fail(Failure("error", error))
             return
@@ -490,7 +504,6 @@ class Instance:
             context.tasks.start(context.cache.compute_digests(bundle))
         # The whole job waits for a routed replacement, whose pieces have their buffers already.
         if not self._is_replay or self._get_source():
-            piece_byte_counts = [rank.piece_bytes for rank in self.ranks]
             bundle_count = (
                 1 if self._is_replay else count_initial_bundles(context, piece_byte_counts)
             )
@@ -517,9 +530,17 @@ class Instance:
         elif len({load.step for load in loads}) > 1:
             self._submit(events.LoadFailed(self.instance_id, "bundle", "pieces of different steps"))
         else:
-            shutil.rmtree(self._staging_directory, ignore_errors=True)
             interrupted_step = max(load.interrupted_step for load in loads)
-            self._submit(events.LoadDone(self.instance_id, loads[0].step, interrupted_step))
+            event = events.LoadDone(self.instance_id, loads[0].step, interrupted_step)
+            self._context.tasks.start(self._report_load(event))
+
+    async def _report_load(self, event: events.LoadDone) -> None:
+        """The next load must not find staged chunks that are being deleted."""
+        used_directory = self._directory / f"staging-{secrets.token_hex(8)}"
+        with contextlib.suppress(FileNotFoundError):
+            await run_in_thread(self._staging_directory.rename, used_directory)
+        self._submit(event)
+        await self._delete_directory(used_directory)
 
     async def _prefetch_output(self) -> None:
         if source := self._get_source():
@@ -548,16 +569,15 @@ class Instance:
         if error or self._is_stopped:
             return
 
-        def open_directory(rank: RankProcess) -> OutputDirectory:
+        def write_piece(
+            rank: RankProcess, stored_digests: set[str], section: OutputSection | None
+        ) -> tuple[Buffer, int]:
             directory = OutputDirectory(rank.output_directory)
-            directory.mark_stored(rank.stored_digests)
+            directory.mark_stored(stored_digests)
             # Other chunk boundaries would put the whole of every appended file in the piece.
-            if section := self._find_newest_section(rank):
+            if section:
                 directory.adopt_section(section)
             directory.transfers = transfers.get(rank.rank)
-            return directory
-
-        def write_piece(rank: RankProcess, directory: OutputDirectory) -> tuple[Buffer, int]:
             label = PieceLabel(context.job_id, request.checkpoint_id, rank.rank)
             piece = PieceWriter(label, request.step, directory.snapshot())
             buffer = context.cache.pool.acquire(piece.byte_count)
@@ -565,7 +585,12 @@ class Instance:
             return buffer, piece.byte_count
 
         pieces = await asyncio.gather(
-            *(run_in_thread(write_piece, rank, open_directory(rank)) for rank in self.ranks),
+            *(
+                run_in_thread(
+                    write_piece, rank, rank.stored_digests.copy(), self._find_newest_section(rank)
+                )
+                for rank in self.ranks
+            ),
             return_exceptions=True,
         )
         written = [piece for piece in pieces if not isinstance(piece, BaseException)]
@@ -633,3 +658,8 @@ class Instance:
         if self._channels is not None:
             self._channels.close()
             self._channels = None
+
+
+async def _close_file(descriptor: int) -> None:
+    """The last close of an unnamed file frees its blocks."""
+    await run_in_thread(os.close, descriptor)

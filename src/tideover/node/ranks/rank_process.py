@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 
 from tideover.node.ranks.fork_server import ForkServer
-from tideover.output.write_errors import is_disk_full
 from tideover.rank import messages
 from tideover.rank.shared_words import IS_WAITING, STEP
 from tideover.rank.standard_output import LineFollower
@@ -46,7 +45,6 @@ class RankProcess:
         self.is_loading = self.has_exited = False
         self.lines = LineFollower(lambda: words[STEP])
         self._fork_server = fork_server
-        self._handle_message = handle_message
         self._handle_exit = handle_exit
         agent_end, rank_end = create_socket_pair()
         self._channel = AsyncChannel(agent_end, _decoder, lambda item: handle_message(self, item))
@@ -69,12 +67,5 @@ class RankProcess:
     def _finish(self, exit_code: int) -> None:
         self._channel.read_available()
         self._channel.close()
-        if exit_code == 0 and is_disk_full(self.output_directory):
-            text = (
-                f"the disk of {self.output_directory} is full at the exit of rank {self.rank}, so "
-                "its output may be incomplete. Free space, and resume the job"
-            )
-            self._handle_message(self, messages.Failed("error", text))
-            exit_code = 1
         self.has_exited = True
         self._handle_exit(self, exit_code)

@@ -5,6 +5,8 @@ import socket
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tideover.node.connections.requests import (
     ChunkRequest,
     FenceRequest,
@@ -69,6 +71,11 @@ class RankSupervisor:
             return 0.0
         return max((instance.log_share for instance in self.instances.values()), default=0.0)
 
+    @property
+    def is_restoring(self) -> bool:
+        """Whether an instance has yet to join the current generation."""
+        return any(instance.links.generation is None for instance in self.instances.values())
+
     def measure_slowdown(self, work: BackgroundWork | None) -> None:
         """Pass the last step of rank 0 to the meter, if it has run here since the last hold."""
         now, mark = time.monotonic(), None
@@ -118,15 +125,23 @@ class RankSupervisor:
         self._context.cache.local_groups = {item.group for item in self.instances.values()}
         self._announce_change()
 
-    def sample(self) -> tuple[Progress, ...]:
-        """Pass on the ranks' lines, and return where the ranks are."""
+    def sample(self, uses_cpu: bool) -> tuple[Progress, ...]:
+        """Pass on the ranks' lines, and return where the ranks are.
+
+        `uses_cpu` says nothing of a model with its own MPI library, whose waiting ranks spin.
+        """
+        model = self._context.settings.program.model
+        is_computing = uses_cpu and (model is None or model.uses_images)
         samples = []
         previous, self._stalled_since = self._stalled_since, {}
         for instance in self.instances.values():
             instance.flush_lines()
-            samples.append(progress := instance.sample())
+            progress = instance.sample()
+            progress = replace(progress, is_computing=is_computing and bool(progress.busy_ranks))
+            samples.append(progress)
             self._record_step(instance, progress)
-            if progress.busy_ranks and progress.step > 0:
+            has_timeout = self._context.settings.parameters.is_step_timeout_fixed
+            if progress.busy_ranks and (progress.step > 0 or (is_computing and not has_timeout)):
                 marker = (instance.instance_id, progress.step)
                 since = previous.get(marker, time.monotonic())
                 self._stalled_since[marker] = self._warn_of_stall(instance, progress, since)
@@ -228,9 +243,8 @@ class RankSupervisor:
         if since is None or time.monotonic() - since < delay:
             return since
         rank = progress.busy_ranks[0]
-        message = (
-            f"rank {rank} has been in step {progress.step} for {delay:.0f} s; its stack follows"
-        )
+        location = f"step {progress.step}" if progress.step > 0 else "set-up or step 0"
+        message = f"rank {rank} has been in {location} for {delay:.0f} s; its stack follows"
         self._context.record(history.Problem(message=message))
         self._context.tasks.start(_request_stack(instance.ranks[rank % len(instance.ranks)]))
         return None

@@ -10,7 +10,7 @@ import itertools
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -44,7 +44,7 @@ class SearchCheck:
     """One instance's part of the check. `list_files` returns the files of its ranks."""
 
     def __init__(
-        self, context: NodeContext, group: int, list_files: Callable[[], FilesByRank]
+        self, context: NodeContext, group: int, list_files: Callable[[], Awaitable[FilesByRank]]
     ) -> None:
         self._context, self._group, self._list_files = context, group, list_files
         self._is_compiled = context.settings.program.model is not None
@@ -108,7 +108,7 @@ class SearchCheck:
     ) -> str | None:
         if not searches:
             return None
-        files = self._list_files()
+        files = await self._list_files()
         reports = {rank: self._removed_paths[rank][:report_count] for rank in files}
 
         def check_rank(rank: int) -> str | None:

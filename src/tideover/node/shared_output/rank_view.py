@@ -176,7 +176,7 @@ class RankView:
         if file.is_dir() and not file.is_symlink():
             holdings, _ = await self._call_catalog("list", [path])
             await self._import(holdings, fetches=False)
-            for name in os.listdir(file) if is_copied else ():
+            for name in await run_in_thread(os.listdir, file) if is_copied else ():
                 await self._acquire_tree(f"{path}/{name}", is_copied=True)
 
     async def _acquire(

@@ -1,0 +1,103 @@
+"""The memory and CPU time of the agent's descendants, whichever way their ranks are protected."""
+
+import contextlib
+import math
+import os
+from typing import NamedTuple
+
+from tideover.support import procfs
+
+# The kernel then kills a rank before the agent, whose size includes the piece cache.
+DESCENDANT_OOM_SCORE = 900
+# A process computes if it has used this share of a core in one window. A waiting rank uses less.
+MIN_CPU_SHARE = 0.02
+CPU_WINDOW_SECONDS = 10.0
+# It counts as computing for this long afterwards, since it may alternate with waits for a disk.
+CPU_MEMORY_SECONDS = 60.0
+_USER_TIME_FIELD, _SYSTEM_TIME_FIELD = 14, 15
+_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+class ProcessUsage(NamedTuple):
+    """One process. `peak_bytes` is the kernel's high-water mark of the sum of the other sizes."""
+
+    anonymous_bytes: int
+    mapped_bytes: int
+    peak_bytes: int
+    cpu_seconds: float
+
+
+def read_descendants() -> dict[int, ProcessUsage]:
+    """Return the usage of this process's live descendants, by pid."""
+    usages, pids = {}, procfs.list_children(os.getpid())
+    while pids:
+        pid = pids.pop()
+        with contextlib.suppress(OSError, KeyError):  # It has ended, or is a zombie.
+            pids += procfs.list_children(pid)
+            status, fields = procfs.read_status(pid), procfs.read_stat_fields(pid)
+            anonymous, file, shared, peak = (
+                int(status[name].split()[0]) << 10
+                for name in ("RssAnon", "RssFile", "RssShmem", "VmHWM")
+            )
+            ticks = int(fields[_USER_TIME_FIELD]) + int(fields[_SYSTEM_TIME_FIELD])
+            usages[pid] = ProcessUsage(anonymous, file + shared, peak, ticks / _TICKS_PER_SECOND)
+    return usages
+
+
+def raise_oom_score(pid: int) -> None:
+    """Give the process, and its later children, at least `DESCENDANT_OOM_SCORE`."""
+    path = f"/proc/{pid}/oom_score_adj"
+    with contextlib.suppress(OSError):  # It has ended, or is not dumpable.
+        if int(procfs.read_file(path)) < DESCENDANT_OOM_SCORE:
+            procfs.write_file(path, str(DESCENDANT_OOM_SCORE))
+
+
+class GrowthEstimator:
+    """Predicts how much the ranks will allocate again, such as the temporary arrays of a step.
+
+    No sampling sees a short peak, so the estimate comes from each process's high-water mark.
+    """
+
+    def __init__(self) -> None:
+        self._mapped_bytes: dict[int, int] = {}
+        self._running_growth_bytes = 0
+
+    def estimate_growth(self, usages: dict[int, ProcessUsage], restored_bytes: int) -> int:
+        """Return the bytes. `restored_bytes` is the size of the pieces that ranks have to load."""
+        self._mapped_bytes = {
+            pid: max(usage.mapped_bytes, self._mapped_bytes.get(pid, 0))
+            for pid, usage in usages.items()
+        }
+        growth_bytes = sum(
+            max(0, usage.peak_bytes - self._mapped_bytes[pid] - usage.anonymous_bytes)
+            for pid, usage in usages.items()
+        )
+        if not restored_bytes:
+            self._running_growth_bytes = growth_bytes
+            return growth_bytes
+        # New processes have no peak yet.
+        current_bytes = sum(usage.anonymous_bytes for usage in usages.values())
+        return max(growth_bytes, restored_bytes + self._running_growth_bytes - current_bytes)
+
+
+class ActivityMeter:
+    """Tells ranks that compute from ranks that sleep. Times are monotonic, in seconds."""
+
+    def __init__(self) -> None:
+        self._cpu_seconds: dict[int, float] = {}
+        self._sampled_at = self._computed_at = -math.inf
+
+    def add_sample(self, usages: dict[int, ProcessUsage], now: float) -> None:
+        """Call periodically."""
+        if (seconds := now - self._sampled_at) < CPU_WINDOW_SECONDS:
+            return
+        previous = self._cpu_seconds
+        self._cpu_seconds = {pid: usage.cpu_seconds for pid, usage in usages.items()}
+        self._sampled_at = now
+        used_seconds = (total - previous.get(pid, 0) for pid, total in self._cpu_seconds.items())
+        if max(used_seconds, default=0) >= MIN_CPU_SHARE * seconds:
+            self._computed_at = now
+
+    def is_computing(self, now: float) -> bool:
+        """Return whether any process has recently used CPU time."""
+        return now - self._computed_at < CPU_MEMORY_SECONDS
