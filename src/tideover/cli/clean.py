@@ -44,6 +44,7 @@ def clean_job(
     token_file: TokenFileOption = None,
 ) -> None:
     """Delete what a finished job no longer needs. Its output, final state and logs stay."""
+    from tideover.node.startup.program import SANDBOX_KEY
     from tideover.store.rank_logs import list_expired_directories
     from tideover.store.retention import list_final_checkpoints, list_obsolete_directories
 
@@ -68,7 +69,10 @@ def clean_job(
     if logs_older_than is not None:
         end_time = time.time() - logs_older_than if logs_older_than else math.inf
         directories += list_expired_directories(client.store, job_id, end_time)
-    if "chunks" in directories and tail.newest_commit and not deletes_final_state:
+    if SANDBOX_KEY in client.job.identity and not deletes_final_state:
+        # The final checkpoint's files refer to these.
+        directories = [name for name in directories if name not in ("chunks", "claims")]
+    elif "chunks" in directories and tail.newest_commit and not deletes_final_state:
         kept_ids = list_final_checkpoints(tail)
         # Receipts are deleted after the claims, and both after the chunks of an earlier clean-up.
         if "claims" not in directories:
