@@ -3,7 +3,8 @@
 import resource
 
 # Between the heap of a position-independent executable and the area that mmap(2) allocates from.
-RUNTIME_ADDRESSES = range(0x6000_0000_0000, 0x6100_0000_0000)
+# With vm.mmap_rnd_bits=32, an executable lies below 0x6556 << 32 and that area above 0x6FFF << 32.
+RUNTIME_ADDRESSES = range(0x6600_0000_0000, 0x6700_0000_0000)
 MAX_FIRST_RUNTIME_DESCRIPTOR = 8192
 
 

@@ -3,18 +3,23 @@
 import ctypes
 import errno
 import os
+import signal
+import stat
 import struct
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from tideover.support.call_numbers import Call
 
 __all__ = [
     "PAGE_SIZE",
     "Call",
+    "FileIdentity",
     "call_kernel",
     "copy_descriptor",
     "get_address",
+    "open_signal_descriptor",
+    "read_file_identity",
     "read_memory",
     "transfer_memory",
     "write_memory",
@@ -23,10 +28,18 @@ __all__ = [
 PAGE_SIZE = 4096
 _MAX_RANGE_COUNT = 1024  # IOV_MAX
 _MAX_TRANSFER_BYTES = 1 << 30  # Below MAX_RW_COUNT, at which the kernel shortens a transfer.
+_AT_FDCWD, _AT_STATX_DONT_SYNC, _STATX_TYPE, _STATX_INO = -100, 0x4000, 0x1, 0x100
+_STATX_FIELDS = struct.Struct("28xH2xQ96xII112x")  # stx_mode, stx_ino and stx_dev of struct statx
 
 _system_call = ctypes.CDLL(None, use_errno=True).syscall
 _system_call.restype = ctypes.c_long
 _system_call.argtypes = [ctypes.c_long] + [ctypes.c_void_p] * 6
+
+
+class FileIdentity(NamedTuple):
+    device: int
+    inode: int
+    file_type: int  # Such as stat.S_IFREG.
 
 
 def call_kernel(number: int, *arguments: Any) -> int:
@@ -53,6 +66,21 @@ def copy_descriptor(pid: int, descriptor: int) -> int:
         return call_kernel(Call.PIDFD_GETFD, process_descriptor, descriptor, 0)
     finally:
         os.close(process_descriptor)
+
+
+def open_signal_descriptor(number: int) -> int:
+    """Block signal `number`, and return a non-blocking signalfd for it."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+    mask = struct.pack("Q", 1 << number - 1)
+    return call_kernel(Call.SIGNALFD4, -1, mask, len(mask), os.O_CLOEXEC | os.O_NONBLOCK)
+
+
+def read_file_identity(path: bytes) -> FileIdentity:
+    """Return what never changes of the file at `path`, for which FUSE needs no GETATTR."""
+    buffer = ctypes.create_string_buffer(_STATX_FIELDS.size)
+    call_kernel(Call.STATX, _AT_FDCWD, path, _AT_STATX_DONT_SYNC, _STATX_TYPE | _STATX_INO, buffer)
+    mode, inode, major, minor = _STATX_FIELDS.unpack(buffer)
+    return FileIdentity(os.makedev(major, minor), inode, stat.S_IFMT(mode))
 
 
 def transfer_memory(

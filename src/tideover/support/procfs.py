@@ -9,7 +9,7 @@ _MAPPING_LINE = re.compile(
     rb"^([0-9a-f]+)-([0-9a-f]+) (\S{4}) ([0-9a-f]+) ([0-9a-f]+):([0-9a-f]+) (\d+) *(.*)$",
     re.MULTILINE,
 )
-_FLAGS_LINE = re.compile(rb"^VmFlags:(.*)$", re.MULTILINE)
+_DETAIL_LINES = re.compile(rb"\nAnonymous: +(\d+).*?\nSwap: +(\d+).*?\nVmFlags:([^\n]*)", re.DOTALL)
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +20,7 @@ class Mapping:
         permissions: Four characters, such as `rw-p`.
         name: A path, a name such as `[heap]`, or empty. The kernel writes a newline as `\\012`.
         flags: The two-letter `VmFlags`, if they were requested.
+        anonymous_bytes: With the flags, the size of its private pages, resident or swapped.
     """
 
     start: int
@@ -30,6 +31,7 @@ class Mapping:
     inode: int
     name: bytes
     flags: frozenset[str] = frozenset()
+    anonymous_bytes: int = 0
 
 
 def read_file(path: str | bytes) -> bytes:
@@ -49,22 +51,40 @@ def write_file(path: str, text: str) -> None:
 def read_mappings(pid: int, has_flags: bool = False) -> list[Mapping]:
     """Return the mappings in address order. `has_flags` makes the kernel walk the page tables."""
     text = read_file(f"/proc/{pid}/{'smaps' if has_flags else 'maps'}")
-    flag_lines = iter(_FLAGS_LINE.findall(text))
-    return [
-        Mapping(
-            int(start, 16),
-            int(end, 16),
-            permissions.decode(),
-            int(offset, 16),
-            os.makedev(int(major, 16), int(minor, 16)),
-            int(inode),
-            name,
-            frozenset(next(flag_lines).decode().split() if has_flags else ()),
+    details = iter(_DETAIL_LINES.findall(text))
+    mappings = []
+    for start, end, permissions, offset, major, minor, inode, name in _MAPPING_LINE.findall(text):
+        anonymous_kib, swap_kib, flags = next(details) if has_flags else (0, 0, b"")
+        mappings.append(
+            Mapping(
+                int(start, 16),
+                int(end, 16),
+                permissions.decode(),
+                int(offset, 16),
+                os.makedev(int(major, 16), int(minor, 16)),
+                int(inode),
+                name,
+                frozenset(flags.decode().split()),
+                (int(anonymous_kib) + int(swap_kib)) << 10,
+            )
         )
-        for start, end, permissions, offset, major, minor, inode, name in _MAPPING_LINE.findall(
-            text
-        )
-    ]
+    return mappings
+
+
+def find_vdso(pid: int) -> range:
+    """Return the addresses of the vDSO, which are none if the process has unmapped it."""
+    text = read_file(f"/proc/{pid}/maps")
+    for match in re.finditer(rb" \[vdso\]\n", text):
+        line = _MAPPING_LINE.match(text, text.rfind(b"\n", 0, match.start()) + 1)
+        if line and line[8] == b"[vdso]":
+            return range(int(line[1], 16), int(line[2], 16))
+    return range(0)
+
+
+def list_mount_points() -> list[bytes]:
+    """Return the mount points below this process's root directory."""
+    paths = (line.split(b" ")[4] for line in read_file("/proc/self/mountinfo").splitlines())
+    return [re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), p) for p in paths]
 
 
 def read_stat_fields(pid: int, tid: int | None = None) -> list[bytes]:

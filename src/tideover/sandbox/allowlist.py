@@ -1,0 +1,192 @@
+"""Which system calls a rank may make. docs/sandbox/isolation.md describes the classes."""
+
+import errno
+import signal
+import socket
+import struct
+
+from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule, compile_filter
+from tideover.support.libc import Call, read_memory
+from tideover.tracing.arch import Registers
+from tideover.tracing.batch import END_CALL
+from tideover.tracing.file_identities import STATUS_CALLS
+
+_OBSERVE, _REFUSE, _REFUSE_FOREIGN = TRACE, TRACE + 1, TRACE + 2
+
+
+def _parse_calls(names: str) -> list[Call]:
+    return [Call[name.upper()] for name in names.split()]
+
+
+# These leave no state, or only state that an image holds.
+_ALLOWED_CALLS = _parse_calls(
+    # Files and descriptors.
+    """access chdir chmod chown close close_range copy_file_range creat dup dup2 dup3 faccessat
+    faccessat2 fadvise64 fallocate fchdir fchmod fchmodat fchmodat2 fchown fchownat fdatasync
+    fgetxattr flistxattr flock fremovexattr fsetxattr fstat fstatfs fsync ftruncate futimesat getcwd
+    getdents getdents64 getxattr ioctl lchown lgetxattr link linkat listxattr llistxattr
+    lremovexattr lseek lsetxattr lstat memfd_create mkdir mkdirat mknod mknodat newfstatat open
+    openat openat2 pipe pipe2 pread64 preadv preadv2 pwrite64 pwritev pwritev2 read readahead
+    readlink readlinkat readv removexattr rename renameat renameat2 rmdir sendfile setxattr splice
+    stat statfs statx symlink symlinkat sync sync_file_range syncfs tee truncate umask unlink
+    unlinkat utime utimensat utimes vmsplice write writev """
+    # Sockets and waits.
+    """accept accept4 bind connect epoll_create epoll_create1 epoll_ctl eventfd eventfd2 futex
+    futex_waitv getpeername getsockname getsockopt listen poll ppoll pselect6 recvfrom recvmsg
+    restart_syscall select sendmmsg sendmsg sendto setsockopt shutdown socketpair """
+    # Memory and System V objects.
+    """brk get_mempolicy madvise mbind membarrier migrate_pages mincore mlock mlock2 mlockall mmap
+    move_pages mprotect mremap msgctl msgget msgrcv msgsnd msync munlock munlockall munmap
+    process_vm_readv process_vm_writev semctl semget set_mempolicy shmat shmctl shmdt shmget """
+    # Processes, threads and signals. Without capabilities, no call changes the credentials.
+    """capget capset execve execveat exit exit_group fork get_robust_list getcpu getegid geteuid
+    getgid getgroups getpgid getpgrp getpid getppid getpriority getrandom getresgid getresuid
+    getrlimit getrusage getsid gettid getuid ioprio_get ioprio_set kcmp pause personality pidfd_open
+    pidfd_send_signal prlimit64 rseq rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend
+    rt_tgsigqueueinfo sched_get_priority_max sched_get_priority_min sched_getaffinity sched_getattr
+    sched_getparam sched_getscheduler sched_rr_get_interval sched_setaffinity sched_setattr
+    sched_setparam sched_setscheduler sched_yield set_robust_list set_tid_address setfsgid setfsuid
+    setgid setgroups setpgid setpriority setregid setresgid setresuid setreuid setrlimit setsid
+    setuid sigaltstack sysinfo tgkill tkill uname vfork wait4 waitid """
+    # Time.
+    """adjtimex alarm clock_adjtime clock_getres clock_gettime clock_nanosleep getitimer
+    gettimeofday nanosleep setitimer time timer_create timer_delete timer_getoverrun timer_gettime
+    timer_settime timerfd_create timerfd_gettime timerfd_settime times"""
+)
+# These fail as for any user without privileges.
+_PRIVILEGED_CALLS = _parse_calls(
+    """acct chroot clock_settime delete_module finit_module fsmount fsopen fspick init_module ioperm
+    iopl kexec_file_load kexec_load mount mount_setattr move_mount open_by_handle_at open_tree
+    pivot_root reboot setdomainname sethostname setns settimeofday swapoff swapon syslog umount2
+    vhangup"""
+)
+# What each call would create or change. Any call that is in no table fails with ENOSYS, as on a
+# kernel without it. Libraries try clone3, io_uring, userfaultfd and others, and do without them.
+_REFUSED_OBJECTS: dict[int, str] = {
+    call: description
+    for description, names in {
+        "an asynchronous I/O context": "io_setup",
+        "a BPF object": "bpf",
+        "a kernel keyring": "add_key keyctl request_key",
+        "an inotify instance": "inotify_init inotify_init1",
+        "a fanotify group": "fanotify_init",
+        "a Landlock ruleset": "landlock_restrict_self",
+        "a local descriptor table": "modify_ldt set_thread_area",
+        "a performance counter": "perf_event_open",
+        "a POSIX message queue": "mq_open",
+        "a ptrace attachment": "ptrace",
+        "a seccomp filter": "seccomp",
+        "secret memory": "memfd_secret",
+        "a signalfd, which would receive the node's signals": "signalfd signalfd4",
+    }.items()
+    for call in _parse_calls(names)
+}
+# The same, for the calls that are refused only with certain arguments.
+_REFUSED_VARIANTS: dict[int, str] = {
+    Call.CLONE: "a task that shares only some of its memory, descriptors and directories",
+    Call.UNSHARE: "a thread with its own descriptors, directories or semaphore adjustments",
+    Call.FCNTL: "a lease or a directory notification",
+    Call.PRCTL: "a seccomp filter or a changed memory layout",
+}
+
+_CLONE_VM, _CLONE_FS, _CLONE_FILES, _CLONE_SIGHAND = 0x100, 0x200, 0x400, 0x800
+_CLONE_VFORK, _CLONE_PARENT, _CLONE_THREAD, _CLONE_UNTRACED = 0x4000, 0x8000, 0x10000, 0x800000
+_CLONE_NAMESPACES, _CLONE_NEWTIME = 0x7E020000, 0x80
+_THREAD_FLAGS = _CLONE_VM | _CLONE_FS | _CLONE_FILES | _CLONE_SIGHAND | _CLONE_THREAD
+_SHARING_FLAGS = _THREAD_FLAGS | _CLONE_VFORK | _CLONE_PARENT | _CLONE_UNTRACED
+_F_SETLEASE, _F_NOTIFY = 1024, 1026
+_PR_SET_SECCOMP, _PR_SET_MM = 22, 35
+# The death signal, dumpable flag, name, timer slack, subreaper flag, no_new_privs, huge page flag,
+# names of mappings and Yama's tracer, and the options that only read.
+_PROCESS_OPTIONS = (
+    *(1, 2, 3, 4, 15, 16, 29, 30, 36, 37, 38, 39, 41, 42, 0x53564D41, 0x59616D61),
+    *(7, 21, 23, 25, 27, 34, 40, 47, 52, 0x41555856),
+)
+# ARCH_SET_GS to ARCH_GET_GS, ARCH_GET_CPUID, and ARCH_GET_XCOMP_SUPP to ARCH_REQ_XCOMP_PERM.
+_ARCHITECTURE_OPTIONS = (0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x1023)
+_SOCKET_FAMILIES = (socket.AF_UNIX, socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK)
+_SIGN_BIT = 1 << 31
+# A shorter timeout is not worth a stop at each call. It counts from its first interruption.
+_MIN_OBSERVED_TIMEOUT_MS = 1000
+_SEMAPHORE_OPERATION = struct.Struct("4xH")  # sem_flg of struct sembuf
+_SEM_UNDO, _MAX_OPERATION_COUNT = 0x1000, 1 << 16
+
+
+def create_filter(is_restored: bool) -> bytes:
+    """Return the seccomp filter of a process. One that `is_restored` needs more corrections."""
+    rules: dict[int, Rule] = {
+        **dict.fromkeys(_ALLOWED_CALLS, Rule(ALLOW)),
+        **dict.fromkeys(_PRIVILEGED_CALLS, Rule(FAIL + errno.EPERM)),
+        **dict.fromkeys(_REFUSED_OBJECTS, Rule(_REFUSE)),
+        **_create_argument_rules(),
+        **dict.fromkeys(
+            _parse_calls("rt_sigpending rt_sigqueueinfo rt_sigtimedwait semop semtimedop"),
+            Rule(_OBSERVE),
+        ),
+        END_CALL: Rule(_OBSERVE),
+    }
+    if is_restored:
+        rules |= dict.fromkeys((*STATUS_CALLS, Call.GETRUSAGE, Call.TIMES), Rule(_OBSERVE))
+        cpu_clocks = Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE)
+        rules[Call.CLOCK_GETTIME] = Rule(ALLOW, (*_match_values(0, (2, 3), _OBSERVE), cpu_clocks))
+    return compile_filter(rules, Rule(FAIL + errno.ENOSYS), _REFUSE_FOREIGN)
+
+
+def describe_refusal(tid: int, registers: Registers, filter_data: int) -> str | None:
+    """Return why the call in `registers`, which the filter has reported, is refused, or None."""
+    number = registers.call_number
+    if TRACE + filter_data == _REFUSE_FOREIGN:
+        return "made a 32-bit system call, but only 64-bit programs can be saved"
+    if TRACE + filter_data == _REFUSE:
+        kind = _REFUSED_OBJECTS.get(number) or _REFUSED_VARIANTS[number]
+    elif number in (Call.SEMOP, Call.SEMTIMEDOP) and _has_undo_flag(tid, registers):
+        kind = "a semaphore adjustment (SEM_UNDO)"
+    else:
+        return None
+    return f"called {Call(number).name.lower()} for {kind}; a checkpoint cannot hold that"
+
+
+def _create_argument_rules() -> dict[int, Rule]:
+    forbidden = FAIL + errno.EPERM
+    sharing_cases = (
+        Case(0, Comparison.EQUAL, flags, ALLOW, _SHARING_FLAGS)
+        for flags in (_THREAD_FLAGS, 0, _CLONE_VM | _CLONE_VFORK, _CLONE_VFORK)
+    )
+    long_timeout = Rule(
+        ALLOW,
+        (
+            Case(3, Comparison.HAS_ANY_BIT, _SIGN_BIT, ALLOW),
+            Case(3, Comparison.AT_LEAST, _MIN_OBSERVED_TIMEOUT_MS, _OBSERVE),
+        ),
+    )
+    new_namespaces = _CLONE_NAMESPACES | _CLONE_NEWTIME
+    return {
+        Call.CLONE: Rule(
+            _REFUSE, (Case(0, Comparison.HAS_ANY_BIT, _CLONE_NAMESPACES, forbidden), *sharing_cases)
+        ),
+        Call.UNSHARE: Rule(_REFUSE, (Case(0, Comparison.HAS_ANY_BIT, new_namespaces, forbidden),)),
+        Call.FCNTL: Rule(ALLOW, _match_values(1, (_F_SETLEASE, _F_NOTIFY), _REFUSE)),
+        Call.PRCTL: Rule(
+            FAIL + errno.EINVAL,
+            _match_values(0, _PROCESS_OPTIONS, ALLOW)
+            + _match_values(0, (_PR_SET_SECCOMP, _PR_SET_MM), _REFUSE),
+        ),
+        Call.ARCH_PRCTL: Rule(FAIL + errno.EINVAL, _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)),
+        Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
+        Call.KILL: Rule(_OBSERVE, _match_values(1, (0, signal.SIGKILL), ALLOW)),
+        Call.EPOLL_WAIT: long_timeout,
+        Call.EPOLL_PWAIT: long_timeout,
+    }
+
+
+def _match_values(index: int, values: tuple[int, ...], action: int) -> tuple[Case, ...]:
+    return tuple(Case(index, Comparison.EQUAL, value, action) for value in values)
+
+
+def _has_undo_flag(tid: int, registers: Registers) -> bool:
+    count = min(registers.arguments[2] & 0xFFFFFFFF, _MAX_OPERATION_COUNT)
+    try:
+        data = read_memory(tid, registers.arguments[1], count * _SEMAPHORE_OPERATION.size)
+    except OSError:  # The call itself fails then.
+        return False
+    return any(flags & _SEM_UNDO for (flags,) in _SEMAPHORE_OPERATION.iter_unpack(data))

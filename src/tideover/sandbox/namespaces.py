@@ -1,0 +1,51 @@
+"""Creates the namespaces of a sandbox."""
+
+import os
+import time
+
+from tideover.support import procfs
+from tideover.support.libc import Call, call_kernel
+
+CLONE_NEWTIME, CLONE_NEWNS, CLONE_NEWCGROUP, CLONE_NEWUTS = 0x80, 0x20000, 0x2000000, 0x4000000
+CLONE_NEWIPC, CLONE_NEWUSER, CLONE_NEWPID, CLONE_NEWNET = 1 << 27, 1 << 28, 1 << 29, 1 << 30
+
+# CAP_SETPCAP, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN, CAP_SYS_TIME, CAP_CHECKPOINT_RESTORE
+_NEEDED_CAPABILITIES = sum(1 << number for number in (8, 18, 19, 21, 25, 40))
+
+
+def needs_user_namespace() -> bool:
+    """Return False for a root user with all the capabilities that the supervisor uses."""
+    capabilities = int(procfs.read_status(os.getpid())["CapEff"], 16)
+    return os.geteuid() != 0 or capabilities & _NEEDED_CAPABILITIES != _NEEDED_CAPABILITIES
+
+
+def enter_user_namespace() -> None:
+    """Gain all capabilities in a new namespace, in which the user and the group stay the same."""
+    user_id, group_id = os.geteuid(), os.getegid()
+    call_kernel(Call.UNSHARE, CLONE_NEWUSER)
+    procfs.write_file("/proc/self/setgroups", "deny")
+    procfs.write_file("/proc/self/uid_map", f"{user_id} {user_id} 1")
+    procfs.write_file("/proc/self/gid_map", f"{group_id} {group_id} 1")
+
+
+def prepare_child_namespaces(monotonic_ns: int | None, boottime_ns: int | None) -> None:
+    """Make the next child pid 1, with clocks that continue from the given values."""
+    call_kernel(Call.UNSHARE, CLONE_NEWPID | CLONE_NEWTIME)
+    # An offset is relative to the initial namespace. The new one has inherited the caller's.
+    lines = procfs.read_file("/proc/self/timens_offsets").decode().splitlines()
+    offsets = {name: int(s) * 10**9 + int(ns) for name, s, ns in map(str.split, lines)}
+    for name, clock, value_ns in (
+        ("monotonic", time.CLOCK_MONOTONIC, monotonic_ns),
+        ("boottime", time.CLOCK_BOOTTIME, boottime_ns),
+    ):
+        if value_ns is not None:
+            offset_ns = offsets[name] + value_ns - time.clock_gettime_ns(clock)
+            seconds, nanoseconds = divmod(offset_ns, 10**9)
+            procfs.write_file("/proc/self/timens_offsets", f"{clock} {seconds} {nanoseconds}")
+
+
+def enter_other_namespaces(hostname: str) -> None:
+    """Give the caller its own mounts, System V objects and `hostname`."""
+    call_kernel(Call.UNSHARE, CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWUTS)
+    name = hostname.encode()
+    call_kernel(Call.SETHOSTNAME, name, len(name))

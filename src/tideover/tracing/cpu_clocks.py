@@ -1,0 +1,149 @@
+"""Continues the CPU clocks of restored processes, which the kernel starts at zero."""
+
+import os
+import resource
+import struct
+import time
+from collections.abc import Iterable
+
+import msgspec
+
+from tideover.support.libc import Call, call_kernel, read_memory, write_memory
+from tideover.tracing.arch import Registers
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import StoppedProcess, StoppedThread
+
+_TIMESPEC = struct.Struct("qq")
+_USAGE = struct.Struct("18q")  # struct rusage: two timevals, ru_maxrss and 13 counters
+_TIMES = struct.Struct("4q")  # struct tms
+_TICK_MICROSECONDS = 10**6 // os.sysconf("SC_CLK_TCK")
+_PER_THREAD_BIT = 4  # CPUCLOCK_PERTHREAD_MASK
+
+
+class Usage(msgspec.Struct, frozen=True, array_like=True):
+    """What getrusage(2) reports, and the matching CPU clock."""
+
+    clock_ns: int = 0
+    user_microseconds: int = 0
+    system_microseconds: int = 0
+    max_resident_kib: int = 0
+    counters: tuple[int, ...] = (0,) * 13
+
+
+class CpuTimes(msgspec.Struct):
+    """The usage of each process, of its reaped children, and of each thread, by their ids.
+
+    Attributes:
+        elapsed_ticks: The result of times(2), which no time namespace offsets.
+    """
+
+    processes: dict[int, Usage] = {}
+    children: dict[int, Usage] = {}
+    threads: dict[int, Usage] = {}
+    elapsed_ticks: int = 0
+
+
+class CpuClocks:
+    """Adds the times at the last restore to the results of the calls that read CPU time."""
+
+    def __init__(self) -> None:
+        self._offsets = CpuTimes()
+
+    def save(self, processes: Iterable[StoppedProcess]) -> CpuTimes:
+        offsets = self._offsets
+        times = CpuTimes(elapsed_ticks=call_kernel(Call.TIMES, None) + offsets.elapsed_ticks)
+        for process in processes:
+            pid, leader = process.pid, process.leader
+            for tid, thread in process.threads.items():
+                (times.threads[tid],) = _read_usages(
+                    thread, {resource.RUSAGE_THREAD: offsets.threads.get(tid, Usage())}
+                )
+            times.processes[pid], times.children[pid] = _read_usages(
+                leader,
+                {
+                    resource.RUSAGE_SELF: offsets.processes.get(pid, Usage()),
+                    resource.RUSAGE_CHILDREN: offsets.children.get(pid, Usage()),
+                },
+            )
+        return times
+
+    def restore(self, times: CpuTimes) -> None:
+        self._offsets = times
+        times.elapsed_ticks -= call_kernel(Call.TIMES, None)
+
+    def forget_thread(self, tid: int) -> None:
+        for usages in (self._offsets.processes, self._offsets.children, self._offsets.threads):
+            usages.pop(tid, None)
+
+    def adjust_result(self, pid: int, tid: int, registers: Registers) -> int:
+        """Add the offsets to the output of the clock_gettime, getrusage or times in `registers`."""
+        number, result, offsets = registers.call_number, registers.result, self._offsets
+        if result < 0:
+            return result
+        selector, address = registers.get_int_argument(0), registers.arguments[1]
+        if number == Call.CLOCK_GETTIME:
+            seconds, nanoseconds = _TIMESPEC.unpack(read_memory(tid, address, _TIMESPEC.size))
+            nanoseconds += seconds * 10**9 + self._get_clock_offset(pid, tid, selector).clock_ns
+            write_memory(tid, address, _TIMESPEC.pack(*divmod(nanoseconds, 10**9)))
+        elif number == Call.GETRUSAGE:
+            offset = {
+                resource.RUSAGE_SELF: offsets.processes.get(pid),
+                resource.RUSAGE_CHILDREN: offsets.children.get(pid),
+            }.get(selector, offsets.threads.get(tid))
+            usage = _add_usage(read_memory(tid, address, _USAGE.size), 0, offset or Usage())
+            write_memory(tid, address, _encode_usage(usage))
+        else:
+            if address := registers.arguments[0]:
+                values = list(_TIMES.unpack(read_memory(tid, address, _TIMES.size)))
+                for index, usages in ((0, offsets.processes), (2, offsets.children)):
+                    usage = usages.get(pid, Usage())
+                    values[index] += usage.user_microseconds // _TICK_MICROSECONDS
+                    values[index + 1] += usage.system_microseconds // _TICK_MICROSECONDS
+                write_memory(tid, address, _TIMES.pack(*values))
+            result += offsets.elapsed_ticks
+        return result
+
+    def _get_clock_offset(self, pid: int, tid: int, clock: int) -> Usage:
+        """A negative `clock` encodes a process or thread id, of which 0 is the caller."""
+        owner = ~(clock >> 3) if clock < 0 else 0
+        if clock == time.CLOCK_THREAD_CPUTIME_ID or (clock < 0 and clock & _PER_THREAD_BIT):
+            return self._offsets.threads.get(owner or tid, Usage())
+        return self._offsets.processes.get(owner or pid, Usage())
+
+
+def _read_usages(thread: StoppedThread, offsets: dict[int, Usage]) -> list[Usage]:
+    """Return what the program would read for each RUSAGE_ constant in `offsets`."""
+    batch = CallBatch()
+    addresses = [batch.add_data(bytes(_USAGE.size)) for _ in offsets]
+    for selector, address in zip(offsets, addresses, strict=True):
+        batch.add_call(Call.GETRUSAGE, selector, address)
+    is_thread = resource.RUSAGE_THREAD in offsets
+    clock = time.CLOCK_THREAD_CPUTIME_ID if is_thread else time.CLOCK_PROCESS_CPUTIME_ID
+    clock_address = batch.add_data(bytes(_TIMESPEC.size))
+    batch.add_call(Call.CLOCK_GETTIME, clock, clock_address)
+    thread.run_batch(batch)
+    seconds, nanoseconds = _TIMESPEC.unpack(batch.get_data(clock_address, _TIMESPEC.size))
+    return [
+        _add_usage(batch.get_data(address, _USAGE.size), seconds * 10**9 + nanoseconds, offset)
+        for address, offset in zip(addresses, offsets.values(), strict=True)
+    ]
+
+
+def _add_usage(data: bytes, clock_ns: int, offset: Usage) -> Usage:
+    values = _USAGE.unpack(data)
+    return Usage(
+        clock_ns + offset.clock_ns,
+        values[0] * 10**6 + values[1] + offset.user_microseconds,
+        values[2] * 10**6 + values[3] + offset.system_microseconds,
+        max(values[4], offset.max_resident_kib),
+        tuple(map(sum, zip(values[5:], offset.counters, strict=True))),
+    )
+
+
+def _encode_usage(usage: Usage) -> bytes:
+    return _USAGE.pack(
+        *divmod(usage.user_microseconds, 10**6),
+        *divmod(usage.system_microseconds, 10**6),
+        usage.max_resident_kib,
+        *usage.counters,
+    )

@@ -1,0 +1,117 @@
+"""Keeps st_dev and st_ino constant for restored processes.
+
+The kernel gives each new mount the lowest free device number of the machine, and recreated pipes,
+sockets and tmpfs files get new inode numbers. A program that has stored the old pair, as HDF5,
+SQLite and ld.so do, would take the same file for another, or another for the same.
+"""
+
+import contextlib
+import os
+import struct
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from tideover.support import procfs
+from tideover.support.libc import Call, read_file_identity, read_memory, write_memory
+from tideover.tracing.arch import Registers
+
+Identity = tuple[int, int]  # st_dev and st_ino
+
+_STAT_IDENTITY = struct.Struct("QQ")
+_STATX_IDENTITY = struct.Struct("32sQ96sII")  # stx_ino and stx_dev, with the fields around them
+# The index of the argument with the address of the result.
+STATUS_CALLS: dict[int, int] = {
+    Call.STAT: 1,
+    Call.FSTAT: 1,
+    Call.LSTAT: 1,
+    Call.NEWFSTATAT: 2,
+    Call.STATX: 4,
+}
+_INODE_STRIDE = 1 << 48
+
+
+class SavedIdentities(msgspec.Struct, frozen=True):
+    """What the program has seen, under paths that name the same objects after a restore.
+
+    Attributes:
+        root_device: The st_dev of the root's file system, which keeps its inode numbers.
+        files: The path, st_dev and st_ino of each other mount point, open, mapped or saved file.
+    """
+
+    root_device: int
+    files: list[tuple[bytes, int, int]]
+
+
+class FileIdentities:
+    """A one-to-one map from the kernel's identities to the program's."""
+
+    def __init__(self) -> None:
+        self._devices: dict[int, int] = {}
+        self._files: dict[Identity, Identity] = {}
+        self._saved_identities: set[Identity] = set()
+
+    def save(self, pids: Iterable[int], saved_directories: Iterable[str]) -> SavedIdentities:
+        root_device, files = read_file_identity(b"/").device, []
+        for path in dict.fromkeys(_list_paths(pids, saved_directories, root_device)):
+            with contextlib.suppress(OSError):  # Such as the old name of an unlinked file.
+                device, inode, _ = read_file_identity(path)
+                if device != root_device:
+                    files.append((path, *self._translate(device, inode)))
+        return SavedIdentities(self._translate(root_device, 0)[0], files)
+
+    def restore(self, saved: SavedIdentities) -> None:
+        self._devices = {read_file_identity(b"/").device: saved.root_device}
+        self._files, self._saved_identities = {}, set()
+        for path, saved_device, saved_inode in saved.files:
+            self._saved_identities.add((saved_device, saved_inode))
+            with contextlib.suppress(OSError):  # Such as a descriptor that the image omits.
+                device, inode, _ = read_file_identity(path)
+                self._files.setdefault((device, inode), (saved_device, saved_inode))
+                if saved_device not in self._devices.values():
+                    self._devices.setdefault(device, saved_device)
+
+    def adjust_result(self, tid: int, registers: Registers) -> int:
+        """Translate the output of the call of `STATUS_CALLS` in `registers`."""
+        if registers.result != 0:
+            return registers.result
+        address = registers.arguments[STATUS_CALLS[registers.call_number]]
+        if registers.call_number == Call.STATX:
+            data = read_memory(tid, address, _STATX_IDENTITY.size)
+            head, inode, middle, major, minor = _STATX_IDENTITY.unpack(data)
+            device, inode = self._translate(os.makedev(major, minor), inode)
+            data = _STATX_IDENTITY.pack(head, inode, middle, os.major(device), os.minor(device))
+        else:
+            identity = _STAT_IDENTITY.unpack(read_memory(tid, address, _STAT_IDENTITY.size))
+            data = _STAT_IDENTITY.pack(*self._translate(*identity))
+        write_memory(tid, address, data)
+        return 0
+
+    def _translate(self, device: int, inode: int) -> Identity:
+        if identity := self._files.get((device, inode)):
+            return identity
+        if device not in self._devices:
+            free_device = device
+            while free_device in self._devices.values():
+                free_device += 1
+            self._devices[device] = free_device
+        while (self._devices[device], inode) in self._saved_identities:
+            inode = (inode + _INODE_STRIDE) % (1 << 64)
+        return self._devices[device], inode
+
+
+def _list_paths(
+    pids: Iterable[int], saved_directories: Iterable[str], root_device: int
+) -> Iterator[bytes]:
+    yield from procfs.list_mount_points()
+    for directory in saved_directories:
+        for parent, directory_names, file_names in os.walk(os.fsencode(directory)):
+            paths = (os.path.join(parent, name) for name in directory_names + file_names)
+            yield from (path for path in paths if not os.path.islink(path))
+    for pid in pids:
+        yield b"/proc/%d/cwd" % pid
+        yield from (b"/proc/%d/fd/%d" % (pid, number) for number in procfs.list_descriptors(pid))
+        for mapping in procfs.read_mappings(pid):
+            is_named = mapping.name.startswith(b"/") and not mapping.name.endswith(b" (deleted)")
+            if is_named and mapping.device != root_device:
+                yield mapping.name

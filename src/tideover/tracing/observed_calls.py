@@ -1,0 +1,108 @@
+"""The system calls that the seccomp filter reports so that the tracer can correct their results."""
+
+import errno
+import functools
+from collections.abc import Iterable
+
+import msgspec
+
+from tideover.errors import CorruptDataError
+from tideover.support.libc import Call, read_memory, write_memory
+from tideover.tracing import ptrace, waits
+from tideover.tracing.arch import Registers
+from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
+from tideover.tracing.file_identities import STATUS_CALLS, FileIdentities, SavedIdentities
+from tideover.tracing.signals import get_signal_number
+from tideover.tracing.stopped import TracedTrees
+from tideover.tracing.tracee import Tracee
+
+# These also need their deadline from the entry, since the kernel does not keep it.
+TIMED_CALLS = (Call.EPOLL_WAIT, Call.EPOLL_PWAIT, Call.SEMTIMEDOP, Call.RT_SIGTIMEDWAIT)
+SENDING_CALLS = (Call.KILL, Call.RT_SIGQUEUEINFO)
+CPU_TIME_CALLS = (Call.CLOCK_GETTIME, Call.GETRUSAGE, Call.TIMES)
+
+_STATE_VERSION = 1
+
+
+class _SavedState(msgspec.Struct):
+    version: int
+    cpu_times: CpuTimes
+    identities: SavedIdentities
+
+
+class ObservedCalls:
+    def __init__(self, trees: TracedTrees) -> None:
+        self._trees = trees
+        self._clocks, self._identities = CpuClocks(), FileIdentities()
+
+    def save(self, saved_directories: Iterable[str]) -> bytes:
+        processes = self._trees.processes
+        cpu_times = self._clocks.save(processes.values())
+        identities = self._identities.save(processes, saved_directories)
+        return msgspec.msgpack.encode(_SavedState(_STATE_VERSION, cpu_times, identities))
+
+    def restore(self, data: bytes) -> None:
+        try:
+            state = msgspec.msgpack.decode(data, type=_SavedState)
+        except msgspec.DecodeError as error:
+            raise CorruptDataError(f"the tracer's saved state is invalid: {error}") from error
+        if state.version != _STATE_VERSION:
+            raise CorruptDataError(
+                f"the tracer's saved state has version {state.version}, expected {_STATE_VERSION}"
+            )
+        self._clocks.restore(state.cpu_times)
+        self._identities.restore(state.identities)
+
+    def forget_thread(self, tid: int) -> None:
+        self._clocks.forget_thread(tid)
+        self._trees.signals.forget_process(tid)
+
+    def begin_call(self, tracee: Tracee, registers: Registers) -> None:
+        """Prepare `tracee`, which is in the seccomp stop of the call in `registers`."""
+        number, pid, tid = registers.call_number, tracee.pid, tracee.tid
+        if number in STATUS_CALLS:
+            tracee.exit_handler = functools.partial(self._identities.adjust_result, tid)
+        elif number in CPU_TIME_CALLS:
+            tracee.exit_handler = functools.partial(self._clocks.adjust_result, pid, tid)
+        elif number == Call.RT_SIGPENDING:
+            tracee.exit_handler = functools.partial(self._filter_pending_set, tracee)
+        elif number in SENDING_CALLS:
+            tracee.exit_handler = functools.partial(self._record_signal, pid)
+        elif number in TIMED_CALLS:
+            tracee.begin_wait(registers)
+        if number == Call.RT_SIGTIMEDWAIT:
+            signal_set, address = registers.arguments[:2]
+            info_address = waits.get_scratch_address(registers) + ptrace.SIGNAL_INFO_BYTES
+            ptrace.write_registers(tid, registers.replace_arguments((signal_set, info_address)))
+            tracee.exit_handler = functools.partial(self._filter_accepted_signal, tracee, address)
+
+    def _record_signal(self, sender_pid: int, registers: Registers) -> int:
+        if registers.result == 0:
+            pids = {tracee.pid for tracee in self._trees.tracees.values()}
+            self._trees.signals.record_call(sender_pid, registers, pids)
+        return registers.result
+
+    def _filter_accepted_signal(self, tracee: Tracee, address: int, registers: Registers) -> int:
+        """`address` is where the program expects the siginfo_t, or 0."""
+        if registers.result < 0:
+            return registers.result
+        accepted = read_memory(tracee.tid, registers.arguments[1], ptrace.SIGNAL_INFO_BYTES)
+        info = self._trees.signals.filter_dequeued(tracee.pid, tracee.tid, accepted)
+        if info is None:
+            return -errno.EINTR  # The tracer continues the wait, as after any stop.
+        if address:
+            write_memory(tracee.tid, address, info)
+        return registers.result
+
+    def _filter_pending_set(self, tracee: Tracee, registers: Registers) -> int:
+        if registers.result == 0:
+            address, size = registers.arguments[:2]
+            own_numbers = {
+                get_signal_number(info)
+                for is_shared in (False, True)
+                for info in self._trees.signals.read_pending(tracee.pid, tracee.tid, is_shared)
+            }
+            mask = int.from_bytes(read_memory(tracee.tid, address, size), "little")
+            mask &= sum(1 << number - 1 for number in own_numbers)
+            write_memory(tracee.tid, address, mask.to_bytes(size, "little"))
+        return registers.result

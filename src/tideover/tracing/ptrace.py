@@ -1,0 +1,137 @@
+"""The requests of ptrace(2). Each raises `ProcessLookupError` if the thread has been killed."""
+
+import ctypes
+import enum
+import struct
+
+from tideover.support.libc import Call, call_kernel
+from tideover.tracing.arch import EXTENDED_STATE_NOTE, Registers
+
+WAIT_ALL = 0x40000000  # __WALL
+SYSTEM_CALL_SIGNAL = 0x85  # SIGTRAP | 0x80, with PTRACE_O_TRACESYSGOOD
+SIGNAL_INFO_BYTES = 128
+
+_GENERAL_REGISTERS_NOTE = 1  # NT_PRSTATUS
+_MAX_REGISTER_SET_BYTES = 1 << 15
+_SYSCALL_INFO_EXIT = 2
+_PEEK_COUNT = 64
+
+
+class Request(enum.IntEnum):
+    CONT = 7
+    SINGLESTEP = 9
+    SYSCALL = 24
+    GETEVENTMSG = 0x4201
+    GETSIGINFO = 0x4202
+    SETSIGINFO = 0x4203
+    GETREGSET = 0x4204
+    SETREGSET = 0x4205
+    SEIZE = 0x4206
+    INTERRUPT = 0x4207
+    LISTEN = 0x4208
+    PEEKSIGINFO = 0x4209
+    GETSIGMASK = 0x420A
+    SETSIGMASK = 0x420B
+    GET_SYSCALL_INFO = 0x420E
+    GET_RSEQ_CONFIGURATION = 0x420F
+
+
+class Event(enum.IntEnum):
+    """The bits of a stop's wait status from 16 on."""
+
+    NONE = 0
+    FORK = 1
+    VFORK = 2
+    CLONE = 3
+    EXEC = 4
+    VFORK_DONE = 5
+    SECCOMP = 7
+    STOP = 128
+
+
+# PTRACE_O_TRACESYSGOOD, PTRACE_O_EXITKILL, and the option of each event, which is 1 << event.
+_OPTIONS = 1 | 1 << 20 | sum(1 << event for event in Event if Event.NONE < event < Event.STOP)
+
+
+def send_request(request: Request, tid: int, address: object = 0, data: object = 0) -> int:
+    return call_kernel(Call.PTRACE, request, tid, address, data)
+
+
+def seize_process(pid: int) -> None:
+    """Trace `pid` and all its later threads and descendants, which die with the tracer."""
+    send_request(Request.SEIZE, pid, 0, _OPTIONS)
+
+
+def read_registers(tid: int) -> Registers:
+    return Registers.decode(_read_register_set(tid, _GENERAL_REGISTERS_NOTE, 512))
+
+
+def write_registers(tid: int, registers: Registers) -> None:
+    _write_register_set(tid, _GENERAL_REGISTERS_NOTE, registers.encode())
+
+
+def read_extended_state(tid: int) -> bytes:
+    return _read_register_set(tid, EXTENDED_STATE_NOTE, _MAX_REGISTER_SET_BYTES)
+
+
+def write_extended_state(tid: int, state: bytes) -> None:
+    _write_register_set(tid, EXTENDED_STATE_NOTE, state)
+
+
+def read_signal_mask(tid: int) -> int:
+    """Return the blocked signals. During a call such as ppoll, those from before the call."""
+    return int.from_bytes(_read_data(Request.GETSIGMASK, tid, 8, 8), "little")
+
+
+def write_signal_mask(tid: int, mask: int) -> None:
+    send_request(Request.SETSIGMASK, tid, 8, mask.to_bytes(8, "little"))
+
+
+def read_event_message(tid: int) -> int:
+    return int.from_bytes(_read_data(Request.GETEVENTMSG, tid, 0, 8), "little")
+
+
+def read_signal_info(tid: int) -> bytes:
+    """Return the siginfo_t of a signal-delivery stop."""
+    return _read_data(Request.GETSIGINFO, tid, 0, SIGNAL_INFO_BYTES)
+
+
+def read_queued_signals(tid: int, is_shared: bool) -> list[bytes]:
+    """Return each siginfo_t in the queue of the thread, or of its process if `is_shared`."""
+    entries: list[bytes] = []
+    buffer = ctypes.create_string_buffer(SIGNAL_INFO_BYTES * _PEEK_COUNT)
+    while count := send_request(
+        Request.PEEKSIGINFO, tid, struct.pack("QIi", len(entries), is_shared, _PEEK_COUNT), buffer
+    ):
+        data = buffer.raw[: count * SIGNAL_INFO_BYTES]
+        entries += (entry for (entry,) in struct.iter_unpack(f"{SIGNAL_INFO_BYTES}s", data))
+    return entries
+
+
+def read_rseq_address(tid: int) -> int:
+    """Return the address of the thread's struct rseq, or 0."""
+    return int.from_bytes(_read_data(Request.GET_RSEQ_CONFIGURATION, tid, 24, 24)[:8], "little")
+
+
+def is_system_call_exit(tid: int) -> bool:
+    """Return whether a system call stop follows the call."""
+    return _read_data(Request.GET_SYSCALL_INFO, tid, 1, 1)[0] == _SYSCALL_INFO_EXIT
+
+
+def _read_data(request: Request, tid: int, address: int, size: int) -> bytes:
+    buffer = ctypes.create_string_buffer(size)
+    send_request(request, tid, address, buffer)
+    return buffer.raw
+
+
+def _read_register_set(tid: int, note: int, max_size: int) -> bytes:
+    buffer = ctypes.create_string_buffer(max_size)
+    vector = (ctypes.c_uint64 * 2)(ctypes.addressof(buffer), max_size)
+    send_request(Request.GETREGSET, tid, note, vector)
+    return buffer.raw[: vector[1]]
+
+
+def _write_register_set(tid: int, note: int, data: bytes) -> None:
+    buffer = ctypes.create_string_buffer(data, len(data))
+    vector = (ctypes.c_uint64 * 2)(ctypes.addressof(buffer), len(data))
+    send_request(Request.SETREGSET, tid, note, vector)

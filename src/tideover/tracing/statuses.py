@@ -1,0 +1,59 @@
+"""The wait statuses of all children and tracees of this process."""
+
+import contextlib
+import os
+import select
+import signal
+from collections import deque
+
+from tideover.support.libc import open_signal_descriptor
+from tideover.tracing.ptrace import WAIT_ALL
+
+
+class StatusQueue:
+    """The only caller of wait(2). It blocks SIGCHLD, which no other thread may accept.
+
+    Attributes:
+        descriptor: Becomes readable when `collect` has work.
+        entries: (tid, wait status) in the order of their collection.
+    """
+
+    def __init__(self) -> None:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        self.descriptor = open_signal_descriptor(signal.SIGCHLD)
+        self.entries: deque[tuple[int, int]] = deque()
+
+    def collect(self) -> None:
+        """Add every status that is available now, so that no busy thread starves another."""
+        with contextlib.suppress(BlockingIOError):
+            os.read(self.descriptor, 1024)
+        with contextlib.suppress(ChildProcessError):
+            while (entry := os.waitpid(-1, WAIT_ALL | os.WNOHANG))[0]:
+                self.entries.append(entry)
+
+    def wait_until_readable(self, timeout_seconds: float) -> bool:
+        poller = select.poll()
+        poller.register(self.descriptor, select.POLLIN)
+        return bool(poller.poll(timeout_seconds * 1000))
+
+    def make_readable(self) -> None:
+        signal.raise_signal(signal.SIGCHLD)
+
+    def take_status(self, tid: int) -> int:
+        """Wait for the next status of `tid`, and keep those of other threads in `entries`."""
+        for entry in self.entries:
+            if entry[0] == tid:
+                self.entries.remove(entry)
+                return entry[1]
+        # The death of a main thread is reported only after its other threads have been reaped.
+        while (entry := os.waitpid(-1, WAIT_ALL))[0] != tid:
+            self.entries.append(entry)
+        return entry[1]
+
+    def is_unreaped(self, tid: int) -> bool:
+        """Return whether `tid` is a child or tracee that still has a status to report."""
+        try:
+            os.waitid(os.P_PID, tid, WAIT_ALL | os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        except ChildProcessError:
+            return any(entry[0] == tid for entry in self.entries)
+        return True

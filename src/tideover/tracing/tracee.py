@@ -1,0 +1,157 @@
+"""One traced thread, and the system call that the tracer continues for it.
+
+A stop interrupts a blocking system call as a signal does. The tracer then makes the thread execute
+the rest of that call. At the next stop it first puts back the program's own registers, with the
+result so far, so an image and a signal's handler see only those.
+"""
+
+import contextlib
+import errno
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tideover.support.libc import Call
+from tideover.tracing import ptrace, waits
+from tideover.tracing.arch import SYSTEM_CALL_INSTRUCTION, Registers
+from tideover.tracing.transfers import find_remainder
+
+# The kernel's own results for a call that it restarts unless a handler runs.
+ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK = 512, 513, 514, 516
+_INTERRUPTIONS = (errno.EINTR, ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK)
+
+# Gets the registers after a call. It may change the output in memory, and returns the result.
+ExitHandler = Callable[[Registers], int]
+
+
+@dataclass
+class Wait:
+    """A call that waits, from its first stop until it returns to the program.
+
+    Attributes:
+        has_restart_block: Whether the kernel holds the exact deadline. Not so after a restore.
+    """
+
+    deadline_ns: int | None
+    has_restart_block: bool = True
+
+
+@dataclass
+class _Substitution:
+    """The program's registers while the thread executes a call with other arguments.
+
+    Attributes:
+        byte_count: For a transfer, how many bytes the call is to add; otherwise None.
+    """
+
+    registers: Registers
+    byte_count: int | None = None
+
+
+class Tracee:
+    """A thread of process `pid`. All methods but `interrupt` need it in a ptrace stop.
+
+    Attributes:
+        is_held: Whether the thread stays in a PTRACE_EVENT_STOP for a freeze.
+        is_interrupted: Whether PTRACE_INTERRUPT has been sent since its last stop.
+        is_group_stopped: Whether a stop signal of the program has stopped its process.
+        vfork_child: The process for whose exec or exit the thread waits.
+    """
+
+    def __init__(self, pid: int, tid: int) -> None:
+        self.pid, self.tid = pid, tid
+        self.is_held = self.is_interrupted = self.is_group_stopped = False
+        self.vfork_child: int | None = None
+        self.wait: Wait | None = None
+        self.exit_handler: ExitHandler | None = None
+        self._substitution: _Substitution | None = None
+
+    @property
+    def needs_exit_stop(self) -> bool:
+        return self._substitution is not None or self.exit_handler is not None
+
+    def interrupt(self) -> None:
+        ptrace.send_request(ptrace.Request.INTERRUPT, self.tid)
+        self.is_interrupted = True
+
+    def restore_registers(self) -> Registers:
+        """Cancel a call that has been prepared but not entered. Return the program's registers."""
+        if self._substitution is None:
+            return ptrace.read_registers(self.tid)
+        registers, self._substitution = self._substitution.registers, None
+        ptrace.write_registers(self.tid, registers)
+        return registers
+
+    def begin_wait(self, registers: Registers) -> None:
+        """At the entry of a call with a relative timeout, record its exact deadline."""
+        if self._substitution is None:
+            self.wait = Wait(waits.find_deadline(self.pid, registers, has_started=False))
+            self._substitution = _Substitution(registers)
+
+    def record_wait(self, registers: Registers) -> Wait | None:
+        """Return the wait that the stop has interrupted, if the kernel cannot restart it alone."""
+        number, error_number = registers.call_number, -registers.result
+        is_waiting = number >= 0 and (
+            error_number == ERESTART_RESTARTBLOCK
+            or (error_number == errno.EINTR and number in waits.UNRESTARTED_CALLS)
+        )
+        if is_waiting or (error_number == errno.EINTR and number in waits.SOCKET_TIMEOUT_OPTIONS):
+            if self.wait is None:
+                deadline_ns = waits.find_deadline(self.pid, registers, has_started=True)
+                self.wait = Wait(deadline_ns) if is_waiting or deadline_ns is not None else None
+        else:
+            self.wait = None
+        return self.wait
+
+    def continue_call(self, registers: Registers) -> bool:
+        """Prepare the rest of the call that the stop has interrupted. Return False if none is."""
+        if wait := self.record_wait(registers):
+            self._continue_wait(registers, wait)
+        elif remainder := find_remainder(self.pid, registers):
+            self._prepare_call(registers, remainder.number, remainder.arguments)
+            self._substitution = _Substitution(registers, remainder.byte_count or None)
+        return self._substitution is not None
+
+    def finish_call(self) -> None:
+        """At the exit of a call, give its result to the program, or prepare its next part."""
+        registers = ptrace.read_registers(self.tid)
+        result, substitution, handler = registers.result, self._substitution, self.exit_handler
+        self._substitution = self.exit_handler = None
+        if handler is not None:
+            result = handler(registers)
+        is_interrupted = -result in _INTERRUPTIONS
+        if substitution is not None and substitution.byte_count is not None:
+            registers = substitution.registers
+            registers = registers._replace(result=registers.result + max(result, 0))
+            ptrace.write_registers(self.tid, registers)
+            if result == substitution.byte_count:
+                self.continue_call(registers)
+        elif substitution is not None:
+            ptrace.write_registers(self.tid, substitution.registers._replace(result=result))
+        elif result != registers.result:
+            ptrace.write_registers(self.tid, registers._replace(result=result))
+        if is_interrupted:
+            self.interrupt()  # Another thread may take the signal, and leave this one no stop.
+        else:
+            self.wait = None
+
+    def _continue_wait(self, registers: Registers, wait: Wait) -> None:
+        number, arguments = registers.call_number, list(registers.arguments)
+        if registers.result == -ERESTART_RESTARTBLOCK and wait.has_restart_block:
+            number = Call.RESTART_SYSCALL
+        elif number in waits.SOCKET_TIMEOUT_OPTIONS:
+            # A socket's timeout is no argument. It starts again, until a stop finds it expired.
+            if wait.deadline_ns is not None and time.monotonic_ns() >= wait.deadline_ns:
+                error_number = errno.EINPROGRESS if number == Call.CONNECT else errno.EAGAIN
+                ptrace.write_registers(self.tid, registers._replace(result=-error_number))
+                self.wait = None
+                return
+        else:
+            with contextlib.suppress(OSError):  # A full stack makes the timeout start again.
+                arguments = waits.replace_timeout(self.pid, registers, wait.deadline_ns)
+        self._prepare_call(registers, number, tuple(arguments))
+        self._substitution = _Substitution(registers)
+
+    def _prepare_call(self, registers: Registers, number: int, arguments: tuple[int, ...]) -> None:
+        address = registers.instruction_pointer - len(SYSTEM_CALL_INSTRUCTION)
+        ptrace.write_registers(self.tid, registers.prepare_call(address, number, arguments))

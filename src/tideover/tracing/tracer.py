@@ -1,0 +1,376 @@
+"""The ptrace tracer of all processes in a sandbox."""
+
+import contextlib
+import os
+import signal
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from tideover.errors import RetryError
+from tideover.support import procfs
+from tideover.support.libc import Call
+from tideover.tracing import ptrace, safe_points
+from tideover.tracing.arch import Registers
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
+from tideover.tracing.ptrace import Event, Request
+from tideover.tracing.signals import SignalFilter, has_handler
+from tideover.tracing.statuses import StatusQueue
+from tideover.tracing.stopped import StoppedProcess, TracedTrees
+from tideover.tracing.tracee import Tracee
+
+# Gets the thread's id, its registers, and the data of the filter's SECCOMP_RET_TRACE. It returns
+# why the call is refused, or None.
+CallPolicy = Callable[[int, Registers, int], str | None]
+
+EXECUTION_FAILURE_CODE = 127
+_EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
+_SIG_IGN_ACTION = struct.pack("4Q", 1, 0, 0, 0)
+
+
+@dataclass(frozen=True)
+class Exited:
+    """A process that the tracer has started has ended."""
+
+    pid: int
+    wait_status: int
+
+
+@dataclass(frozen=True)
+class Refused:
+    """A thread of `pid` has attempted a refused call. It stays stopped before that call."""
+
+    pid: int
+    description: str
+
+
+class Tracer:
+    """Reaps all children of this process, which must call every method from the same thread."""
+
+    def __init__(self, policy: CallPolicy) -> None:
+        self._policy = policy
+        self._statuses, self._signals = StatusQueue(), SignalFilter()
+        self._tracees: dict[int, Tracee] = {}
+        self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
+        self._calls = ObservedCalls(self._trees)
+        self._events: list[Exited | Refused] = []
+        self._root_pids: set[int] = set()
+        self._starting_pids: set[int] = set()  # These are still copies of this process.
+        self._refusals: dict[int, str] = {}
+        self._vdso_exits: dict[int, safe_points.VdsoExit] = {}
+        self._trap_ignoring_pids: set[int] = set()
+        self._is_freezing = False
+
+    def fileno(self) -> int:
+        """Return a descriptor that is readable when `handle_events` has work."""
+        return self._statuses.descriptor
+
+    def handle_events(self) -> list[Exited | Refused]:
+        """Resume the threads that wait for the tracer, and return what has happened."""
+        self._handle_statuses()
+        events, self._events = self._events, []
+        return events
+
+    def list_pids(self) -> list[int]:
+        """Return the live processes."""
+        return sorted({tracee.pid for tracee in self._tracees.values()})
+
+    def start_process(self, execute: Callable[[], None]) -> int:
+        """Return the pid of a traced child that calls `execute`, which must end in an exec.
+
+        If that raises, the child prints the error and exits with `EXECUTION_FAILURE_CODE`.
+        """
+        reader, writer = os.pipe()
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        if (pid := os.fork()) == 0:
+            try:
+                os.close(writer)
+                if os.read(reader, 1):
+                    execute()
+            except BaseException as error:
+                os.write(2, os.fsencode(f"tideover: {error}\n"))
+            finally:
+                os._exit(EXECUTION_FAILURE_CODE)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        try:
+            ptrace.seize_process(pid)
+            os.write(writer, b"\0")
+        finally:
+            os.close(reader)
+            os.close(writer)
+        self._tracees[pid] = Tracee(pid, pid)
+        self._root_pids.add(pid)
+        self._starting_pids.add(pid)
+        return pid
+
+    def create_stopped_process(self, path: bytes, prepare: Callable[[], None]) -> StoppedProcess:
+        """Execute `path` in a child after `prepare`, and stop it before its first instruction.
+
+        `prepare` must install the seccomp filter. The process stays frozen until `thaw`.
+        """
+
+        def execute() -> None:
+            prepare()
+            os.execve(path, [path], {})
+
+        self._is_freezing = True
+        pid = self.start_process(execute)
+        self._starting_pids.remove(pid)
+        while (status := self._statuses.take_status(pid)) >> 16 != Event.EXEC:
+            if not os.WIFSTOPPED(status):
+                self._root_pids.remove(pid)
+                del self._tracees[pid]
+                raise OSError(f"cannot execute {os.fsdecode(path)}: wait status {status:#x}")
+            ptrace.send_request(Request.CONT, pid)
+        self._tracees[pid].is_held = True
+        process = StoppedProcess(self._trees, [self._tracees[pid]])
+        process.leader.run_to_event_stop()
+        process.leader.registers = ptrace.read_registers(pid)
+        process.leader.map_control_area()
+        return process
+
+    def freeze(self, timeout_seconds: float) -> dict[int, StoppedProcess]:
+        """Stop every thread, and return the live processes, parents first.
+
+        After a `RetryError` they run again. Frozen trees can be frozen again.
+        """
+        self._is_freezing = True
+        try:
+            self._hold_threads(timeout_seconds)
+            return self._collect_processes()
+        except RetryError:
+            self.thaw()
+            raise
+        except (ProcessLookupError, FileNotFoundError) as error:
+            self.thaw()
+            raise RetryError(f"a process was killed during the freeze: {error}") from error
+        finally:
+            self._statuses.make_readable()
+
+    def thaw(self) -> None:
+        """Resume all threads. The `StoppedProcess` objects become invalid."""
+        self._is_freezing = False
+        for process in self._trees.processes.values():
+            for thread in process.threads.values():
+                with contextlib.suppress(ProcessLookupError):
+                    thread.write_context()
+        self._trees.processes.clear()
+        for tracee in self._tracees.values():
+            if tracee.is_held:
+                self._release(tracee)
+        self._statuses.make_readable()
+
+    def save_state(self, saved_directories: Iterable[str]) -> bytes:
+        """Return the CPU times and the file identities of the frozen trees."""
+        return self._calls.save(saved_directories)
+
+    def restore_state(self, data: bytes) -> None:
+        """Continue `save_state`'s values, once all descriptors, mappings and files exist again."""
+        self._calls.restore(data)
+
+    def _hold_threads(self, timeout_seconds: float) -> None:
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            self._handle_statuses()
+            for description in self._refusals.values():
+                raise RetryError(description)
+            # A thread in vfork cannot stop before its child has called exec.
+            running_pids = self._list_running_pids()
+            for tracee in list(self._tracees.values()):
+                if tracee.pid in running_pids and tracee.is_held:
+                    self._release(tracee)
+                elif tracee.pid not in running_pids:
+                    self._request_stop(tracee)
+            running = [tracee for tracee in self._tracees.values() if not tracee.is_held]
+            # A held thread can have been killed since, as by another one's exit.
+            if not running and all(map(self._confirm_hold, self._tracees.values())):
+                break
+            if not self._statuses.wait_until_readable(_EXIT_POLL_SECONDS):
+                self._check_main_threads(running)
+            if running and time.monotonic() > deadline:
+                raise RetryError(
+                    f"thread {running[0].tid} of process {running[0].pid} did not stop"
+                    f" within {timeout_seconds:g} s"
+                )
+        for tracee in self._tracees.values():
+            if tracee.is_group_stopped:
+                raise RetryError(f"process {tracee.pid} is stopped by a signal")
+
+    def _list_running_pids(self) -> set[int | None]:
+        """Return the processes that a freeze cannot hold yet."""
+        return {tracee.vfork_child for tracee in self._tracees.values()} | self._starting_pids
+
+    def _request_stop(self, tracee: Tracee) -> None:
+        if tracee.is_held or tracee.is_interrupted or tracee.tid in self._vdso_exits:
+            return
+        try:
+            tracee.interrupt()
+        except ProcessLookupError:
+            if not self._statuses.is_unreaped(tracee.tid):  # Its exec has given it another id.
+                self._forget_thread(tracee.tid)
+
+    def _confirm_hold(self, tracee: Tracee) -> bool:
+        try:
+            ptrace.read_signal_mask(tracee.tid)
+        except ProcessLookupError:
+            tracee.is_held = False
+        return tracee.is_held
+
+    def _check_main_threads(self, running: list[Tracee]) -> None:
+        """Raise `RetryError` if a process lives on without its main thread."""
+        for tracee in running:
+            if tracee.tid == tracee.pid and procfs.read_stat_fields(tracee.pid)[3] == b"Z":
+                threads = [other for other in self._tracees.values() if other.pid == tracee.pid]
+                if any(other.is_held and self._confirm_hold(other) for other in threads):
+                    raise RetryError(
+                        f"the main thread of process {tracee.pid} has exited before its others"
+                    )
+
+    def _collect_processes(self) -> dict[int, StoppedProcess]:
+        threads: dict[int, list[Tracee]] = defaultdict(list)
+        for tracee in sorted(self._tracees.values(), key=lambda t: (t.tid != t.pid, t.tid)):
+            threads[tracee.pid].append(tracee)
+        children: dict[int, list[int]] = defaultdict(list)
+        for pid in threads:
+            children[int(procfs.read_stat_fields(pid)[4])].append(pid)
+        pids = [pid for parent in children if parent not in threads for pid in children[parent]]
+        for pid in pids:
+            pids += children.get(pid, ())
+        frozen = self._trees.processes
+        processes = {
+            pid: frozen.get(pid) or StoppedProcess(self._trees, threads[pid]) for pid in pids
+        }
+        for pid in self._trap_ignoring_pids & processes.keys():
+            batch = CallBatch()
+            batch.add_call(Call.RT_SIGACTION, signal.SIGTRAP, _SIG_IGN_ACTION, 0, 8)
+            processes[pid].leader.run_batch(batch)
+        self._trap_ignoring_pids.clear()
+        return processes
+
+    def _handle_statuses(self) -> None:
+        self._statuses.collect()
+        while self._statuses.entries:
+            tid, status = self._statuses.entries.popleft()
+            if not os.WIFSTOPPED(status):
+                if tid in self._root_pids and tid in self._tracees:
+                    self._events.append(Exited(tid, status))
+                self._forget_thread(tid)
+                continue
+            # A thread that has been killed during its stop reports its death next.
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                self._handle_stop(self._get_tracee(tid), status)
+
+    def _get_tracee(self, tid: int) -> Tracee:
+        if tid not in self._tracees:
+            self._tracees[tid] = Tracee(int(procfs.read_status(tid)["Tgid"]), tid)
+        return self._tracees[tid]
+
+    def _forget_thread(self, tid: int) -> None:
+        for table in (self._tracees, self._refusals, self._vdso_exits, self._trees.processes):
+            table.pop(tid, None)
+        self._root_pids.discard(tid)
+        self._starting_pids.discard(tid)
+        self._calls.forget_thread(tid)
+
+    def _handle_stop(self, tracee: Tracee, status: int) -> None:
+        tid, event, number = tracee.tid, status >> 16, os.WSTOPSIG(status)
+        tracee.is_interrupted = tracee.is_held = False
+        if event == Event.STOP:
+            tracee.is_group_stopped = number != signal.SIGTRAP
+            self._handle_event_stop(tracee)
+        elif event == Event.SECCOMP:
+            self._handle_seccomp_stop(tracee)
+        elif number == ptrace.SYSTEM_CALL_SIGNAL:
+            if ptrace.is_system_call_exit(tid):
+                tracee.finish_call()
+            self._resume(tracee)
+        elif event == Event.NONE:
+            self._handle_signal(tracee, number)
+        elif event == Event.EXEC:
+            if (former_tid := ptrace.read_event_message(tid)) != tid:
+                self._forget_thread(former_tid)
+            self._starting_pids.discard(tid)
+            self._vdso_exits.pop(tid, None)
+            self._tracees[tid] = Tracee(tid, tid)
+            self._resume(self._tracees[tid])
+        else:
+            child = ptrace.read_event_message(tid)
+            tracee.vfork_child = child if event == Event.VFORK else None
+            if event != Event.VFORK_DONE and self._statuses.is_unreaped(child):
+                with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                    self._get_tracee(child)
+            self._resume(tracee)
+
+    def _handle_event_stop(self, tracee: Tracee) -> None:
+        tid = tracee.tid
+        if tid in self._vdso_exits and not tracee.is_group_stopped:
+            self._resume(tracee)
+            return
+        registers = tracee.restore_registers()
+        if not self._is_freezing or tracee.pid in self._starting_pids:
+            self._continue_program(tracee, registers)
+        elif not tracee.is_group_stopped and (steps := safe_points.begin_vdso_exit(tid, registers)):
+            self._vdso_exits[tid] = steps
+            if steps.was_trap_ignored:
+                self._trap_ignoring_pids.add(tracee.pid)
+            self._resume(tracee)
+        else:
+            safe_points.abort_critical_section(tid, registers)
+            tracee.is_held = True
+
+    def _handle_seccomp_stop(self, tracee: Tracee) -> None:
+        tid = tracee.tid
+        registers = ptrace.read_registers(tid)
+        if description := self._policy(tid, registers, ptrace.read_event_message(tid)):
+            self._refusals[tid] = description
+            self._events.append(Refused(tracee.pid, description))
+            return
+        self._calls.begin_call(tracee, registers)
+        self._resume(tracee)
+        if registers.call_number in SENDING_CALLS:
+            # The signal must be recorded before its delivery is handled. The call does not block.
+            self._statuses.entries.appendleft((tid, self._statuses.take_status(tid)))
+
+    def _handle_signal(self, tracee: Tracee, number: int) -> None:
+        tid = tracee.tid
+        info = ptrace.read_signal_info(tid)
+        if steps := self._vdso_exits.get(tid):
+            is_step = safe_points.is_step_signal(info)
+            if not is_step or steps.is_finished():
+                self._vdso_exits.pop(tid).restore_signal_mask()
+            if is_step:
+                self._resume(tracee)
+                return
+        registers = tracee.restore_registers()
+        own_info = self._signals.filter_dequeued(tracee.pid, tid, info)
+        if own_info is not None and own_info != info:
+            ptrace.send_request(Request.SETSIGINFO, tid, 0, own_info)
+        # For a tracee the kernel also interrupts a call with a signal that is ignored.
+        if tracee.continue_call(registers) and own_info is not None and has_handler(tid, number):
+            tracee.restore_registers()
+            tracee.wait = None
+        self._resume(tracee, 0 if own_info is None else number)
+
+    def _release(self, tracee: Tracee) -> None:
+        tracee.is_held = tracee.is_interrupted = False
+        with contextlib.suppress(ProcessLookupError):
+            self._continue_program(tracee, ptrace.read_registers(tracee.tid))
+
+    def _continue_program(self, tracee: Tracee, registers: Registers) -> None:
+        """Resume `tracee` from a PTRACE_EVENT_STOP."""
+        if tracee.is_group_stopped:
+            ptrace.send_request(Request.LISTEN, tracee.tid)
+        else:
+            tracee.continue_call(registers)
+            self._resume(tracee)
+
+    def _resume(self, tracee: Tracee, signal_number: int = 0) -> None:
+        request = Request.SYSCALL if tracee.needs_exit_stop else Request.CONT
+        if tracee.tid in self._vdso_exits:
+            request = request if tracee.needs_exit_stop else Request.SINGLESTEP
+        elif self._is_freezing and tracee.pid not in self._list_running_pids():
+            tracee.interrupt()  # Any other stop cancels an earlier request.
+        ptrace.send_request(request, tracee.tid, 0, signal_number)
