@@ -1,1 +1,17 @@
-"""Images of process trees: one module for each kind of kernel object."""
+"""Captures and restores the process trees of a group. See docs/sandbox/images.md."""
+
+from tideover.image.capture import Capture, inspect_trees
+from tideover.image.context import ImageContext
+from tideover.image.errors import RestoreError
+from tideover.image.records import Clocks, read_clocks
+from tideover.image.restore import restore_trees
+
+__all__ = [
+    "Capture",
+    "Clocks",
+    "ImageContext",
+    "RestoreError",
+    "inspect_trees",
+    "read_clocks",
+    "restore_trees",
+]

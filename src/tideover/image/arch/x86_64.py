@@ -1,0 +1,111 @@
+"""x86-64: the XSAVE area, the permission for AMX, and the code that redirects a vDSO."""
+
+import ctypes
+import functools
+import mmap
+import struct
+
+from tideover.image.errors import RestoreError
+from tideover.support.libc import PAGE_SIZE, Call, get_address
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import StoppedThread
+
+ARCHITECTURE = "x86_64"
+USER_END_ADDRESS = 0x7FFF_FFFF_F000
+EPOLL_EVENT = struct.Struct("<IQ")
+INVALID_INSTRUCTION = bytes.fromhex("0f0b")
+VDSO_SYMBOL_PREFIX = "__vdso_"
+# The state that this function keeps in the process is particular to a kernel.
+VDSO_REPLACEMENTS = {"__vdso_getrandom": bytes.fromhex("b83e010000 0f05 c3")}
+
+Layout = dict[int, tuple[int, int]]
+
+_XSAVE_LEAF = 0xD
+# void read(leaf, subleaf, uint32_t registers[4]), which stores eax, ebx, ecx and edx.
+_CPUID_CODE = bytes.fromhex("53 4989d0 89f8 89f1 0fa2 418900 41895804 41894808 4189500c 5b c3")
+# The standard format: the x87 and SSE registers, bytes for software, and the header.
+_REGISTER_RANGES = (slice(0, 28), slice(32, 464))  # Between them is the processor's MXCSR_MASK.
+_USED_COMPONENTS = slice(512, 520)
+_LEGACY_COMPONENTS = 0b11
+_PROTECTION_KEYS, _TILE_DATA = 9, 18
+_COMPONENT_NAMES = {2: "AVX", 5: "AVX-512", 6: "AVX-512", 7: "AVX-512", 17: "AMX", 19: "APX"}
+_ARCH_GET_XCOMP_PERM, _ARCH_REQ_XCOMP_PERM = 0x1022, 0x1023
+
+
+def encode_jump(target_address: int) -> bytes:
+    """Return `jmp *0(%rip)` and its target: one instruction, so no capture falls inside it."""
+    return bytes.fromhex("ff2500000000") + struct.pack("<Q", target_address)
+
+
+@functools.cache
+def read_register_layout() -> Layout:
+    """Return the offset and size of each XSAVE component from 2 on. Vendors' offsets differ."""
+    protection = mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC
+    with mmap.mmap(-1, PAGE_SIZE, mmap.MAP_PRIVATE, protection) as code:
+        code.write(_CPUID_CODE)
+        signature = ctypes.CFUNCTYPE(None, ctypes.c_uint32, ctypes.c_uint32, ctypes.c_void_p)
+        execute_cpuid, registers = signature(get_address(code)), (ctypes.c_uint32 * 4)()
+        execute_cpuid(_XSAVE_LEAF, 0, registers)
+        supported_mask, layout = registers[3] << 32 | registers[0], {}
+        for component in range(2, 63):
+            if supported_mask >> component & 1:
+                execute_cpuid(_XSAVE_LEAF, component, registers)
+                layout[component] = (registers[1], registers[0])
+        return layout
+
+
+def find_unsavable_registers(state: bytes) -> str | None:
+    """Name the registers of `state` that ptrace cannot set in a thread that never used them."""
+    components = _list_used_components(state, read_register_layout())
+    return "the AMX tile registers" if _TILE_DATA in components else None
+
+
+def convert_extended_state(state: bytes, layout: Layout, template: bytes) -> bytes:
+    """Return the registers of `state` in the format of `template`, which a new thread has here."""
+    local_layout, result = read_register_layout(), bytearray(template)
+    for part in _REGISTER_RANGES:
+        result[part] = state[part]
+    used_mask = _get_used_mask(state) & _LEGACY_COMPONENTS
+    used_mask |= _get_used_mask(template) & 1 << _PROTECTION_KEYS  # The kernel's default stays.
+    for component, data in _list_used_components(state, layout).items():
+        offset, size = local_layout.get(component, (0, 0))
+        if size != len(data) or offset + size > len(template):
+            name = _COMPONENT_NAMES.get(component, f"XSAVE component {component}")
+            raise RestoreError(f"a thread uses the registers of {name}, which this CPU lacks")
+        result[offset : offset + size] = data
+        used_mask |= 1 << component
+    result[_USED_COMPONENTS] = used_mask.to_bytes(8, "little")
+    return bytes(result)
+
+
+def read_permitted_components(thread: StoppedThread) -> list[int]:
+    """Return the XSAVE components that the process has requested. Linux 5.14 has no such call."""
+    batch = CallBatch()
+    address = batch.add_data(bytes(8))
+    batch.add_call(Call.ARCH_PRCTL, _ARCH_GET_XCOMP_PERM, address)
+    thread.run_batch(batch, check=False)
+    permitted_mask = int.from_bytes(batch.get_data(address, 8), "little")
+    return [_TILE_DATA] if permitted_mask >> _TILE_DATA & 1 else []
+
+
+def add_permission_calls(batch: CallBatch, components: list[int]) -> None:
+    """Request the result of `read_permitted_components` again."""
+    for component in components:
+        if component not in read_register_layout():
+            raise RestoreError("a process has the permission for AMX, which this CPU lacks")
+        batch.add_call(Call.ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, component)
+
+
+def _get_used_mask(state: bytes) -> int:
+    return int.from_bytes(state[_USED_COMPONENTS], "little")
+
+
+def _list_used_components(state: bytes, layout: Layout) -> dict[int, bytes]:
+    """Return the components that differ from their initial state, which is all zeros."""
+    return {
+        component: data
+        for component, (offset, size) in layout.items()
+        if _get_used_mask(state) >> component & 1
+        and component != _PROTECTION_KEYS
+        and any(data := state[offset : offset + size])
+    }

@@ -1,0 +1,98 @@
+"""A process's working directory, limits, and the settings that it has asked the kernel for."""
+
+import os
+import resource
+
+from tideover.image import arch
+from tideover.image.errors import RestoreError
+from tideover.image.records import Attributes
+from tideover.image.state import InspectedProcess, Inspection, Restoration
+from tideover.support import procfs
+from tideover.support.libc import Call
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import StoppedProcess
+
+_PR_GET_DUMPABLE, _PR_SET_DUMPABLE = 3, 4
+_PR_SET_CHILD_SUBREAPER, _PR_GET_CHILD_SUBREAPER = 36, 37
+_PR_SET_THP_DISABLE, _PR_GET_THP_DISABLE = 41, 42
+_LIMIT_COUNT = 16
+# The commands of membarrier(2) that fail until the process registers, and the registrations.
+_BARRIER_REGISTRATIONS = {1 << 3: 1 << 4, 1 << 5: 1 << 6, 1 << 7: 1 << 8}
+
+
+def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attributes:
+    pid, batch = inspected.pid, CallBatch()
+    subreaper_address = batch.add_data(bytes(4))
+    batch.add_call(Call.PRCTL, _PR_GET_CHILD_SUBREAPER, subreaper_address)
+    dumpable_index = batch.add_call(Call.PRCTL, _PR_GET_DUMPABLE)
+    huge_page_index = batch.add_call(Call.PRCTL, _PR_GET_THP_DISABLE)
+    barrier_indices = {
+        registration: batch.add_call(Call.MEMBARRIER, command)
+        for command, registration in _BARRIER_REGISTRATIONS.items()
+    }
+    inspected.leader.run_batch(batch, check=False)
+    return Attributes(
+        inspection.files.add_link_target(b"/proc/%d/cwd" % pid, inspected.section),
+        int(procfs.read_status(pid)["Umask"], 8),
+        [resource.prlimit(pid, index) for index in range(_LIMIT_COUNT)],
+        batch.results[dumpable_index] == 1,
+        any(batch.get_data(subreaper_address, 4)),
+        batch.results[huge_page_index] > 0,
+        _read_oom_adjustment(pid) - _read_oom_adjustment(os.getpid()),
+        [command for command, index in barrier_indices.items() if batch.results[index] == 0],
+        arch.read_permitted_components(inspected.leader),
+    )
+
+
+def _read_oom_adjustment(pid: int) -> int:
+    return int(procfs.read_file(f"/proc/{pid}/oom_score_adj"))
+
+
+def restore_attributes(
+    process: StoppedProcess, attributes: Attributes, restoration: Restoration
+) -> None:
+    """Call before the memory and the descriptors are restored."""
+    leader, batch = process.leader, CallBatch()
+    directory = restoration.files.open_file(attributes.working_directory, os.O_PATH)
+    try:
+        restoration.channel.replace_descriptors(leader, [(0, directory, False)])
+    finally:
+        os.close(directory)
+    batch.add_call(Call.FCHDIR, 0)
+    batch.add_call(Call.UMASK, attributes.umask)
+    batch.add_call(Call.PRCTL, _PR_SET_CHILD_SUBREAPER, attributes.is_subreaper)
+    batch.add_call(Call.PRCTL, _PR_SET_THP_DISABLE, attributes.disables_huge_pages)
+    for command in attributes.barrier_commands:
+        batch.add_call(Call.MEMBARRIER, command)
+    arch.add_permission_calls(batch, attributes.permitted_components)
+    leader.run_batch(batch)
+    if attributes.oom_score_adjustment > 0:
+        adjustment = min(_read_oom_adjustment(os.getpid()) + attributes.oom_score_adjustment, 1000)
+        procfs.write_file(f"/proc/{process.pid}/oom_score_adj", str(adjustment))
+
+
+def restore_restrictions(process: StoppedProcess, attributes: Attributes) -> None:
+    """Call last, since the restore itself may exceed the limits. This node's hard limits apply."""
+    for index, limits in enumerate(attributes.limits):
+        node_limit = resource.prlimit(process.pid, index)[1]
+        soft_limit, hard_limit = (min(limit, node_limit, key=_order_limit) for limit in limits)
+        resource.prlimit(process.pid, index, (soft_limit, hard_limit))
+    if not attributes.is_dumpable:
+        process.leader.run_system_call(Call.PRCTL, _PR_SET_DUMPABLE, 0)
+
+
+def get_stack_limits(attributes: Attributes) -> tuple[int, int]:
+    """Return the limits for the execve of a restore, which leaves that much room for the stack."""
+    limit = attributes.limits[resource.RLIMIT_STACK][0]
+    node_limit = resource.getrlimit(resource.RLIMIT_STACK)[1]
+    if _order_limit(limit) > _order_limit(node_limit):
+        expected = "unlimited" if limit == resource.RLIM_INFINITY else f"{limit} bytes"
+        raise RestoreError(
+            f"a stack limit was {expected}, and this node allows {node_limit} bytes (ulimit -Hs)"
+        )
+    return limit, node_limit
+
+
+def _order_limit(limit: int) -> int:
+    """Python shows no limit as -1."""
+    return limit % (1 << 64)

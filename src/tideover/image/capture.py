@@ -1,0 +1,115 @@
+"""Captures the frozen process trees of a group."""
+
+import os
+import time
+from collections.abc import Mapping, Sequence
+
+from tideover.filesystem.references import get_inode_path, prepare_snapshot
+from tideover.image import arch, system_v
+from tideover.image.attributes import save_attributes
+from tideover.image.contents import PagePlan, open_descriptor
+from tideover.image.context import ImageContext
+from tideover.image.descriptors.table import save_descriptors
+from tideover.image.directories import save_directories
+from tideover.image.files import FileTable
+from tideover.image.hierarchy import read_last_pid, save_hierarchy
+from tideover.image.memory import save_address_space
+from tideover.image.records import (
+    FORMAT_VERSION,
+    Clocks,
+    Image,
+    MountFile,
+    ProcessState,
+    encode_image,
+)
+from tideover.image.signals import save_signals
+from tideover.image.state import Inspection
+from tideover.image.threads import save_threads
+from tideover.tracing.stopped import StoppedProcess
+
+
+class Capture:
+    """All of an image except its pages. It is valid until the thaw, and holds no resource.
+
+    Attributes:
+        file_references: Each file of the mount that is open, mapped, bound or a working directory.
+        page_byte_bounds: For each rank, an upper bound of its page section.
+        metadata_byte_bound: An upper bound of the result of `encode`.
+    """
+
+    def __init__(self, image: Image, pages: PagePlan, has_file_server: bool) -> None:
+        self._has_file_server = has_file_server
+        references = {
+            index: file.reference
+            for index, file in enumerate(image.files)
+            if isinstance(file, MountFile)
+        }
+        self.file_references = list(references.values())
+        self.page_byte_bounds = pages.compute_byte_bounds()
+        self._pages, self._metadata = pages, encode_image(image)
+        self.metadata_byte_bound = len(self._metadata)
+        self._shared_inodes = {
+            references[area.file].inode
+            for process in image.processes
+            if process.state
+            for area in process.state.address_space.areas
+            if area.is_shared and area.file in references
+        }
+
+    def flush_mappings(self) -> None:
+        """Write the dirty pages of shared mappings to the file server. syncfs(2) misses some."""
+        for inode in self._shared_inodes:
+            with open_descriptor(get_inode_path(inode), os.O_RDONLY) as descriptor:
+                os.fsync(descriptor)
+        if self._has_file_server:
+            prepare_snapshot()
+
+    def write_pages(self, buffers: Sequence[memoryview]) -> list[int]:
+        """Write each rank's page section into its buffer, and return the bytes used."""
+        return self._pages.write_sections(buffers)
+
+    def encode(self) -> bytes:
+        """Return the group's metadata."""
+        return self._metadata
+
+
+def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) -> Capture:
+    """Describe the result of `Tracer.freeze`.
+
+    Raises:
+        RetryError: The trees are in a state that no image holds, and that can end.
+        ProgramError: A process has a kind of object that no image holds.
+    """
+    pages = PagePlan(len(context.root_pids))
+    files = FileTable(context, pages)
+    inspection = Inspection(context, pages, files)
+    processes, live_processes = save_hierarchy(context, stopped)
+    links = save_directories(context.saved_directories, files)
+    descriptions, tables = save_descriptors(live_processes, inspection)
+    states = {
+        inspected.pid: ProcessState(
+            save_threads(inspected),
+            save_address_space(inspected, inspection),
+            tables[inspected.pid],
+            save_signals(inspected),
+            save_attributes(inspected, inspection),
+        )
+        for inspected in live_processes
+    }
+    for process in processes:
+        process.state = states.get(process.pid)
+    image = Image(
+        version=FORMAT_VERSION,
+        architecture=arch.ARCHITECTURE,
+        register_layout=arch.read_register_layout(),
+        root_pids=list(context.root_pids),
+        last_pid=read_last_pid(),
+        processes=processes,
+        files=files.files,
+        links=links,
+        descriptions=descriptions,
+        system_v=system_v.save_objects(pages),
+        tracer_state=context.tracer.save_state(context.saved_directories),
+        clocks=Clocks(time.monotonic_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)),
+    )
+    return Capture(image, pages, context.has_file_server)

@@ -1,0 +1,184 @@
+"""The content of memory and files: planned at the inspection, copied later, and restored."""
+
+import contextlib
+import errno
+import os
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from tideover.alignment import round_up
+from tideover.checkpoint.pages import PAGE_BYTES, PageReader, PageWriter, compute_section_bound
+from tideover.errors import CorruptDataError
+from tideover.image.records import PageRun
+from tideover.support import procfs
+from tideover.support.libc import Call, get_address, transfer_memory
+
+Range = tuple[int, int]  # Start and end, in bytes.
+ReadInto = Callable[[memoryview, int], None]
+Source = Callable[[], contextlib.AbstractContextManager[ReadInto]]
+
+_RESIDENCY_TABLE = bytes(value & 1 for value in range(256))
+
+
+@dataclass
+class _PlannedCopy:
+    source: Source
+    runs: list[PageRun]
+    shift: int
+
+
+class PagePlan:
+    """The pages that each of `section_count` sections will hold. It keeps no descriptor open."""
+
+    def __init__(self, section_count: int) -> None:
+        self._copies: list[list[_PlannedCopy]] = [[] for _ in range(section_count)]
+        self._page_counts = [0] * section_count
+
+    def add_ranges(
+        self, section: int, source: Source, ranges: Iterable[Range], shift: int = 0
+    ) -> list[PageRun]:
+        """Plan a copy of the aligned `ranges`, which `source` has at their offsets plus `shift`."""
+        runs = []
+        for start, end in ranges:
+            page_count = (end - start) // PAGE_BYTES
+            runs.append(PageRun(start, page_count, section, self._page_counts[section]))
+            self._page_counts[section] += page_count
+        if runs:
+            self._copies[section].append(_PlannedCopy(source, runs, shift))
+        return runs
+
+    def compute_byte_bounds(self) -> list[int]:
+        return [compute_section_bound(page_count) for page_count in self._page_counts]
+
+    def write_sections(self, buffers: Sequence[memoryview]) -> list[int]:
+        """Copy the planned pages, and return the bytes used of each buffer."""
+        byte_counts = []
+        for copies, buffer in zip(self._copies, buffers, strict=True):
+            writer = PageWriter(buffer)
+            for copy in copies:
+                with copy.source() as read_into:
+                    for run in copy.runs:
+                        writer.add_pages(read_into, run.offset + copy.shift, run.page_count)
+            byte_counts.append(writer.finish())
+        return byte_counts
+
+
+class PageSections:
+    """The sections that a restore reads."""
+
+    def __init__(self, sections: Sequence[memoryview]) -> None:
+        self._readers = [PageReader(section) for section in sections]
+
+    def iterate_data(
+        self, runs: Iterable[PageRun], includes_zeros: bool = False
+    ) -> Iterator[tuple[int, memoryview]]:
+        """Yield the offset and the bytes of each part of `runs`."""
+        zero_page = memoryview(bytes(PAGE_BYTES))
+        for run in runs:
+            if run.section >= len(self._readers):
+                raise CorruptDataError(f"the image lacks its page section {run.section}")
+            reader = self._readers[run.section]
+            for offset, size, data in reader.iterate_runs(run.first_page, run.page_count):
+                start = run.offset + offset
+                if data is not None:
+                    yield start, data
+                elif includes_zeros:
+                    for page_offset in range(start, start + size, PAGE_BYTES):
+                        yield page_offset, zero_page
+
+    def write_runs(
+        self, descriptor: int, runs: Iterable[PageRun], includes_zeros: bool = False
+    ) -> None:
+        """Write `runs` at their offsets in the file `descriptor`."""
+        for offset, data in self.iterate_data(runs, includes_zeros):
+            while data:
+                byte_count = os.pwrite(descriptor, data, offset)
+                offset, data = offset + byte_count, data[byte_count:]
+
+
+@contextlib.contextmanager
+def open_descriptor(path: str | bytes, flags: int) -> Iterator[int]:
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def open_file_source(path: str | bytes) -> Iterator[ReadInto]:
+    """Read a file that the supervisor's user owns, or any other. Beyond its end are zeros."""
+    flags = os.O_NOATIME if os.stat(path).st_uid == os.geteuid() else 0
+    with open_descriptor(path, os.O_RDONLY | flags) as descriptor:
+
+        def read_into(view: memoryview, offset: int) -> None:
+            while view and (byte_count := os.preadv(descriptor, [view], offset)):
+                view, offset = view[byte_count:], offset + byte_count
+            view[:] = bytes(len(view))
+
+        yield read_into
+
+
+@contextlib.contextmanager
+def open_memory_source(pid: int) -> Iterator[ReadInto]:
+    """Read the readable memory of `pid`."""
+
+    def read_into(view: memoryview, address: int) -> None:
+        transfer_memory(Call.PROCESS_VM_READV, pid, get_address(view), [(address, len(view))])
+
+    yield read_into
+
+
+@contextlib.contextmanager
+def open_protected_memory_source(pid: int) -> Iterator[ReadInto]:
+    """Read memory of `pid` with any protection. Beyond the end of a mapped file are zeros."""
+    with open_descriptor(f"/proc/{pid}/mem", os.O_RDONLY) as descriptor:
+
+        def read_into(view: memoryview, address: int) -> None:
+            while view:
+                try:
+                    byte_count = os.preadv(descriptor, [view], address)
+                except OSError as error:
+                    if error.errno != errno.EIO:
+                        raise
+                    view[:PAGE_BYTES], byte_count = bytes(PAGE_BYTES), PAGE_BYTES
+                if not byte_count:
+                    raise ProcessLookupError(f"process {pid} ended during a capture")
+                view, address = view[byte_count:], address + byte_count
+
+        yield read_into
+
+
+def list_data_ranges(path: str | bytes) -> list[Range]:
+    """Return the page ranges of a regular file that are no holes."""
+    ranges: list[Range] = []
+    end = 0
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        while True:
+            try:
+                start = os.lseek(descriptor, end, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno != errno.ENXIO:
+                    raise
+                return ranges
+            end = round_up(os.lseek(descriptor, start, os.SEEK_HOLE), PAGE_BYTES)
+            ranges.append((start - start % PAGE_BYTES, end))
+
+
+def find_marked_ranges(marks: bytes, start: int, mark: bytes = b"\1") -> list[Range]:
+    """Return the ranges of the pages from `start` whose byte in `marks` is `mark`."""
+    return [
+        (start + run.start() * PAGE_BYTES, start + run.end() * PAGE_BYTES)
+        for run in re.finditer(mark + b"+", marks)
+    ]
+
+
+def find_shared_ranges(residency: bytes, start: int) -> list[Range]:
+    """Return the ranges of shared memory that can have data, given the result of mincore(2).
+
+    A read of any other page would allocate it. With swap space, no page can be excluded.
+    """
+    if not re.search(rb"SwapTotal: +0 ", procfs.read_file("/proc/meminfo")):
+        return [(start, start + len(residency) * PAGE_BYTES)]
+    return find_marked_ranges(residency.translate(_RESIDENCY_TABLE), start)

@@ -1,0 +1,38 @@
+"""What the supervisor provides to a capture and to a restore."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from tideover.tracing.tracer import Tracer
+
+SUPERVISOR_PID = 1
+
+
+@dataclass
+class ImageContext:
+    """One object serves all captures of an incarnation, since it caches digests.
+
+    Attributes:
+        confine_process: Confines a forked child, which keeps `CAP_CHECKPOINT_RESTORE`.
+        saved_directories: The private tmpfs mounts, whose content is part of the image.
+        named_descriptors: The supervisor's copies of the open file descriptions that it gave to
+            the ranks. The image stores only the name.
+        first_runtime_descriptor: The image omits the descriptors from this number on.
+        root_pids: The first process of each local rank, or None if it has exited.
+        first_rank: The rank of `root_pids[0]`, for messages.
+        permits_connection_reset: Whether a connection to an outside service may stay open during
+            a capture. The program finds it reset after a restore.
+        has_file_server: Whether the root directory is the file server's mount.
+        file_digests: The digests of the host's files, by identity, size and times.
+    """
+
+    tracer: Tracer
+    confine_process: Callable[[], None]
+    saved_directories: Sequence[str]
+    named_descriptors: dict[str, int]
+    first_runtime_descriptor: int
+    root_pids: list[int | None]
+    first_rank: int = 0
+    permits_connection_reset: bool = False
+    has_file_server: bool = True
+    file_digests: dict[tuple[int, ...], bytes] = field(default_factory=dict)

@@ -1,0 +1,89 @@
+"""What each kind of open file description implements."""
+
+import os
+import re
+import select
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from tideover.image.records import DescriptionState
+from tideover.image.state import InspectedProcess, Inspection, Restoration
+from tideover.support.libc import Call, call_kernel
+
+_KCMP_FILE = 0
+
+
+@dataclass
+class OpenDescription:
+    """An open file description, which `owner` has as descriptor `number`.
+
+    Attributes:
+        descriptor: The supervisor's duplicate.
+        path: The target of its link in /proc.
+        info: The text of its `fdinfo`.
+    """
+
+    owner: InspectedProcess
+    number: int
+    descriptor: int
+    path: bytes
+    status: os.stat_result
+    info: str
+    flags: int
+
+    @property
+    def label(self) -> str:
+        return f"{self.owner.label}, in descriptor {self.number},"
+
+    @property
+    def link_path(self) -> bytes:
+        return b"/proc/%d/fd/%d" % (self.owner.pid, self.number)
+
+    def is_same_as(self, pid: int, number: int) -> bool:
+        """Return whether descriptor `number` of process `pid` refers to this description."""
+        return call_kernel(Call.KCMP, self.owner.pid, pid, _KCMP_FILE, self.number, number) == 0
+
+
+@dataclass
+class DescriptorInspection(Inspection):
+    """`descriptions` has those of all kinds, in the order of the image."""
+
+    descriptions: list[OpenDescription]
+
+
+@dataclass(frozen=True)
+class DescriptorKind:
+    """The phases for one kind. `save` and `restore` get all its descriptions at once.
+
+    Attributes:
+        inspect: Returns whether a description is of this kind.
+        save: Returns the state of each description, or raises `RetryError` or `ProgramError`.
+        restore: Returns a descriptor of the supervisor for each pair of status flags and state.
+    """
+
+    name: str
+    state_type: type
+    inspect: Callable[[OpenDescription, DescriptorInspection], bool]
+    save: Callable[[list[OpenDescription], DescriptorInspection], Sequence[DescriptionState]]
+    restore: Callable[[list[tuple[int, Any]], Restoration], list[int]]
+
+
+def find_field(info: str, name: str) -> str | None:
+    """Return the value of the line `name` in the text of an `fdinfo`."""
+    match = re.search(rf"^{name}:\s*(.*)$", info, re.MULTILINE)
+    return match[1] if match else None
+
+
+def get_field(info: str, name: str) -> str:
+    value = find_field(info, name)
+    if value is None:
+        raise ValueError(f"the kernel's fdinfo has no field {name!r}: {info!r}")
+    return value
+
+
+def poll_events(descriptor: int) -> int:
+    """Return the events of poll(2) that `descriptor` has now."""
+    poller = select.poll()
+    poller.register(descriptor, select.POLLIN)
+    return sum(events for _, events in poller.poll(0))

@@ -1,0 +1,103 @@
+"""Instances of epoll(7), with what they watch."""
+
+import ctypes
+import os
+import re
+import select
+import struct
+from collections import Counter
+
+from tideover.image import arch
+from tideover.image.descriptors.base import DescriptorInspection, OpenDescription, poll_events
+from tideover.image.errors import refuse_object
+from tideover.image.records import Epoll, EpollTarget, NamedStream, NetworkSocket, UnixSocket
+from tideover.image.state import Restoration
+from tideover.support.libc import Call, call_kernel
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import StoppedThread
+
+_TARGET_LINE = re.compile(r"^tfd:\s+(\d+) events:\s+(\w+) data:\s+(\w+) .* ino:(\w+)", re.MULTILINE)
+_KCMP_EPOLL_TFD, _EPOLL_CTL_ADD = 7, 1
+
+
+def inspect_description(description: OpenDescription, inspection: DescriptorInspection) -> bool:
+    return description.path == b"anon_inode:[eventpoll]"
+
+
+def save_descriptions(
+    descriptions: list[OpenDescription], inspection: DescriptorInspection
+) -> list[Epoll]:
+    return [
+        Epoll(_save_targets(item, inspection), bool(poll_events(item.descriptor) & select.POLLIN))
+        for item in descriptions
+    ]
+
+
+def _save_targets(epoll: OpenDescription, inspection: DescriptorInspection) -> list[EpollTarget]:
+    """A target stays under the number with which it was added, even if that one is closed."""
+    targets: list[EpollTarget] = []
+    counts: Counter[str] = Counter()
+    for number, events, data, inode in _TARGET_LINE.findall(epoll.info):
+        slot = struct.pack("III", epoll.number, int(number), counts[number])
+        counts[number] += 1
+        for index, item in enumerate(inspection.descriptions):
+            if item.status.st_ino == int(inode, 16) and not call_kernel(
+                Call.KCMP, item.owner.pid, epoll.owner.pid, _KCMP_EPOLL_TFD, item.number, slot
+            ):
+                targets.append(EpollTarget(index, int(number), int(events, 16), int(data, 16)))
+                break
+        else:
+            refuse_object(epoll.label, f"an epoll instance with the closed descriptor {number}")
+    return targets
+
+
+def restore_descriptions(instances: list[tuple[int, Epoll]], restoration: Restoration) -> list[int]:
+    """The instances are empty until `add_targets`."""
+    return [call_kernel(Call.EPOLL_CREATE1, os.O_CLOEXEC) for _ in instances]
+
+
+def add_targets(
+    thread: StoppedThread, index: int, descriptors: list[int], restoration: Restoration
+) -> None:
+    """Fill the instance `index` in the process of `thread`, whose descriptors this replaces.
+
+    `descriptors` has the supervisor's descriptor of each description.
+    """
+    descriptions = restoration.image.descriptions
+    epoll = descriptions[index].state
+    assert isinstance(epoll, Epoll)
+    unchanged_targets: list[EpollTarget] = []
+    changed_targets: list[EpollTarget] = []
+    for target in epoll.targets:
+        state = descriptions[target.description].state
+        is_changed = isinstance(state, NamedStream | NetworkSocket | Epoll) or (
+            isinstance(state, UnixSocket) and state.is_reset
+        )
+        (changed_targets if is_changed else unchanged_targets).append(target)
+    _register_targets(thread, descriptors[index], unchanged_targets, descriptors, restoration)
+    if unchanged_targets and not epoll.has_events:
+        # Adding a ready target makes an edge-triggered event, which the program has already had.
+        count = len(unchanged_targets)
+        events = ctypes.create_string_buffer(count * arch.EPOLL_EVENT.size)
+        call_kernel(Call.EPOLL_PWAIT, descriptors[index], events, count, 0)
+    _register_targets(thread, descriptors[index], changed_targets, descriptors, restoration)
+
+
+def _register_targets(
+    thread: StoppedThread,
+    epoll_descriptor: int,
+    targets: list[EpollTarget],
+    descriptors: list[int],
+    restoration: Restoration,
+) -> None:
+    while targets:
+        by_number = {target.number: target for target in targets}
+        targets = [target for target in targets if by_number[target.number] is not target]
+        epoll_number = min(set(range(len(by_number) + 1)) - by_number.keys())
+        batch, entries = CallBatch(), [(epoll_number, epoll_descriptor, False)]
+        for number, target in by_number.items():
+            entries.append((number, descriptors[target.description], False))
+            event = arch.EPOLL_EVENT.pack(target.events, target.data)
+            batch.add_call(Call.EPOLL_CTL, epoll_number, _EPOLL_CTL_ADD, number, event)
+        restoration.channel.replace_descriptors(thread, entries)
+        thread.run_batch(batch)

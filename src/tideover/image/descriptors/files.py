@@ -1,0 +1,75 @@
+"""Regular files, directories, the devices without state, and descriptors of `O_PATH`."""
+
+import ctypes
+import os
+import stat
+
+from tideover.errors import RetryError
+from tideover.image.contents import open_descriptor
+from tideover.image.descriptors.base import DescriptorInspection, OpenDescription, get_field
+from tideover.image.files import DELETED_SUFFIX, KERNEL_DIRECTORIES, get_descriptor_path
+from tideover.image.records import OpenFile
+from tideover.image.state import Restoration
+from tideover.support.libc import Call, call_kernel
+
+# /dev/null, zero, full, random and urandom.
+_STATELESS_DEVICES = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}
+_LISTING_BYTES = 4096
+
+
+def inspect_description(description: OpenDescription, inspection: DescriptorInspection) -> bool:
+    mode = description.status.st_mode
+    return description.path.startswith(b"/") and (
+        stat.S_ISREG(mode)
+        or stat.S_ISDIR(mode)
+        or bool(description.flags & os.O_PATH)
+        or (stat.S_ISCHR(mode) and description.status.st_rdev in _STATELESS_DEVICES)
+    )
+
+
+def save_descriptions(
+    descriptions: list[OpenDescription], inspection: DescriptorInspection
+) -> list[OpenFile]:
+    states = []
+    for item in descriptions:
+        position = _save_position(item, inspection)
+        index = inspection.files.add_file(
+            item.link_path, item.path, item.status, item.owner.section
+        )
+        states.append(OpenFile(index, position))
+    return states
+
+
+def restore_descriptions(states: list[tuple[int, OpenFile]], restoration: Restoration) -> list[int]:
+    descriptors = []
+    for flags, state in states:
+        descriptors.append(descriptor := restoration.files.open_file(state.file, flags))
+        if state.position is None:
+            while _read_entries(descriptor):
+                pass
+        elif state.position:
+            os.lseek(descriptor, state.position, os.SEEK_SET)
+    return descriptors
+
+
+def _save_position(description: OpenDescription, inspection: DescriptorInspection) -> int | None:
+    position, path = int(get_field(description.info, "pos")), description.path
+    if inspection.files.is_on_mount(description.status.st_dev):
+        return position
+    # The kernel generates these files, and would not continue with the same text.
+    if path.startswith(KERNEL_DIRECTORIES) and (
+        position or path.endswith(DELETED_SUFFIX) or not os.path.lexists(path)
+    ):
+        raise RetryError(f"{description.label} is reading {os.fsdecode(path)}")
+    if not position or not stat.S_ISDIR(description.status.st_mode):
+        return position
+    with open_descriptor(get_descriptor_path(description.descriptor), os.O_RDONLY) as descriptor:
+        os.lseek(descriptor, position, os.SEEK_SET)
+        if description.status.st_nlink and _read_entries(descriptor):
+            raise RetryError(f"{description.label} is listing the directory {os.fsdecode(path)}")
+    return None if description.status.st_nlink else 0
+
+
+def _read_entries(descriptor: int) -> int:
+    buffer = ctypes.create_string_buffer(_LISTING_BYTES)
+    return call_kernel(Call.GETDENTS64, descriptor, buffer, _LISTING_BYTES)

@@ -1,0 +1,43 @@
+"""What the handlers of one capture, or of one restore, share."""
+
+from dataclasses import dataclass
+
+from tideover.image.contents import PagePlan, PageSections
+from tideover.image.context import ImageContext
+from tideover.image.files import FileTable, RestoredFiles
+from tideover.image.records import Image
+from tideover.image.transfer import DescriptorChannel
+from tideover.tracing.stopped import StoppedProcess, StoppedThread
+
+
+@dataclass
+class Inspection:
+    context: ImageContext
+    pages: PagePlan
+    files: FileTable
+
+
+@dataclass
+class InspectedProcess:
+    """`section` is the index of its rank in the group, and `label` names it in messages."""
+
+    process: StoppedProcess
+    section: int
+    label: str
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    @property
+    def leader(self) -> StoppedThread:
+        return self.process.leader
+
+
+@dataclass
+class Restoration:
+    context: ImageContext
+    image: Image
+    sections: PageSections
+    files: RestoredFiles
+    channel: DescriptorChannel

@@ -1,0 +1,119 @@
+"""A thread: its registers, what it has registered with the kernel, and its scheduling."""
+
+import contextlib
+import ctypes
+import os
+import struct
+
+import msgspec
+
+from tideover.errors import RetryError
+from tideover.image import arch
+from tideover.image.errors import refuse_object
+from tideover.image.records import Image, Thread
+from tideover.image.state import InspectedProcess
+from tideover.support.libc import Call, call_kernel
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import StoppedThread
+
+_PR_SET_PDEATHSIG, _PR_GET_PDEATHSIG, _PR_SET_NAME, _PR_GET_NAME = 1, 2, 15, 16
+_PR_SET_TIMERSLACK, _PR_GET_TIMERSLACK, _PR_GET_TID_ADDRESS = 29, 30, 40
+_NAME_BYTES = 16
+_ALTERNATE_STACK = struct.Struct("QI4xQ")
+_SS_ONSTACK = 1
+_QUERY_PERSONALITY = 0xFFFF_FFFF
+_PTRACE_GET_RSEQ_CONFIGURATION, _RSEQ_CONFIGURATION = 0x420F, struct.Struct("QII8x")
+_KCMP_RESOURCES = {2: "descriptor table", 3: "working directory"}
+_CAPABILITY_HEADER, _NO_CAPABILITIES = struct.pack("Ii", 0x20080522, 0), bytes(24)
+
+
+def save_threads(inspected: InspectedProcess) -> list[Thread]:
+    """Return the threads of a process, its leader first."""
+    threads = inspected.process.threads
+    return [
+        _save_thread(threads[tid], inspected)
+        for tid in sorted(threads, key=lambda tid: (tid != inspected.pid, tid))
+    ]
+
+
+def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
+    tid, context = thread.tid, thread.save_context()
+    for resource, name in _KCMP_RESOURCES.items():
+        if call_kernel(Call.KCMP, inspected.pid, tid, resource):
+            refuse_object(inspected.label, f"a thread with its own {name}")
+    if registers := arch.find_unsavable_registers(context.extended_state):
+        raise RetryError(f"{inspected.label} is using {registers}")
+    batch = CallBatch()
+    name_address = batch.add_data(bytes(_NAME_BYTES))
+    stack_address = batch.add_data(bytes(_ALTERNATE_STACK.size))
+    words_address = batch.add_data(bytes(32))
+    batch.add_call(Call.PRCTL, _PR_GET_NAME, name_address)
+    batch.add_call(Call.SIGALTSTACK, 0, stack_address)
+    batch.add_call(Call.PRCTL, _PR_GET_TID_ADDRESS, words_address)
+    batch.add_call(Call.PRCTL, _PR_GET_PDEATHSIG, words_address + 8)
+    batch.add_call(Call.GET_ROBUST_LIST, 0, words_address + 16, words_address + 24)
+    personality_index = batch.add_call(Call.PERSONALITY, _QUERY_PERSONALITY)
+    slack_index = batch.add_call(Call.PRCTL, _PR_GET_TIMERSLACK)
+    thread.run_batch(batch)
+    clear_tid_address, death_signal, *robust_list = struct.unpack(
+        "4Q", batch.get_data(words_address, 32)
+    )
+    rseq = ctypes.create_string_buffer(_RSEQ_CONFIGURATION.size)
+    call_kernel(Call.PTRACE, _PTRACE_GET_RSEQ_CONFIGURATION, tid, len(rseq), rseq)
+    node_cpus, thread_cpus = sorted(os.sched_getaffinity(0)), os.sched_getaffinity(tid)
+    cpu_indices = [index for index, cpu in enumerate(node_cpus) if cpu in thread_cpus]
+    return Thread(
+        tid,
+        context,
+        batch.get_data(name_address, _NAME_BYTES).rstrip(b"\0"),
+        batch.get_data(stack_address, _ALTERNATE_STACK.size),
+        clear_tid_address,
+        (robust_list[0], robust_list[1]),
+        _RSEQ_CONFIGURATION.unpack(rseq.raw),
+        death_signal,
+        batch.results[personality_index],
+        batch.results[slack_index],
+        os.getpriority(os.PRIO_PROCESS, tid) - os.getpriority(os.PRIO_PROCESS, 0),
+        os.sched_getscheduler(tid),
+        cpu_indices if 0 < len(cpu_indices) < len(node_cpus) else None,
+    )
+
+
+def restore_thread(thread: StoppedThread, saved: Thread, image: Image) -> None:
+    """Call once the memory is restored. It drops the capability that the restore has needed."""
+    batch = CallBatch()
+    batch.add_call(Call.CAPSET, _CAPABILITY_HEADER, _NO_CAPABILITIES)
+    batch.add_call(Call.PRCTL, _PR_SET_NAME, saved.name)
+    stack_address, stack_flags, stack_bytes = _ALTERNATE_STACK.unpack(saved.alternate_stack)
+    stack = _ALTERNATE_STACK.pack(stack_address, stack_flags & ~_SS_ONSTACK, stack_bytes)
+    batch.add_call(Call.SIGALTSTACK, stack, 0)
+    batch.add_call(Call.SET_TID_ADDRESS, saved.clear_tid_address)
+    batch.add_call(Call.PRCTL, _PR_SET_PDEATHSIG, saved.parent_death_signal)
+    batch.add_call(Call.SET_ROBUST_LIST, *saved.robust_list)
+    if saved.personality:
+        batch.add_call(Call.PERSONALITY, saved.personality)
+    batch.add_call(Call.PRCTL, _PR_SET_TIMERSLACK, saved.timer_slack_ns)
+    rseq_address, rseq_bytes, rseq_signature = saved.rseq
+    if rseq_address:
+        batch.add_call(Call.RSEQ, rseq_address, rseq_bytes, 0, rseq_signature)
+    thread.run_batch(batch)
+    _restore_scheduling(saved)
+    template = thread.get_extended_state()
+    state = arch.convert_extended_state(
+        saved.context.extended_state, image.register_layout, template
+    )
+    thread.load_context(msgspec.structs.replace(saved.context, extended_state=state))
+
+
+def _restore_scheduling(saved: Thread) -> None:
+    """The CPUs and the priority are relative to the supervisor's, which differ between nodes."""
+    if saved.cpu_indices is not None:
+        node_cpus = sorted(os.sched_getaffinity(0))
+        cpus = {node_cpus[index % len(node_cpus)] for index in saved.cpu_indices}
+        os.sched_setaffinity(saved.tid, cpus)
+    with contextlib.suppress(PermissionError):  # Only the node's limits permit a higher priority.
+        if saved.scheduling_policy & ~os.SCHED_RESET_ON_FORK in (os.SCHED_BATCH, os.SCHED_IDLE):
+            os.sched_setscheduler(saved.tid, saved.scheduling_policy, os.sched_param(0))
+        if saved.nice_increment:
+            nice = os.getpriority(os.PRIO_PROCESS, 0) + saved.nice_increment
+            os.setpriority(os.PRIO_PROCESS, saved.tid, nice)

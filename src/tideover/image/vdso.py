@@ -1,0 +1,130 @@
+"""The vDSO, whose function addresses the C library remembers.
+
+A restore on the same kernel moves the new process's vDSO to the former address. On another kernel
+it puts the former code there as ordinary pages, with a jump to the new function at each entry.
+"""
+
+import functools
+import io
+import mmap
+import os
+import struct
+from collections.abc import Sequence
+
+from tideover.image import arch
+from tideover.image.contents import PagePlan, PageSections, open_descriptor, open_memory_source
+from tideover.image.errors import RestoreError, refuse_object
+from tideover.image.records import Vdso
+from tideover.support.address_space import RUNTIME_ADDRESSES
+from tideover.support.libc import Call
+from tideover.support.procfs import Mapping
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import StoppedProcess
+
+_CODE_NAME = b"[vdso]"
+_NAME_PREFIXES = (b"[vvar", _CODE_NAME)
+_AT_SYSINFO_EHDR = 33
+_PARKING_ADDRESS = RUNTIME_ADDRESSES.stop - (1 << 30)
+_MREMAP_TO_ADDRESS = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
+_MAP_FIXED = 0x10
+
+Part = tuple[bytes, int, int]
+
+
+def is_vdso_part(mapping: Mapping) -> bool:
+    return mapping.name.startswith(_NAME_PREFIXES)
+
+
+def save_vdso(
+    pid: int,
+    owner: str,
+    mappings: Sequence[Mapping],
+    auxiliary_vector: bytes,
+    pages: PagePlan,
+    section: int,
+) -> Vdso:
+    """`mappings` are those outside the runtime's addresses."""
+    address = dict(struct.iter_unpack("QQ", auxiliary_vector)).get(_AT_SYSINFO_EHDR)
+    code = next((mapping for mapping in mappings if mapping.start == address), None)
+    if code is None:
+        refuse_object(owner, "a vDSO that it has moved or unmapped")
+    source = functools.partial(open_memory_source, pid)
+    runs = pages.add_ranges(section, source, [(code.start, code.end)])
+    return Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))
+
+
+def park_vdso(batch: CallBatch, mappings: Sequence[Mapping]) -> list[Part]:
+    """Move a new process's vDSO to the runtime's addresses, and return its parts there."""
+    parts = _list_parts(mappings)
+    return _add_move_calls(batch, parts, _PARKING_ADDRESS - parts[0][1])
+
+
+def restore_vdso(
+    process: StoppedProcess, vdso: Vdso, parts: list[Part], sections: PageSections
+) -> None:
+    """Make the functions of `vdso` work, given the result of `park_vdso`."""
+    saved_code = bytearray(vdso.size)
+    for address, data in sections.iterate_data(vdso.pages):
+        saved_code[address - vdso.address : address - vdso.address + len(data)] = data
+    _, start, end = next(part for part in parts if part[0] == _CODE_NAME)
+    code, batch = process.read_memory(start, end - start), CallBatch()
+    leader = process.leader
+    if code == saved_code and _shift_parts(parts, vdso.address - start) == vdso.parts:
+        _add_move_calls(batch, parts, vdso.address - start)
+        leader.run_batch(batch)
+        return
+    for offset, jump in _plan_jumps(bytes(saved_code), code, start):
+        saved_code[offset : offset + len(jump)] = jump
+    # The mapping of a file stays apart from its neighbours, so the next capture finds its size.
+    flags = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED
+    leader.run_system_call(Call.MMAP, vdso.address, vdso.size, mmap.PROT_WRITE, flags, -1, 0)
+    with open_descriptor(f"/proc/{process.pid}/mem", os.O_WRONLY) as descriptor:
+        os.pwrite(descriptor, saved_code, vdso.address)
+    leader.run_system_call(Call.MPROTECT, vdso.address, vdso.size, mmap.PROT_READ | mmap.PROT_EXEC)
+
+
+def _list_parts(mappings: Sequence[Mapping]) -> list[Part]:
+    return [(item.name, item.start, item.end) for item in mappings if is_vdso_part(item)]
+
+
+def _shift_parts(parts: list[Part], shift: int) -> list[Part]:
+    return [(name, start + shift, end + shift) for name, start, end in parts]
+
+
+def _add_move_calls(batch: CallBatch, parts: list[Part], shift: int) -> list[Part]:
+    for _, start, end in parts:
+        size = end - start
+        batch.add_call(Call.MREMAP, start, size, size, _MREMAP_TO_ADDRESS, start + shift)
+    return _shift_parts(parts, shift)
+
+
+@functools.cache
+def _plan_jumps(saved_code: bytes, code: bytes, address: int) -> list[tuple[int, bytes]]:
+    """Return what to write at offsets of `saved_code`, so that it runs `code` at `address`."""
+    saved_offsets, offsets = _read_entry_points(saved_code), _read_entry_points(code)
+    jumps = []
+    for name, offset in saved_offsets.items():
+        if name in arch.VDSO_REPLACEMENTS:
+            jump = arch.VDSO_REPLACEMENTS[name]
+        elif name in offsets:
+            jump = arch.encode_jump(address + offsets[name])
+        else:  # Every supported kernel has the functions that the C library uses.
+            jump = arch.INVALID_INSTRUCTION
+        if any(offset < other < offset + len(jump) for other in saved_offsets.values()):
+            raise RestoreError(f"the first kernel's {name} is too short to be redirected")
+        jumps.append((offset, jump))
+    return jumps
+
+
+def _read_entry_points(code: bytes) -> dict[str, int]:
+    # Only a change of the kernel needs the library, which would enlarge every supervisor.
+    from elftools.elf.elffile import ELFFile
+    from elftools.elf.sections import SymbolTableSection
+
+    table = ELFFile(io.BytesIO(code)).get_section_by_name(".dynsym")
+    assert isinstance(table, SymbolTableSection)
+    return {
+        symbol.name: symbol["st_value"]
+        for symbol in table.iter_symbols()
+        if symbol.name.startswith(arch.VDSO_SYMBOL_PREFIX)
+    }

@@ -1,0 +1,88 @@
+"""The programs that must give the output of an uninterrupted run."""
+
+import dataclasses
+import subprocess
+import sys
+
+from tests.image.driver import PROGRAM_DIRECTORY, Plan, run_plan
+
+PROGRAMS = [
+    "processes identity",
+    "processes clock_loop",
+    "processes threads",
+    "processes subprocesses",
+    "processes sessions",
+    "processes signals",
+    "processes timers",
+    "processes attributes",
+    "descriptors pipes",
+    "descriptors unix_sockets",
+    "descriptors events",
+    "descriptors process_handles",
+    "descriptors asyncio",
+    "descriptors blocked_transfers",
+    "files scratch_files",
+    "files mappings",
+    "files locks",
+    "files paths",
+    "files sqlite",
+    "memory flags",
+    "memory memory_files",
+    "memory system_v",
+    "memory process_pool fork",
+    "memory shared_memory spawn",
+    "memory numpy",
+    "threads.c",
+]
+# What differs on the file server's mount.
+MOUNT_PROGRAMS = [
+    "descriptors pipes",
+    "descriptors unix_sockets",
+    "files scratch_files",
+    "files mappings",
+    "files locks",
+    "files paths",
+    "files directory_position",
+    "files sqlite",
+    "files hdf5",
+    "threads.c",
+]
+LONG_PROGRAMS = [
+    "memory process_pool spawn",
+    "memory process_pool forkserver",
+    "memory shared_memory fork",
+    "memory numba",
+]
+
+
+def create_plan(programs, directory, **options):
+    """Return a plan with one rank for each of `programs`."""
+    plan = Plan([], directory.resolve(), **options)
+    plan.launch_directory.mkdir(parents=True, exist_ok=True)
+    for program in programs:
+        name, *arguments = program.split()
+        if name.endswith(".c"):
+            executable = plan.launch_directory / "model"
+            flags = ["-O3", "-march=native", "-fopenmp", "-frounding-math"]
+            source = PROGRAM_DIRECTORY / name
+            subprocess.run(["gcc", *flags, source, "-o", executable, "-lm"], check=True)
+            plan.commands.append([str(executable)])
+        else:
+            plan.commands.append([sys.executable, f"{PROGRAM_DIRECTORY / name}.py", *arguments])
+    return plan
+
+
+def run_uninterrupted(plan):
+    result = run_plan(dataclasses.replace(plan, captures_per_step=0))
+    assert result.error is None
+    assert set(result.exit_codes) == {0}
+    assert all(result.outputs)
+    return result
+
+
+def check_result(result, expected):
+    assert result.error is None
+    assert [text.decode() for text in result.outputs] == [
+        text.decode() for text in expected.outputs
+    ]
+    assert result.exit_codes == expected.exit_codes

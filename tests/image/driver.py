@@ -1,0 +1,281 @@
+"""Runs programs in a sandbox, with captures and restores at random instants.
+
+Each rank reads one byte of its standard input before each step. Once all have read theirs, the
+supervisor captures them after random delays. So every step is captured, at any load.
+"""
+
+import dataclasses
+import fcntl
+import os
+import pickle
+import random
+import select
+import subprocess
+import sys
+import termios
+import time
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from tests.filesystem.channel import receive_object, send_object
+from tests.filesystem.memory_storage import run_memory_server
+from tideover import image
+from tideover.errors import RetryError, TideoverError
+from tideover.filesystem.settings import FileServerSettings
+from tideover.sandbox.sandbox import enter_sandbox
+from tideover.sandbox.settings import SandboxSettings, list_read_only_directories
+from tideover.support.address_space import get_first_runtime_descriptor
+from tideover.support.channel import create_socket_pair
+from tideover.tracing.tracer import Exited
+
+PROGRAM_DIRECTORY = Path(__file__).parent.resolve() / "programs"
+FREEZE_TIMEOUT_SECONDS = 200
+
+
+@dataclasses.dataclass
+class Plan:
+    """`commands` has one for each rank. A `restore_share` of the captures is followed by a restore.
+
+    Attributes:
+        edit_image: Gets the metadata before each restore, and returns what the restore reads.
+        delay_seconds: The range of the delay before a capture, which is drawn log-uniformly.
+        has_file_server: Whether the ranks start on a FUSE mount, instead of in /dev/shm.
+        has_user_namespace: Whether the driver runs as a user without capabilities.
+    """
+
+    commands: list[list[str]]
+    directory: Path
+    captures_per_step: int = 2
+    restore_share: float = 0.5
+    delay_seconds: tuple[float, float] = (0.0001, 0.02)
+    seed: int = 0
+    has_file_server: bool = False
+    has_user_namespace: bool = False
+    permits_connection_reset: bool = False
+    edit_image: Callable[["Plan", bytes], bytes] | None = None
+
+    @property
+    def launch_directory(self):
+        return self.directory / "launch"
+
+
+@dataclasses.dataclass
+class Result:
+    outputs: list[bytes]
+    exit_codes: list[int | None]
+    error: str | None = None
+    retry_reasons: list[str] = dataclasses.field(default_factory=list)
+    capture_count: int = 0
+    restore_count: int = 0
+    max_section_bytes: int = 0
+
+
+@dataclasses.dataclass
+class Checkpoint:
+    metadata: bytes
+    sections: list[bytes]
+    file_snapshot: tuple | None
+    remaining_capture_count: int
+
+
+def run_plan(plan):
+    """Return the `Result` of `plan`, which runs in a new interpreter."""
+    command = [sys.executable, "-m", "tests.image.driver"]
+    if plan.has_user_namespace and os.geteuid() == 0:
+        command = ["unshare", "--user", "--map-user=1000", "--map-group=1000", *command]
+    output = subprocess.check_output(
+        command, input=pickle.dumps(plan), cwd=PROGRAM_DIRECTORY.parents[2]
+    )
+    return pickle.loads(output)
+
+
+class Supervisor:
+    def __init__(self, plan, result, sandbox, server):
+        self._plan, self._result, self._sandbox, self._server = plan, result, sandbox, server
+        self._tracer = sandbox.tracer
+        self._random = random.Random(f"{plan.seed} {result.restore_count}")
+        self._inputs = [os.pipe() for _ in plan.commands]
+        self._outputs = [os.pipe() for _ in plan.commands]
+        streams = {f"stdin/{rank}": pipe[0] for rank, pipe in enumerate(self._inputs)}
+        streams |= {f"stdout/{rank}": pipe[1] for rank, pipe in enumerate(self._outputs)}
+        self._context = image.ImageContext(
+            sandbox.tracer,
+            sandbox.confine_process,
+            sandbox.saved_directories,
+            streams | {"stderr": 2},
+            get_first_runtime_descriptor(),
+            [],
+            permits_connection_reset=plan.permits_connection_reset,
+            has_file_server=plan.has_file_server,
+        )
+
+    def run_ranks(self, checkpoint):
+        """Return the checkpoint for the next incarnation, or None if all ranks have exited."""
+        if checkpoint is None:
+            self._start_ranks()
+            remaining_count = self._plan.captures_per_step
+        else:
+            sections = [memoryview(section) for section in checkpoint.sections]
+            pids = image.restore_trees(self._context, checkpoint.metadata, sections)
+            self._context.root_pids = pids
+            self._result.restore_count += 1
+            remaining_count = checkpoint.remaining_capture_count
+        if self._plan.has_file_server and checkpoint is not None:
+            self._call_server("attach", (1, 0, 0))
+        self._tracer.thaw()
+        while any(self._context.root_pids):
+            if remaining_count:
+                remaining_count -= 1
+                low, high = self._plan.delay_seconds
+                self._handle_events_for(low * (high / low) ** self._random.random())
+                checkpoint = self._capture_ranks(remaining_count)
+                if checkpoint and self._random.random() < self._plan.restore_share:
+                    return checkpoint
+                self._tracer.thaw()
+            else:
+                self._start_step()
+                remaining_count = self._plan.captures_per_step
+        self._read_outputs()
+        return None
+
+    def _start_ranks(self):
+        plan = self._plan
+        if plan.has_file_server:
+            self._call_server("attach", (1, 0, 0))
+        directory = str(plan.launch_directory) if plan.has_file_server else "/dev/shm"
+        environment = {
+            "PATH": os.environ["PATH"],
+            "TMPDIR": directory,
+            "PYTHONDONTWRITEBYTECODE": "1",
+            "OPENBLAS_NUM_THREADS": "2",
+        }
+        self._context.root_pids = [
+            self._sandbox.start_process(command, environment, directory, (stdin[0], stdout[1], 2))
+            for command, stdin, stdout in zip(
+                plan.commands, self._inputs, self._outputs, strict=True
+            )
+        ]
+
+    def _start_step(self):
+        def list_live_inputs():
+            pairs = zip(self._inputs, self._context.root_pids, strict=True)
+            return [pipe for pipe, pid in pairs if pid]
+
+        for _, writer in list_live_inputs():
+            os.write(writer, b"\n")
+        while any(
+            any(fcntl.ioctl(reader, termios.FIONREAD, bytes(4))) for reader, _ in list_live_inputs()
+        ):
+            self._handle_events_for(0.001)
+
+    def _handle_events_for(self, seconds):
+        deadline, readers = time.monotonic() + seconds, [pipe[0] for pipe in self._outputs]
+        while True:
+            select.select([self._tracer, *readers], [], [], max(deadline - time.monotonic(), 0))
+            self._read_outputs()
+            for event in self._tracer.handle_events():
+                if not isinstance(event, Exited):
+                    raise TideoverError(event.description)
+                rank = self._context.root_pids.index(event.pid)
+                self._context.root_pids[rank] = None
+                self._result.exit_codes[rank] = os.waitstatus_to_exitcode(event.wait_status)
+            if time.monotonic() >= deadline:
+                return
+
+    def _read_outputs(self):
+        for rank, (reader, _) in enumerate(self._outputs):
+            while select.select([reader], [], [], 0)[0]:
+                self._result.outputs[rank] += os.read(reader, 1 << 16)
+
+    def _capture_ranks(self, remaining_count):
+        try:
+            processes = self._tracer.freeze(FREEZE_TIMEOUT_SECONDS)
+            capture = image.inspect_trees(self._context, processes)
+            capture.flush_mappings()
+        except RetryError as error:
+            self._result.retry_reasons.append(str(error))
+            return None
+        snapshot = None
+        if self._plan.has_file_server:
+            snapshot = self._call_server("save", capture.file_references)
+        buffers = [memoryview(bytearray(bound)) for bound in capture.page_byte_bounds]
+        sizes = capture.write_pages(buffers)
+        self._result.max_section_bytes = max(self._result.max_section_bytes, *sizes)
+        self._result.capture_count += 1
+        self._read_outputs()
+        sections = [bytes(buffer[:size]) for buffer, size in zip(buffers, sizes, strict=True)]
+        return Checkpoint(capture.encode(), sections, snapshot, remaining_count)
+
+    def _call_server(self, *command):
+        send_object(self._server, command)
+        if isinstance(reply := receive_object(self._server)[0], Exception):
+            raise reply
+        return reply
+
+
+def run_incarnation(plan, result, checkpoint, connection):
+    read_only = (*list_read_only_directories(), str(PROGRAM_DIRECTORY))
+    clocks = checkpoint and image.read_clocks(checkpoint.metadata)
+    settings = SandboxSettings(
+        mount_directory=str(plan.directory / "mount"),
+        hostname="node",
+        read_only_directories=read_only,
+        monotonic_ns=clocks and clocks.monotonic_ns,
+        boottime_ns=clocks and clocks.boottime_ns,
+    )
+    server_settings = FileServerSettings(
+        job_id="job",
+        group=0,
+        group_count=1,
+        shared_directories=(str(plan.launch_directory),),
+        output_directory="/tideover/output",
+        work_directory=str(plan.directory / "mount"),
+        private_directories=("/tmp",),
+        read_only_directories=read_only,
+    )
+    (commands, server_commands), (events, server_events) = (create_socket_pair() for _ in range(2))
+
+    def run_file_server(descriptor):
+        snapshot = pickle.dumps(checkpoint and checkpoint.file_snapshot)
+        run_memory_server(server_settings, descriptor, server_commands, server_events, snapshot)
+
+    sandbox = enter_sandbox(
+        settings,
+        run_file_server if plan.has_file_server else None,
+        [item.fileno() for item in (connection, commands, events)],
+        [server_commands.fileno(), server_events.fileno()],
+    )
+    try:
+        checkpoint = Supervisor(plan, result, sandbox, commands).run_ranks(checkpoint)
+    except TideoverError as error:
+        result.error, checkpoint = f"{type(error).__name__}: {error}", None
+    send_object(connection, (result, checkpoint))
+
+
+def run_incarnations(plan):
+    for directory in (plan.directory / "mount", plan.launch_directory):
+        directory.mkdir(parents=True, exist_ok=True)
+    result, checkpoint = Result([b""] * len(plan.commands), [None] * len(plan.commands)), None
+    while True:
+        connection, child_connection = create_socket_pair()
+        if (pid := os.fork()) == 0:
+            try:
+                run_incarnation(plan, result, checkpoint, child_connection)
+            except BaseException:
+                traceback.print_exc()
+            os._exit(0)
+        child_connection.close()
+        with connection:
+            (result, checkpoint), _ = receive_object(connection)
+        os.waitpid(pid, 0)
+        if checkpoint is None:
+            return result
+        if plan.edit_image:
+            checkpoint.metadata = plan.edit_image(plan, checkpoint.metadata)
+
+
+if __name__ == "__main__":
+    from tests.image import driver  # The classes must have their module's name in a pickle.
+
+    sys.stdout.buffer.write(pickle.dumps(driver.run_incarnations(pickle.load(sys.stdin.buffer))))

@@ -1,0 +1,68 @@
+"""Each program gives the output of an uninterrupted run through captures and restores."""
+
+import dataclasses
+
+import msgspec
+import pytest
+
+from tests.image import corpus
+from tests.image.driver import run_plan
+from tideover.image import records
+
+pytestmark = pytest.mark.usefixtures("kernel_support")
+
+
+def check_exactness(programs, directory, **options):
+    plan = corpus.create_plan(programs, directory, **options)
+    result = run_plan(plan)
+    corpus.check_result(result, corpus.run_uninterrupted(plan))
+    assert result.restore_count > 0
+
+
+@pytest.mark.parametrize("program", corpus.PROGRAMS)
+def test_program_is_exact(program, tmp_path):
+    check_exactness([program], tmp_path)
+
+
+@pytest.mark.parametrize("program", corpus.MOUNT_PROGRAMS)
+def test_program_is_exact_on_the_file_server(program, tmp_path):
+    check_exactness([program], tmp_path, has_file_server=True)
+
+
+def test_several_ranks_are_exact_in_a_user_namespace(tmp_path):
+    programs = ["memory memory_files", "memory system_v", "descriptors unix_sockets", "files paths"]
+    check_exactness([*programs, "threads.c"], tmp_path, has_user_namespace=True)
+
+
+def test_ranks_that_have_exited_stay_exited(tmp_path):
+    plan = corpus.create_plan(["processes signals"], tmp_path, restore_share=1)
+    plan.commands = [["echo", "first"], *plan.commands, ["sh", "-c", "read line; echo third"]]
+    corpus.check_result(run_plan(plan), corpus.run_uninterrupted(plan))
+
+
+def replace_kernel_and_processor(plan, metadata):
+    """Return the image of a node with another vDSO and other offsets in its XSAVE area."""
+    image, shift = records.decode_image(metadata), 192
+    image.register_layout = {
+        component: (offset + shift, size)
+        for component, (offset, size) in image.register_layout.items()
+    }
+    for state in (process.state for process in image.processes if process.state):
+        state.address_space.vdso.parts = state.address_space.vdso.parts[1:]
+        for thread in state.threads:
+            data = thread.context.extended_state
+            data = data[:576] + b"\xff" * shift + data[576:]
+            thread.context = msgspec.structs.replace(thread.context, extended_state=data)
+    return records.encode_image(image)
+
+
+def test_restore_adapts_to_another_vdso_and_register_layout(tmp_path):
+    programs = ["processes clock_loop", "processes subprocesses", "threads.c"]
+    check_exactness(programs, tmp_path, edit_image=replace_kernel_and_processor)
+
+
+def test_equal_pages_are_stored_once(tmp_path):
+    plan = corpus.create_plan(["memory repeated_pages"], tmp_path, captures_per_step=1)
+    result = run_plan(dataclasses.replace(plan, restore_share=1))
+    corpus.check_result(result, corpus.run_uninterrupted(plan))
+    assert result.max_section_bytes < 32 << 20
