@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from tideover.libmpi.interface import abi as libmpi_abi
+
 # Per kind of handle: the name, the size of a dense datatype, MPICH's handle, Open MPI's Fortran
 # handle, and the name of Open MPI's C object unless it is the name in lower case.
 _HANDLES = {
@@ -44,6 +46,14 @@ _HANDLES = {
         C_FLOAT_COMPLEX 8 4c000840 69, C_DOUBLE_COMPLEX 16 4c001041 70,
         C_LONG_DOUBLE_COMPLEX 32 4c002042 71, COUNT 8 4c000845 72""",
 }
+# Later additions, with their sizes. They follow all others, since images store a list of them.
+_ADDED_TYPES = {f"LOGICAL{size}": size for size in (1, 2, 4, 8, 16)} | {
+    "2COMPLEX": 16,
+    "2DOUBLE_COMPLEX": 32,
+    "INTEGER16": 16,
+    "REAL2": 2,
+    "COMPLEX4": 4,
+}
 
 
 class Constant(NamedTuple):
@@ -61,6 +71,7 @@ class Abi(NamedTuple):
     libraries: The sonames that the client replaces. The first is that of the C library.
     integers: The integer constants that differ between the ABIs.
     status_format: For `struct`.
+    error_offset: That of MPI_ERROR in a status, in bytes.
     """
 
     name: str
@@ -68,6 +79,7 @@ class Abi(NamedTuple):
     constants: list[Constant]
     integers: dict[str, int]
     status_format: str
+    error_offset: int
 
 
 def _list_constants(is_open_mpi: bool) -> list[Constant]:
@@ -79,6 +91,14 @@ def _list_constants(is_open_mpi: bool) -> list[Constant]:
                 handle, symbol = int(open_mpi_handle), symbols[0] if symbols else name.lower()
                 symbol = symbol if symbol.startswith("ompi_") else f"ompi_mpi_{symbol}"
             constants.append(Constant(kind, name, int(size), handle, symbol))
+    handles = {item.name: item for item in libmpi_abi.PREDEFINED_HANDLES}
+    for name, type_size in _ADDED_TYPES.items():
+        item = handles[name]
+        if not is_open_mpi:
+            constants.append(Constant("type", name, type_size, item.handle, None))
+        elif item.open_mpi_handle is not None:
+            handle, symbol = item.open_mpi_handle, item.open_mpi_symbol
+            constants.append(Constant("type", name, type_size, handle, symbol))
     return constants
 
 
@@ -89,9 +109,9 @@ MPICH = Abi(
         *("libmpich.so.12", "libmpichfort.so.12", "libmpichcxx.so.12"),  # Debian's names.
     ),
     _list_constants(is_open_mpi=False),
-    {"PROC_NULL": -1, "ANY_SOURCE": -2, "ORDER_C": 56, "ORDER_FORTRAN": 57, "CART": 2}
-    | {"COMM_TYPE_SHARED": 1, "TAG_UB": 0x64400001, "KEYVAL_INVALID": 0x24000000},
+    libmpi_abi.MPICH.integers,
     "=I4i",  # The count's low word, its high word and the cancelled bit, source, tag, error.
+    16,
 )
 OPEN_MPI = Abi(
     "openmpi",
@@ -100,8 +120,8 @@ OPEN_MPI = Abi(
         *("libmpi_usempif08.so.40", "libmpi_cxx.so.40"),
     ),
     _list_constants(is_open_mpi=True),
-    {"PROC_NULL": -2, "ANY_SOURCE": -1, "ORDER_C": 0, "ORDER_FORTRAN": 1, "CART": 1}
-    | {"COMM_TYPE_SHARED": 0, "TAG_UB": 0, "KEYVAL_INVALID": -1},
+    libmpi_abi.OPEN_MPI.integers,
     "=4iq",  # Source, tag, error, cancelled, count.
+    8,
 )
 ABIS = (MPICH, OPEN_MPI)

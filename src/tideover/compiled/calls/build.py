@@ -14,6 +14,7 @@ from pathlib import Path
 
 from tideover.compiled.calls.abi import ABIS, Abi
 from tideover.compiled.calls.generator import generate_entry_points, generate_protocol_header
+from tideover.libmpi.interface import abi as libmpi_abi
 
 SIGNAL_LIBRARY_NAME = "libtideover-signals.so"
 _PACKAGE_DIRECTORY = Path(__file__).parent
@@ -29,6 +30,7 @@ def build_libraries() -> Path:
     """Return the directory with `SIGNAL_LIBRARY_NAME` and a subdirectory of libraries per ABI."""
     sources = sorted(_PACKAGE_DIRECTORY.parent.glob("*/*.[ch]"))
     modules = [_PACKAGE_DIRECTORY / f"{name}.py" for name in _GENERATOR_MODULES]
+    modules.append(Path(libmpi_abi.__file__))
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in sources + modules))
     directory = _PACKAGE_DIRECTORY / "build" / digest.hexdigest()[:16]
     if not directory.exists():

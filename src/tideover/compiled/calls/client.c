@@ -312,7 +312,10 @@ static int try_Comm_rank(int binding, long comm, void *rank) { return query_comm
 static int try_Comm_size(int binding, long comm, void *size) { return query_comm(comm, 2, size); }
 
 static int try_Wait(int binding, void *request, void *status) {
-    return try_Waitall(binding, 1, request, status);
+    int *error = status ? (int *)((char *)status + ERROR_OFFSET) : 0, old_error = error ? *error : 0;
+    int is_complete = try_Waitall(binding, 1, request, status);
+    if (error) *error = old_error; /* Only MPI_Waitall sets MPI_ERROR. */
+    return is_complete;
 }
 
 static int try_Get_count(int binding, void *status, long type, void *count) {

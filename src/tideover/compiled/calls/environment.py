@@ -2,14 +2,30 @@
 
 import struct
 
+from tideover.compiled.calls.abi import OPEN_MPI
 from tideover.compiled.calls.memory import Buffer
-from tideover.compiled.calls.protocol import BINDING_C, CHANNEL_ADDRESS, TAG_UPPER_BOUND_WORD
+from tideover.compiled.calls.protocol import (
+    BINDING_C,
+    CHANNEL_ADDRESS,
+    FIRST_ATTRIBUTE_WORD,
+    TAG_UPPER_BOUND_WORD,
+)
 from tideover.compiled.calls.session import Session
 from tideover.compiled.calls.tables import Keyval
 from tideover.errors import ProgramError
+from tideover.libmpi.interface import abi as libmpi_abi
+from tideover.libmpi.interface.keyvals import (
+    PREDEFINED_KEYVALS,
+    find_predefined_keyval,
+    get_predefined_value,
+)
 from tideover.mpi import api as mpi
 from tideover.mpi.api import Comm
-from tideover.transport.messages import TAG_UPPER_BOUND
+
+_ATTRIBUTE_WORDS = {
+    name: word for word, name in enumerate(PREDEFINED_KEYVALS, FIRST_ATTRIBUTE_WORD)
+}
+_ATTRIBUTE_WORDS["TAG_UB"] = TAG_UPPER_BOUND_WORD
 
 
 def _add_length(text: str) -> tuple[str, int]:
@@ -19,7 +35,9 @@ def _add_length(text: str) -> tuple[str, int]:
 class EnvironmentCalls:
     def __init__(self, session: Session) -> None:
         self._session, self._tables = session, session.tables
-        session.channel.words[TAG_UPPER_BOUND_WORD] = TAG_UPPER_BOUND
+        self._abi = libmpi_abi.OPEN_MPI if session.abi is OPEN_MPI else libmpi_abi.MPICH
+        for name, word in _ATTRIBUTE_WORDS.items():
+            session.channel.words[word] = get_predefined_value(self._abi, name, session.world.size)
 
     def Init(self) -> None:
         self.Init_thread(mpi.THREAD_SINGLE)
@@ -88,10 +106,10 @@ class EnvironmentCalls:
 
     def Comm_get_attr(self, handle: int, key: int) -> tuple[int | None, bool]:
         session = self._session
-        tag_key = session.abi.integers["TAG_UB"]
-        if key in (tag_key, tag_key and tag_key + 1):  # MPICH's Fortran keyvals are one higher.
-            address = CHANNEL_ADDRESS + 8 * TAG_UPPER_BOUND_WORD
-            return address if session.binding == BINDING_C else TAG_UPPER_BOUND, True
+        if name := find_predefined_keyval(self._abi, key):
+            if session.binding == BINDING_C:
+                return CHANNEL_ADDRESS + 8 * _ATTRIBUTE_WORDS[name], True
+            return get_predefined_value(self._abi, name, session.world.size), True
         value = self._tables.attributes.get((self._tables.convert_to_fortran(handle), key))
         return value, value is not None
 

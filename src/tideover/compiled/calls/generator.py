@@ -28,7 +28,7 @@ _TYPE_NAMES = {"type": "datatype"}
 
 def generate_protocol_header(abi: Abi) -> str:
     values = {name: value for name, value in vars(protocol).items() if name.isupper()}
-    values["PROC_NULL"] = abi.integers["PROC_NULL"]
+    values |= {"PROC_NULL": abi.integers["PROC_NULL"], "ERROR_OFFSET": abi.error_offset}
     values |= {"IS_OPEN_MPI": abi is OPEN_MPI, "STATUS_SIZE": struct.calcsize(abi.status_format)}
     return "".join(f"#define {name} {value:d}L\n" for name, value in values.items())
 

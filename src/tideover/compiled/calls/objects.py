@@ -5,11 +5,14 @@ from typing import Any
 
 import numpy as np
 
+from tideover.compiled.calls.abi import OPEN_MPI
 from tideover.compiled.calls.memory import Buffer, compute_size
 from tideover.compiled.calls.protocol import ADDRESS_UNWEIGHTED
 from tideover.compiled.calls.session import Session
 from tideover.compiled.calls.tables import LOWER_BOUND, UPPER_BOUND, UserOperation
 from tideover.errors import ProgramError
+from tideover.libmpi.interface.abi import limit_count
+from tideover.libmpi.objects.dimensions import compute_dimensions
 from tideover.mpi import api as mpi
 from tideover.mpi.api import Comm, Datatype, Group
 from tideover.mpi.datatypes import BYTE
@@ -99,11 +102,11 @@ HANDLERS: dict[str, Callable[..., Any]] = {
     **dict.fromkeys(("Type_create_struct", "Type_struct"), _create_struct),
     "Type_create_resized": lambda datatype, *bounds: _check_type(datatype).Create_resized(*bounds),
     "Type_dup": _adapt_constructor("Dup"),
-    "Type_size": lambda datatype: compute_size(1, datatype),
+    "Type_size": lambda datatype: limit_count(compute_size(1, datatype)),
     "Type_extent": lambda datatype: _check_type(datatype).extent,
     "Type_get_extent": _adapt_constructor("Get_extent"),
     "Type_get_true_extent": _adapt_constructor("Get_true_extent"),
-    "Pack_size": lambda count, datatype, comm: compute_size(count, datatype),
+    "Pack_size": lambda count, datatype, comm: limit_count(compute_size(count, datatype)),
 }
 
 
@@ -147,7 +150,11 @@ class ObjectCalls:
         return np.reshape(self._memory.read_integers(address, 3 * count), (count, 3)).tolist()
 
     def Dims_create(self, rank_count: int, length: int, dims: tuple[int, list[int]]) -> None:
-        self._store_integers(dims[0], mpi.Compute_dims(rank_count, dims[1]))
+        try:
+            dimensions = compute_dimensions(rank_count, dims[1], self._session.abi is OPEN_MPI)
+        except ValueError as error:
+            raise ProgramError(str(error)) from error
+        self._store_integers(dims[0], dimensions)
 
     def Topo_test(self, comm: Comm) -> int:
         return self._integers["CART"] if comm.topology == mpi.CART else int(comm.topology)

@@ -153,7 +153,9 @@ class PreparedCalls:
             commands, status = encode_copy(address, block.address, message_size), mpi.Status()
             if status_address:
                 status.update(peer, tag, message_size)
-                commands += encode_store(status_address, session.encode_status(status))
+                # A posted receive ends in MPI_Waitall, which also sets MPI_ERROR.
+                encode = encode_store if status_address < 0 else session.encode_status_stores
+                commands += encode(status_address, session.encode_status(status))
             return commands
 
         if receive := self._create_transfer(block, peer, tag, comm):

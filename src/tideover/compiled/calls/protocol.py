@@ -38,6 +38,7 @@ INLINE_LIMIT_BYTES = 1 << 18
 
 QUEUE_END_WORD = 0  # The offset after the last complete record.
 TAG_UPPER_BOUND_WORD = 1  # C gets the attribute MPI_TAG_UB as an address.
+FIRST_ATTRIBUTE_WORD = 8  # And the other predefined attributes, in 7 words.
 # The offset at which the offered record would be written, or 0. If the client is about to send
 # that record there, it executes the offer's commands instead, and sets the word to `OFFER_TAKEN`.
 OFFER_WORD = 2

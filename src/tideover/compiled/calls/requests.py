@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from itertools import islice
 
+from tideover.compiled.calls.abi import OPEN_MPI
+from tideover.compiled.calls.channel import encode_store
 from tideover.compiled.calls.protocol import (
     COMPLETED_REQUEST,
     COMPLETION_SLOT_COUNT,
@@ -29,7 +31,7 @@ class RequestCalls:
         self._session, self._channel = session, session.channel
         self._pending = session.pending_requests
         self._persistent = session.tables.objects["request"]
-        self._status = Status()
+        self._status, self._is_open_mpi = Status(), session.abi is OPEN_MPI
         self._empty_status = session.encode_status(Status())
 
     def Cancel(self, requests: RequestArray) -> None:
@@ -49,23 +51,28 @@ class RequestCalls:
         session.store_handle(address, session.tables.get_null("request", session.binding))
 
     def Wait(self, requests: RequestArray, status_address: int) -> None:
-        self._finish(requests, (0,), None, status_address)
+        self._finish(requests, (0,), None, status_address, sets_error=False)
         if self._pending:
             self._complete_early()
 
     def Waitall(self, count: int, requests: RequestArray, status_address: int) -> None:
-        self._finish(requests, range(count), None, status_address)
+        self._finish(requests, range(count), None, status_address, sets_error=True)
 
     def Test(self, requests: RequestArray, status_address: int) -> bool:
-        return self.Testall(1, requests, status_address)
+        return self._test_all(1, requests, status_address, sets_error=False)
 
     def Testall(self, count: int, requests: RequestArray, status_address: int) -> bool:
+        return self._test_all(count, requests, status_address, self._is_open_mpi)
+
+    def _test_all(
+        self, count: int, requests: RequestArray, status_address: int, sets_error: bool
+    ) -> bool:
         all_requests = [Request()] * count
         for index, request in self._list_active(requests):
             all_requests[index] = request
         statuses: list[Status] = []
         if is_complete := Request.Testall(all_requests, statuses):
-            self._finish(requests, range(count), statuses, status_address)
+            self._finish(requests, range(count), statuses, status_address, sets_error)
         return is_complete
 
     def Waitany(self, count: int, requests: RequestArray, status_address: int) -> int:
@@ -85,7 +92,7 @@ class RequestCalls:
             complete_some = Request.Testsome if is_test else Request.Waitsome
             positions = complete_some([request for _, request in active], statuses)
             indices = [active[position][0] for position in positions]
-        self._finish(requests, indices, statuses, status_address)
+        self._finish(requests, indices, statuses, status_address, self._is_open_mpi)
         return len(indices), indices
 
     def Testsome(
@@ -111,7 +118,7 @@ class RequestCalls:
             if position == UNDEFINED:
                 return UNDEFINED, False
             index = active[position][0]
-        self._finish(requests, [index], [status], status_address)
+        self._finish(requests, [index], [status], status_address, sets_error=False)
         return index, True
 
     def _list_active(self, requests: RequestArray) -> list[tuple[int, Request]]:
@@ -138,14 +145,16 @@ class RequestCalls:
         indices: Sequence[int],
         statuses: list[Status] | None,
         status_address: int,
+        sets_error: bool,
     ) -> None:
         """Store the results, the statuses and the handles of the requests at `indices`.
 
-        They are complete, with `statuses`. Without those, wait for them.
+        They are complete, with `statuses`. Without those, wait for them. Unless
+        `sets_error`, only an empty status gets its MPI_ERROR.
         """
         session, (address, handles) = self._session, requests
         null_handle = session.tables.get_null("request", session.binding)
-        encoded_statuses = []
+        encoded_statuses, inactive = [], set()
         for position, index in enumerate(indices):
             handle = handles[index]
             if handle == COMPLETED_REQUEST:
@@ -159,11 +168,17 @@ class RequestCalls:
                 encoded_statuses.append(self._take_status(handle))
             else:
                 self._check_inactive(handle)
+                inactive.add(position)
                 encoded_statuses.append(self._empty_status)
             if handle not in self._persistent:
                 handles[index] = null_handle
-        if status_address:
+        if status_address and sets_error:
             self._channel.store(status_address, b"".join(encoded_statuses))
+        elif status_address:
+            for position, encoded in enumerate(encoded_statuses):
+                encode = encode_store if position in inactive else session.encode_status_stores
+                status_offset = position * session.status_size
+                self._channel.add_command(encode(status_address + status_offset, encoded))
         session.store_handle(address, *handles)
 
     def _store_results(self, handle: int, status: Status) -> bytes:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tideover.compiled.calls.abi import OPEN_MPI, Abi
-from tideover.compiled.calls.channel import Block, Channel
+from tideover.compiled.calls.channel import Block, Channel, encode_store
 from tideover.compiled.calls.memory import Memory
 from tideover.compiled.calls.posted_receives import PostedReceives
 from tideover.compiled.calls.protocol import (
@@ -98,7 +98,15 @@ class Session:
             raise ProgramError(f"The request {handle:#x} is still active.")
 
     def store_status(self, address: int, status: mpi.Status) -> None:
-        self.channel.store(address, self.encode_status(status))
+        self.channel.add_command(self.encode_status_stores(address, self.encode_status(status)))
+
+    def encode_status_stores(self, address: int, encoded_status: bytes) -> bytes:
+        """Return the commands that store a status, and leave its MPI_ERROR unchanged."""
+        start, end = self.abi.error_offset, self.abi.error_offset + 4
+        commands = encode_store(address, encoded_status[:start])
+        if end < self.status_size:
+            commands += encode_store(address + end, encoded_status[end:])
+        return commands
 
     def encode_status(self, status: mpi.Status) -> bytes:
         source, size = self.ranks_to_abi.get(status.source, status.source), status.count

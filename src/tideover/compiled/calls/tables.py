@@ -151,6 +151,8 @@ class Tables:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """The tables keep their identity, since decoders refer to them."""
         self._c_handles = list(state["c_handles"])
+        # The client in an earlier release's image has no C objects for the later constants.
+        self._c_handles += [item.handle for item in self._constants[len(self._c_handles) :]]
         for kind, table in self.objects.items():
             table.clear()
             table.update((handle, self._decode(item)) for handle, item in state["objects"][kind])
@@ -204,6 +206,8 @@ def _create_predefined(constant: Constant, world: mpi.Comm) -> Any:
         return DATATYPES_BY_NAME[name]
     # Fortran's pairs, and the types that no predefined operation supports.
     datatype = DATATYPES_BY_NAME.get(name[1:], DATATYPE_NULL) if name[0] == "2" else BYTE
+    if name.startswith("LOGICAL"):
+        datatype = DATATYPES_BY_NAME.get(f"INT{8 * constant.size}_T", BYTE)
     datatype = datatype.Create_contiguous(constant.size // datatype.size)
     datatype.Set_name(f"MPI_{name}")
     return datatype

@@ -187,3 +187,8 @@ def list_error_classes(abi: Abi) -> dict[int, str]:
 def convert_error_class(mpich_class: int, abi: Abi) -> int:
     name = list_error_classes(MPICH).get(mpich_class, "ERR_UNKNOWN")
     return abi.integers.get(name, abi.integers["ERR_ARG"])
+
+
+def limit_count(count: int) -> int:
+    """Return MPI_UNDEFINED if a C `int` cannot hold `count`."""
+    return count if count < 2**31 else UNDEFINED

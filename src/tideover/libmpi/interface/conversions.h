@@ -135,11 +135,13 @@ static void *import_statuses(Temporary *temporary, const void *array, int64_t co
     return statuses;
 }
 
-static void export_statuses(const EngineStatus *source, Status *target, int64_t count) {
+/* Open MPI sets MPI_ERROR in every status of an array. */
+static void export_statuses(const EngineStatus *source, int is_array, Status *target, int64_t count) {
     for (; source != STATUS_IGNORE && count > 0; count--, source++, target++) {
         if (source->source != UNSET) target->source = convert_rank(source->source);
         if (source->tag != UNSET) target->tag = source->tag;
         if (source->error != UNSET) target->error = error_classes[source->error & 127];
+        else if (is_array && source->count_high_and_cancelled != UNSET) target->error = 0;
         if (source->count_high_and_cancelled == UNSET) continue;
         target->cancelled = source->count_high_and_cancelled & 1;
         target->count_low = source->count_low;

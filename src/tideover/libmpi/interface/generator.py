@@ -203,7 +203,8 @@ class _EntryPoint:
             )
         self.prologue.append(f"int64_t count{index} = {self._get_length(index, parameter)}")
         if parameter.direction:
-            self.epilogue.append(f"export_{suffix}((void *)values[{index}], {arguments})")
+            is_array = f"{parameter.length is not None:d}, " * (parameter.kind == "status")
+            self.epilogue.append(f"export_{suffix}((void *)values[{index}], {is_array}{arguments})")
         is_input = parameter.direction != ">"
         return f"import_{suffix}({self._add_temporary(index)}, {arguments}, {is_input:d})"
 

@@ -3,12 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from tideover.libmpi.interface.abi import (
-    MPICH,
-    PREDEFINED_HANDLES,
-    UNDEFINED,
-    ErrorClass,
-)
+from tideover.libmpi.interface.abi import MPICH, PREDEFINED_HANDLES, ErrorClass, limit_count
 from tideover.libmpi.interface.routines import Parameter, Routine
 from tideover.libmpi.objects.context import Context, MpiError, check_argument, pack_integers
 from tideover.libmpi.objects.tables import Datatype, Tables
@@ -121,8 +116,3 @@ def _encode_output(context: Context, routine: Routine, parameter: Parameter, out
     elif code == "i":
         values = [(value + 2**31) % 2**32 - 2**31 for value in values]
     return pack_integers(values, code)
-
-
-def limit_count(count: int) -> int:
-    """Return MPI_UNDEFINED if a C `int` cannot hold `count`."""
-    return count if count < 2**31 else UNDEFINED
