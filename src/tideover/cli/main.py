@@ -14,6 +14,7 @@ from tideover.cli import (
     clean,
     configuration,
     demo,
+    doctor,
     export,
     include_directory,
     logs,
@@ -40,6 +41,7 @@ app.command("demo")(demo.run_demo)
 app.command("run", context_settings=PROGRAM_CONTEXT)(run.run_program)
 app.command("agent", context_settings=PROGRAM_CONTEXT)(agent.start_agent)
 app.command("verify", context_settings=PROGRAM_CONTEXT)(verify.verify_program)
+app.command("doctor")(doctor.diagnose_machine)
 app.command("status")(status.show_status)
 app.command("logs")(logs.show_logs)
 app.command("checkpoint")(operations.save_checkpoint)

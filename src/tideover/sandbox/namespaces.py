@@ -6,11 +6,11 @@ import time
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
 
-CLONE_NEWTIME, CLONE_NEWNS, CLONE_NEWCGROUP, CLONE_NEWUTS = 0x80, 0x20000, 0x2000000, 0x4000000
-CLONE_NEWIPC, CLONE_NEWUSER, CLONE_NEWPID, CLONE_NEWNET = 1 << 27, 1 << 28, 1 << 29, 1 << 30
+_CLONE_NEWTIME, _CLONE_NEWNS, _CLONE_NEWUTS = 1 << 7, 1 << 17, 1 << 26
+_CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 1 << 27, 1 << 28, 1 << 29
 
-# CAP_SETPCAP, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN, CAP_SYS_TIME, CAP_CHECKPOINT_RESTORE
-_NEEDED_CAPABILITIES = sum(1 << number for number in (8, 18, 19, 21, 25, 40))
+# DAC_OVERRIDE, SETPCAP, IPC_OWNER, SYS_CHROOT, SYS_PTRACE, SYS_ADMIN, SYS_TIME, CHECKPOINT_RESTORE
+_NEEDED_CAPABILITIES = sum(1 << number for number in (1, 8, 15, 18, 19, 21, 25, 40))
 
 
 def needs_user_namespace() -> bool:
@@ -22,7 +22,7 @@ def needs_user_namespace() -> bool:
 def enter_user_namespace() -> None:
     """Gain all capabilities in a new namespace, in which the user and the group stay the same."""
     user_id, group_id = os.geteuid(), os.getegid()
-    call_kernel(Call.UNSHARE, CLONE_NEWUSER)
+    call_kernel(Call.UNSHARE, _CLONE_NEWUSER)
     procfs.write_file("/proc/self/setgroups", "deny")
     procfs.write_file("/proc/self/uid_map", f"{user_id} {user_id} 1")
     procfs.write_file("/proc/self/gid_map", f"{group_id} {group_id} 1")
@@ -30,7 +30,7 @@ def enter_user_namespace() -> None:
 
 def prepare_child_namespaces(monotonic_ns: int | None, boottime_ns: int | None) -> None:
     """Make the next child pid 1, with clocks that continue from the given values."""
-    call_kernel(Call.UNSHARE, CLONE_NEWPID | CLONE_NEWTIME)
+    call_kernel(Call.UNSHARE, _CLONE_NEWPID | _CLONE_NEWTIME)
     # An offset is relative to the initial namespace. The new one has inherited the caller's.
     lines = procfs.read_file("/proc/self/timens_offsets").decode().splitlines()
     offsets = {name: int(s) * 10**9 + int(ns) for name, s, ns in map(str.split, lines)}
@@ -46,6 +46,6 @@ def prepare_child_namespaces(monotonic_ns: int | None, boottime_ns: int | None) 
 
 def enter_other_namespaces(hostname: str) -> None:
     """Give the caller its own mounts, System V objects and `hostname`."""
-    call_kernel(Call.UNSHARE, CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWUTS)
+    call_kernel(Call.UNSHARE, _CLONE_NEWNS | _CLONE_NEWIPC | _CLONE_NEWUTS)
     name = hostname.encode()
     call_kernel(Call.SETHOSTNAME, name, len(name))
