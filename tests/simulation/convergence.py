@@ -8,7 +8,6 @@ PERIOD_SECONDS = 0.5
 MAX_MOVE_SECONDS = 60.0
 # An election and the adoption may precede the repair.
 MAX_REPAIR_TIMEOUTS = 6
-REPAIR_TRANSFER_COUNT = 4
 FINAL_STEP_COUNT = 4
 
 
@@ -64,7 +63,7 @@ class Convergence:
         replica_count = min(world.parameters.replica_count, member_count)
         max_seconds = (
             MAX_REPAIR_TIMEOUTS * world.parameters.failure_timeout_seconds
-            + REPAIR_TRANSFER_COUNT * world.scenario.transfer_seconds
+            + world.scenario.repair_transfer_count * world.scenario.transfer_seconds
         )
         for group in range(world.scenario.group_count) if tail.newest_commit else ():
             key = (tail.newest_commit.checkpoint_id, group)

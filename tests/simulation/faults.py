@@ -116,6 +116,7 @@ class FaultInjector:
         for host in hosts:
             host.is_warned = True
             host.run(host.deliver, events.Noticed(duration))
+        self._world.notice_bounds.note_notice(hosts, duration)
         self._world.provision()
 
     def _inject_kill(self, hosts, duration):

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 from tests.simulation.invariants import require
+from tests.simulation.links import Link
 from tests.simulation.ranks import Instance
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import Measurements, NodeDescription, Plan, PlanUpdate
@@ -33,7 +34,9 @@ class Host:
         self.routes = ()
         self.cache = {}
         self.corrupt_keys = set()
-        self.fetch_orders = {}
+        self.slow_inbound_count = self.slow_outbound_count = 0
+        self.inbound = Link(lambda: self._get_link_seconds(self._is_inbound_slow()))
+        self.outbound = Link(lambda: self._get_link_seconds(self._is_outbound_slow()))
         self._operations = {}
         self._store_error_time = -math.inf
         self._deferred_calls = []
@@ -86,6 +89,7 @@ class Host:
             instance.stop(is_silent)
         for endpoint in list(self.endpoints.values()):
             endpoint.close()
+        self.world.flows.request_update()
 
     def finish_capture(self, instance, summary, bundle):
         self.deliver(events.CaptureDone(instance.id, summary))
@@ -245,7 +249,7 @@ class Host:
     def _start_operation(self, kind, key, delay, attempt, *arguments):
         """Call `attempt` after `delay`, and again while it returns False.
 
-        A `delay` of None is the time that the store's shared bandwidth needs for a bundle.
+        A tuple of links as `delay` stands for the time in which a bundle crosses them.
         """
         token = self._operations[kind, key] = object()
 
@@ -260,8 +264,8 @@ class Host:
             else:
                 del self._operations[kind, key]
 
-        if delay is None:
-            self.world.store.bandwidth.start_transfer(is_active, lambda: self.run(run))
+        if isinstance(delay, tuple):
+            self.world.flows.start_flow(delay, is_active, lambda: self.run(run))
         else:
             self.call_later(delay, run)
 
@@ -271,49 +275,41 @@ class Host:
 
     def _cancel_operation(self, kind, key):
         self._operations.pop((kind, key), None)
-        if kind == "fetch":
-            self.fetch_orders.pop(key, None)
+        self.world.flows.request_update()
 
-    @property
-    def _transfer_seconds(self):
+    def _is_inbound_slow(self):
+        return self.slow_inbound_count or self.id in self.world.scenario.slow_node_ids
+
+    def _is_outbound_slow(self):
+        return self.slow_outbound_count or (self.id, None) in self.world.scenario.slow_paths
+
+    def _get_link_seconds(self, is_slow):
         scenario = self.world.scenario
-        factor = scenario.slow_link_factor if self.id in scenario.slow_node_ids else 1
-        return scenario.transfer_seconds * factor
+        return scenario.transfer_seconds * (scenario.slow_link_factor if is_slow else 1)
+
+    def _list_store_links(self, link):
+        """Without `is_link_shared`, each transfer has a node's link of its own."""
+        if not self.world.scenario.is_link_shared:
+            link = Link(lambda: self._get_link_seconds(False))
+        return link, self.world.store.bandwidth
 
     def _start_fetch(self, order):
         scenario = self.world.scenario
         is_bootstrap = order.key[0] == self.machine.agent.plan.header.launch_id
-        source_id, seconds = order.source and order.source.node_id, self._transfer_seconds
+        source_id, seconds = (
+            order.source and order.source.node_id,
+            self.inbound.get_bundle_seconds(),
+        )
         if {(source_id, self.id), (source_id, None)}.intersection(scenario.slow_paths):
             seconds *= scenario.slow_link_factor
         if order.source is None and self._uses_store_bandwidth(order.key):
-            self._verify_fetch(order, None)
+            delay = self._list_store_links(self.inbound)
         elif scenario.is_link_shared and order.source is not None and not is_bootstrap:
-            self.fetch_orders[order.key] = order
-            self._share_links(order, seconds)
+            delay = (self.world.hosts[source_id].outbound, self.inbound)
+            if (source_id, self.id) in scenario.slow_paths:
+                delay += (Link(lambda: seconds),)
         else:
-            self._verify_fetch(
-                order,
-                self.world.draw(0.0 if scenario.is_link_shared and is_bootstrap else seconds),
-            )
-
-    def _share_links(self, order, remaining_seconds):
-        if self.fetch_orders.get(order.key) is not order:
-            return
-        if remaining_seconds <= 0:
-            del self.fetch_orders[order.key]
-            self._verify_fetch(order, 0.0)
-            return
-        outbound_count = sum(
-            other.source == order.source
-            for host in self.world.get_live_hosts()
-            for other in host.fetch_orders.values()
-        )
-        slice_seconds = self.world.scenario.transfer_seconds / 8
-        remaining_seconds -= slice_seconds / max(outbound_count, len(self.fetch_orders))
-        self.call_later(slice_seconds, self._share_links, order, remaining_seconds)
-
-    def _verify_fetch(self, order, delay):
+            delay = self.world.draw(0.0 if scenario.is_link_shared and is_bootstrap else seconds)
         deadline = self.world.now + self.world.parameters.failure_timeout_seconds
         self._start_operation("fetch", order.key, delay, self._fetch, order, deadline)
 
@@ -344,7 +340,7 @@ class Host:
             self.cache[key] = bundle
             self._measurements = msgspec.structs.replace(
                 self._measurements,
-                transfer_seconds=self._transfer_seconds,
+                transfer_seconds=self.inbound.get_bundle_seconds(),
                 capture_seconds=self.world.scenario.capture_seconds,
                 setup_seconds=self.world.scenario.setup_seconds,
             )
@@ -381,8 +377,9 @@ class Host:
             self.world.store.put_bundle(key, bundle)
             self.record(history.BundleStored(*key, digest=bundle.digest))
 
-        delay = None
-        if not self._uses_store_bandwidth(order.key):
+        if self._uses_store_bandwidth(order.key):
+            delay = self._list_store_links(self.outbound)
+        else:
             delay = self.world.draw(self.world.scenario.upload_seconds)
         self._start_operation(
             "upload", order.key, delay, self._write_to_store, bundle, write, event

@@ -7,9 +7,11 @@ from tideover.protocol.cache import CacheState
 from tideover.protocol.coordinator import redundancy
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.cut_schedule import CutSchedule
+from tideover.protocol.coordinator.first_copies import FirstCopies, Priority
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.retention import Retention
+from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.instance import InstanceState
 from tideover.protocol.records import Record
@@ -145,3 +147,31 @@ def switch_on_stale_synchronization(monkeypatch):
         follow_shadow_order(self, order, plan)
 
     monkeypatch.setattr(InstanceState, "_follow_shadow_order", follow_without_check)
+
+
+def share_links_of_first_copies(monkeypatch):
+    """Start every first copy at once."""
+    monkeypatch.setattr(
+        FirstCopies, "_add_copy", lambda self, copy: self.copies.update({copy.key: copy})
+    )
+
+
+def copy_attempt_before_commit(monkeypatch):
+    get_priority = FirstCopies._get_priority
+
+    def demote_commit(self, request):
+        priority = get_priority(self, request)
+        return Priority.FLUSH if priority == Priority.DUE_COMMIT else priority
+
+    monkeypatch.setattr(FirstCopies, "_get_priority", demote_commit)
+
+
+def send_from_one_holder(monkeypatch):
+    def list_first_holder(self, request):
+        return [min(request.holders, key=lambda member: member.node_id)]
+
+    monkeypatch.setattr(FirstCopies, "_list_sources", list_first_holder)
+
+
+def upload_beside_first_copy(monkeypatch):
+    monkeypatch.setattr(Transfers, "_withdraw_uploads", lambda self, copy: None)

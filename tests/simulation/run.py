@@ -32,6 +32,9 @@ def run_scenario(scenario, trace=None):
     summary = summarize(entries, "finished")
     for name in () if world.are_spares_drained else scenario.forbidden_counts:
         require(not getattr(summary, name), f"{name} is {getattr(summary, name)}; expected 0")
+    for name in world.notice_bounds.list_forbidden_counts():
+        count = getattr(summary, name)
+        require(not count, f"P4: {name} is {count}, although the copies fit into the notice")
     return world
 
 

@@ -15,6 +15,8 @@ OPERATION_KINDS = ("drain", "drain", "cancelled_drain", "save_request")
 # The seeds from this one on also have bounded caches and nodes that work only in part.
 FIRST_PARTIAL_FAULT_SEED = 20_000_000
 PARTIAL_FAULT_KINDS = ("read_only_store", "store_partition", "full_cache", "disk_error")
+# The seeds from this one on have links that take a large share of a notice, or that slow down.
+FIRST_LINK_SEED = 30_000_000
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -71,9 +73,9 @@ class Scenario:
 
     Ranks can be stopped or captured only at multiples of `boundary_stride`, as under `--exec`.
     A step writes a file, which ends its shadow, with `write_probability`. A shadow's step takes
-    `replay_time_factor` times as long as its primary's. With `is_link_shared`, concurrent fetches
-    divide the rate of their source's and their target's link. With `store_bundle_seconds`, all
-    uploads and downloads share a store that moves one bundle in that time. A fetch by a node in
+    `replay_time_factor` times as long as its primary's. With `is_link_shared`, fetches and waves
+    divide the rate of their source's and their target's link. With `store_bundle_seconds`, uploads
+    and downloads do too, and share a store that moves one bundle in that time. A fetch by a node in
     `slow_node_ids` takes `slow_link_factor` times as long, and so does one on `slow_paths`, each a
     source and a target, or None for any. With `is_open_ended`, the job goes on
     past `step_count` until the faults have stopped and it has converged. With
@@ -96,6 +98,7 @@ class Scenario:
     slow_node_ids: tuple[str, ...] = ()
     slow_paths: tuple[tuple[str, str | None], ...] = ()
     slow_link_factor: float = 2.0
+    repair_transfer_count: int = 4  # The transfer times within which a lost copy is replaced.
     upload_seconds: float = 0.4
     store_bundle_seconds: float | None = None
     boot_seconds: float = 1.0
@@ -167,6 +170,8 @@ def generate_scenario(seed):
     Three seeds in 23 also have a user's operations, every third job is open-ended, and every
     seventh skips its final flush.
     """
+    if seed >= FIRST_LINK_SEED:
+        return _generate_tight_notices(seed)
     scenario = replace(_generate_fault_scenario(seed), is_open_ended=seed % 3 == 2)
     scenario.settings["skips_final_flush"] = seed % 7 == 3
     if seed >= FIRST_PARTIAL_FAULT_SEED:
@@ -185,6 +190,40 @@ def generate_scenario(seed):
         spare_count = scenario.spare_count + drain_count * scenario.group_count
         scenario = replace(scenario, spare_count=spare_count)
     return replace(scenario, faults=scenario.faults + operations)
+
+
+def _generate_tight_notices(seed):
+    """Warn a node, its partner and maybe others, for 1.3 to 6 transfer times."""
+    generator = random.Random(seed)
+    choose, uniform, transfer_seconds = generator.choice, generator.uniform, 6.0
+    notice_seconds = transfer_seconds * uniform(1.3, choose([3, 6]))
+    time, group_count = uniform(14, 34), choose([2, 3, 4, 4, 6, 6, 8])
+    faults = [Fault(time, "reclaim", "node_and_replica", notice_seconds)]
+    for _ in range(choose([0, 0, 1, 2])):
+        earlier_time = time - choose([0.05, 1, 2]) * uniform(0, transfer_seconds)
+        seconds = choose([notice_seconds, notice_seconds, 40.0])
+        faults.append(Fault(earlier_time, "reclaim", choose(SELECTORS + WIDE_SELECTORS), seconds))
+    return Scenario(
+        seed=seed,
+        group_count=group_count,
+        spare_count=choose([0, 1, 2]),
+        step_count=120,
+        step_seconds=0.5,
+        time_spread=0.1,
+        setup_seconds=choose([0.3, 4.0]),
+        transfer_seconds=transfer_seconds,
+        is_link_shared=True,
+        repair_transfer_count=3 * group_count,  # A sole survivor sends, copies and uploads all.
+        store_bundle_seconds=choose([0.5, 2.0, 5.0]),
+        boot_seconds=choose([4.0, 15.0, 30.0]),
+        settings={
+            "takeover_method": choose(["auto", "live", "copy"]),
+            "checkpoint_interval_seconds": choose([8.0, 20.0]),
+            "store_interval_seconds": choose([10.0, 600.0]),
+            "max_loss_seconds": 600.0,
+        },
+        faults=tuple(faults),
+    )
 
 
 def _add_partial_faults(scenario):

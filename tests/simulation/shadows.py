@@ -36,14 +36,21 @@ class Stream:
     def _transmit(self):
         if self.frames and not self._is_transmitting:
             self._is_transmitting = True
-            scenario = self._world.scenario
+            scenario, host = self._world.scenario, self._shadow.host
+            if scenario.is_link_shared and self.frames[0][0] == "piece":
+                self._world.flows.start_flow(
+                    (self._source_host.outbound, host.inbound),
+                    lambda: host.is_alive and self._shadow.stream is self,
+                    lambda: host.run(self._arrive),
+                )
+                return
             seconds = {
                 "piece": scenario.transfer_seconds,
                 "step": scenario.step_seconds * scenario.replay_time_factor,
                 "digest": scenario.capture_seconds,
             }.get(self.frames[0][0], 0.0)
             delay = self._world.draw(seconds) + self._world.network.draw_delay()
-            self._shadow.host.call_later(delay, self._arrive)
+            host.call_later(delay, self._arrive)
 
     def _arrive(self):
         if self.is_stalled or self._source_host.is_silent:

@@ -1,45 +1,11 @@
 """The store, whose requests can fail, take effect without a reply, or take effect late."""
 
+from tests.simulation.links import Link
 from tests.simulation.network import STORE
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 
 RETRY_SECONDS = 0.4
-
-
-class SharedBandwidth:
-    """Concurrent transfers get equal shares of the store, and each at most its node's link.
-
-    `moved_bundle_count` includes the fractions that cancelled transfers moved.
-    """
-
-    def __init__(self, world):
-        self.moved_bundle_count = 0.0
-        self._world = world
-        self._transfers = []
-
-    def start_transfer(self, is_active, finish):
-        """Call `finish` after one bundle has moved, unless `is_active` returns False before."""
-        if not self._transfers:
-            self._schedule_slice()
-        self._transfers.append((1.0, is_active, finish))
-
-    def _schedule_slice(self):
-        self._world.call_later(self._world.scenario.transfer_seconds / 8, self._run_slice)
-
-    def _run_slice(self):
-        scenario = self._world.scenario
-        active = [transfer for transfer in self._transfers if transfer[1]()]
-        seconds = max(scenario.transfer_seconds, len(active) * scenario.store_bundle_seconds)
-        share, self._transfers = scenario.transfer_seconds / 8 / seconds, []
-        for remaining, is_active, finish in active:
-            self.moved_bundle_count += min(share, remaining)
-            if remaining > share:
-                self._transfers.append((remaining - share, is_active, finish))
-            else:
-                self._world.call_later(0.0, finish)
-        if self._transfers:
-            self._schedule_slice()
 
 
 class Store:
@@ -53,7 +19,7 @@ class Store:
             identity={},
         )
         self.records = [Record(index=0, kind="job", job=job)]
-        self.bandwidth = SharedBandwidth(world)
+        self.bandwidth = Link(lambda: world.scenario.store_bundle_seconds)
         self.heartbeats = {}
         self.bundles = {}
         self.upload_times = {}

@@ -9,7 +9,9 @@ from tests.simulation.convergence import Convergence
 from tests.simulation.faults import FaultInjector
 from tests.simulation.host import Host
 from tests.simulation.invariants import Invariants, require
+from tests.simulation.links import Flows
 from tests.simulation.network import Network
+from tests.simulation.notices import NoticeBounds
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.store import Store
 from tideover.protocol import history
@@ -38,7 +40,9 @@ class World(Scheduler):
         self._booting_count = 0
         self._start_index = 0
         self.network = Network(self)
+        self.flows = Flows(self)
         self.store = Store(self)
+        self.notice_bounds = NoticeBounds(self)
         self.invariants = Invariants(self)
         self._injector = FaultInjector(self)
         Convergence(self, self._injector)

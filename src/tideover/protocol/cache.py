@@ -123,7 +123,7 @@ class CacheState:
         """Start and cancel transfers so that they match the directive."""
         orders = {order.key: order for order in directive.fetches}
         for key, source in list(self._fetching.items()):
-            if key not in orders or source not in orders[key].sources:
+            if key not in orders or not self._may_fetch_from(orders[key], source):
                 self._cancel_fetch(key)
         for order in directive.fetches:
             self._fetch(order, now)
@@ -181,6 +181,11 @@ class CacheState:
                 checkpoint_id=key[0], group=key[1], digest=digest, source=source_name
             )
         )
+
+    def _may_fetch_from(self, order: FetchOrder, source: Source | None) -> bool:
+        if order.is_source_assigned and (order.key, order.sources[0]) not in self._failed_at:
+            return source == order.sources[0]
+        return source in order.sources
 
     def _fetch(self, order: FetchOrder, now: float) -> None:
         key = order.key

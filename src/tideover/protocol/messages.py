@@ -114,11 +114,15 @@ class Source(Value, frozen=True):
 
 
 class FetchOrder(Value, frozen=True):
-    """Obtain a bundle from one of `sources`, where None stands for the store."""
+    """Obtain a bundle from one of `sources`, where None stands for the store.
+
+    With `is_source_assigned`, the others are only for the case that the first one fails.
+    """
 
     key: BundleKey
     digest: str | None
     sources: tuple[Source | None, ...]
+    is_source_assigned: bool = False
 
 
 class LogPosition(Value, frozen=True):
@@ -162,7 +166,7 @@ class Directive(Message, frozen=True):
         background_work: What may slow the job's steps. Only the node of group 0 is told.
         failure: The current `Record.run_index` and its decided failure.
         run_index: The current `Record.run_index`; None before the first directive.
-        is_publication_paused: An evacuation needs the store's whole bandwidth.
+        is_publication_paused: An evacuation needs the store's bandwidth, or a copy this link.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -466,6 +470,14 @@ class EvacuationOrder(Value, frozen=True):
     is_exclusive: bool = False
 
 
+class FirstCopy(Value, frozen=True):
+    """The transfer to a safe node of a bundle that only departing nodes hold."""
+
+    key: BundleKey
+    source_id: str
+    target_id: str
+
+
 class Delegation(Message, frozen=True):
     """Hands the coordinator role to the receiver.
 
@@ -485,6 +497,7 @@ class Delegation(Message, frozen=True):
     takeovers: dict[int, TakeoverState] = msgspec.field(default_factory=dict)
     fault_counts: FaultCounts = FaultCounts()
     evacuation: EvacuationOrder | None = None
+    first_copies: tuple[FirstCopy, ...] = ()
 
 
 ControlMessage = (

@@ -29,6 +29,7 @@ from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.evacuation import Evacuation
 from tideover.protocol.coordinator.failures import Failures
 from tideover.protocol.coordinator.finish import Finish
+from tideover.protocol.coordinator.first_copies import FirstCopies
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.hedging import Hedges
 from tideover.protocol.coordinator.hosts import Hosts
@@ -152,9 +153,11 @@ class Coordinator:
         self._retention = retention = Retention(environment, log, inventory, rank_map, checkpoints)
 
         # What it orders and shows.
+        self._first_copies = FirstCopies(environment, members, log, costs, takeovers)
         self._transfers = transfers = Transfers(
-            environment, members, costs, inventory, redundancy, rank_map, hosts, takeovers
-        )
+            environment, members, costs, inventory, redundancy, rank_map, hosts, takeovers,
+            self._first_copies,
+        )  # fmt: skip
         self._replication = Replication(
             environment, members, log, inventory, redundancy, rank_map, hosts, checkpoints,
             takeovers, flush, transfers, Hedges(environment, members, costs, transfers),
@@ -321,6 +324,7 @@ class Coordinator:
             self._checkpoints.adopt_hold(delegation.hold)
         self._node_faults.adopt_counts(delegation.fault_counts)
         self._evacuation.adopt_order(delegation.evacuation)
+        self._first_copies.adopt_copies(delegation.first_copies)
         self._takeovers.adopt_states(delegation.takeovers)
         self._departures.quarantine_nodes(delegation.quarantined_ids)
 
@@ -344,10 +348,12 @@ class Coordinator:
         self.has_resigned = True
         self.successor = Leader((term, delegation_count + 1), member.node_id, member.node.address)
         counts = self._hosts.count_groups()
+        # The successor would order no copy while it waits for a node that has been reclaimed.
+        silent_since = environment.now - environment.parameters.reconnection_seconds
         hosts = tuple(
             Source(node_id, host.node.address)
             for node_id, host in members.by_node.items()
-            if counts[node_id] or not counts
+            if (counts[node_id] or not counts) and max(host.deadline, host.heard_at) > silent_since
         )
         delegation = Delegation(
             self.successor,
@@ -359,6 +365,7 @@ class Coordinator:
             self._takeovers.export_states(),
             self._node_faults.export_counts(),
             self._evacuation.order,
+            tuple(self._first_copies.copies.values()),
         )
         environment.output.append(Send(member.connection_id, delegation))
         return True
@@ -434,6 +441,7 @@ class Coordinator:
             )
         self._replication.order_uploads()
         self._transfers.finish_round()
+        self._takeovers.note_exclusive_copies(self._transfers.exclusive_copies)
 
     def _stop_if_captured(self) -> None:
         """Stop once the hold is captured, or at once if no rank has unsaved work."""

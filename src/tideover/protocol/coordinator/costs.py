@@ -26,8 +26,8 @@ class Costs:
 
     Attributes:
         highest: The highest costs that the members measured.
-        first_copy_rounds: How many bundles of departing nodes one node has to receive. Only safe
-            nodes that are not slow receive them.
+        target_count: The safe nodes that are not slow, but at least 1.
+        first_copy_rounds: How many bundles of departing nodes each of those has to receive.
         copy_seconds: The time until the safe nodes have received those bundles.
         lacks_copy_targets: No node is safe, or too few to receive those bundles within the notice.
     """
@@ -36,6 +36,7 @@ class Costs:
     _members: Members
     _log: Log
     highest: Measurements = field(default_factory=Measurements)
+    target_count: int = 1
     first_copy_rounds: int = 1
     copy_seconds: float = 0.0
     lacks_copy_targets: bool = False
@@ -67,6 +68,7 @@ class Costs:
         warned_count = sum(len(member.instances) for member in members if member.departure)
         if not any(member.instances for member in members):  # The ranks have ended.
             warned_count = sum(bool(item.state.bundles) for item in members if item.departure)
+        self.target_count = max(1, len(targets))
         self.first_copy_rounds = max(1, math.ceil(warned_count / len(targets))) if targets else 1
         self._target_transfer_seconds = max([self._median_transfer_seconds, *targets])
         notice_seconds = min(
@@ -111,11 +113,14 @@ class Costs:
         own_seconds = member.measurements.transfer_seconds
         return replace(self.highest, transfer_seconds=max(own_seconds, *seconds))
 
+    def compute_first_copy_seconds(self, member: Member) -> float:
+        """Return the time in which the member sends a bundle to any target."""
+        return max(self.get_node_costs(member).transfer_seconds, self._target_transfer_seconds)
+
     def compute_first_copy_latency(self, member: Member) -> float:
         """Return the time from the start of a cut until the member's bundle is on any target."""
-        costs = self.get_node_costs(member)
-        seconds = max(costs.transfer_seconds, self._target_transfer_seconds)
-        return compute_commit_latency(replace(costs, transfer_seconds=seconds))
+        seconds = self.compute_first_copy_seconds(member)
+        return compute_commit_latency(replace(self.highest, transfer_seconds=seconds))
 
     def compute_margin(self, member: Member) -> float:
         """Return the time from the member's last safe moment to its deadline."""

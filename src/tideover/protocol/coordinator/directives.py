@@ -92,6 +92,7 @@ class Directives:
             *(node_id for node_id, orders in transfers.fetches.items() if orders),
             *transfers.uploads,
             *transfers.publications,
+            *(copy.source_id for copy in transfers.exclusive_copies),
             *(route.node_id for route in plan.routes[:1] if route),
         }
         for group in self._environment.groups if pinned_id else ():
@@ -157,6 +158,8 @@ class Directives:
             final_publications=publications,
             spilled=tuple([key for key in pinned if not self._inventory.is_stored(key)]),
             released=tuple(filter(self._inventory.is_stored, pinned)),
+            is_publication_paused=self._common.is_publication_paused
+            or any(copy.source_id == node_id for copy in transfers.exclusive_copies),
         )
         if any(order.group == 0 for order in orders):
             return replace(directive, background_work=self._get_background_work())

@@ -51,6 +51,11 @@ class Inventory:
                 return True
         return self.is_stored(key)
 
+    def lacks_safe_copy(self, key: BundleKey) -> bool:
+        """Return whether neither the store nor a safe member has the bundle, or is producing it."""
+        is_held = any(member.is_safe for member in self._members.get_copies(key))
+        return not (is_held or self.is_stored(key))
+
     def note_stored(self, keys: Iterable[BundleKey]) -> None:
         """Apply a listing of the store."""
         self._stored.update(keys)

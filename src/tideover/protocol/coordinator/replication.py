@@ -97,7 +97,9 @@ class Replication:
             bundles += [((header.launch_id, group), None) for group in groups]
         bundles += self._flush.remaining.items()
         if self._log.get_pinned_id() is not None:
-            self._transfers.pin(self._flush.remaining, is_lazy=self._are_links_needed())
+            is_lazy = self._are_links_needed()
+            for key, digest in self._flush.remaining.items():
+                self._transfers.protect(key, digest, is_lazy=is_lazy)
         self._transfers.upload_in_background(bundles)
 
     def _spread_newest_commit(self) -> None:

@@ -122,6 +122,11 @@ class Takeover:
         if self._environment.now - self._phase_started_at > self._get_shadow_timeout():
             self.enter_phase("copying")
 
+    def is_sending_waves(self, standby: InstanceReport) -> bool:
+        """Return whether the shadows still lack a part of the state."""
+        report = self._get_report(standby)
+        return self.phase == "shadowing" and (report is None or report.state == "starting")
+
     def get_position(self, standby: InstanceReport) -> str | None:
         """Return the checkpoint whose state the standby has."""
         if self.shadow_id is None:

@@ -15,6 +15,7 @@ from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.takeover import LIVE_PHASES, Takeover
 from tideover.protocol.messages import (
     DigestMismatch,
+    FirstCopy,
     InstanceOrder,
     InstanceReport,
     Route,
@@ -52,6 +53,7 @@ class Takeovers:
     paused_since: float | None = None
     _is_rehearsal_due: bool = False
     _are_waves_too_slow: bool = False
+    _busy_target_ids: set[str] = field(default_factory=set)
     _crash_counts: Counter[int] = field(default_factory=Counter)
 
     def is_standby(self, group: int, route: Route) -> bool:
@@ -223,6 +225,10 @@ class Takeovers:
         if routes:
             self._map.apply_change("switch", routes, hold.checkpoint_id)
 
+    def note_exclusive_copies(self, copies: list[FirstCopy]) -> None:
+        """The waves of a live takeover must leave the links of these copies' targets to them."""
+        self._busy_target_ids = {copy.target_id for copy in copies}
+
     def update_takeovers(self) -> None:
         """Start and cancel takeovers, set their phases, and note whether the job is paused."""
         self._assign_standbys()
@@ -294,8 +300,13 @@ class Takeovers:
         if owner is None or standby is None or not is_prepared or takeover.is_speculative:
             takeover.enter_phase("preparing")
             return
+        is_target_busy = takeover.target.node_id in self._busy_target_ids
+        if is_target_busy and takeover.is_sending_waves(standby):
+            takeover.enter_phase("preparing")
         if takeover.phase in ("preparing", "deferred"):
-            takeover.enter_phase(self._choose_method(standby, owner))
+            needs_links = is_target_busy or self._holds_unprotected_commit(owner)
+            is_deferred = needs_links and owner.slack_seconds > 0
+            takeover.enter_phase("deferred" if is_deferred else self._choose_method(standby, owner))
         if takeover.phase in LIVE_PHASES:
             is_job_held = self._checkpoints.get_captured_hold() is not None
             takeover.follow_shadow(standby, owner.slack_seconds, is_job_held=is_job_held)
@@ -318,6 +329,12 @@ class Takeovers:
             return "deferred"
         is_live = is_live_better(method, costs, log_share, owner.slack_seconds)
         return "shadowing" if is_live else "copying"
+
+    def _holds_unprotected_commit(self, member: Member) -> bool:
+        """Return whether the member has a commit's bundle that waits for its first copy."""
+        commit_ids = [commit.checkpoint_id for commit in self._log.list_cached_commits()]
+        keys = (key for key, _ in member.state.bundles if key[0] in commit_ids)
+        return any(map(self._inventory.lacks_safe_copy, keys))
 
     def _is_link_busy(self, group: int, transfer_seconds: float) -> bool:
         """Return whether the current attempt uses the group's link, and not only a slower one."""

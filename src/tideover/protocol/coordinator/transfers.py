@@ -1,10 +1,13 @@
 """Decides which node fetches, uploads and publishes which bundle."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.first_copies import FirstCopies, Request
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.membership import Member, Members
@@ -13,13 +16,11 @@ from tideover.protocol.coordinator.redundancy import Redundancy
 from tideover.protocol.coordinator.store_workers import StoreWorkers
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.identifiers import BundleKey
-from tideover.protocol.messages import EvacuationOrder, FetchOrder, Source
+from tideover.protocol.messages import EvacuationOrder, FetchOrder, FirstCopy, Source
 from tideover.protocol.placement import assign_partners, get_partner_order
 
 # A flush is staggered: only this many bundles are uploaded at a time.
 MAX_BACKGROUND_UPLOADS = 16
-# Further first copies wait, so that some finish early and nodes that join can take the others.
-MAX_FIRST_COPIES_PER_NODE = 2
 
 
 @dataclass(eq=False)
@@ -29,11 +30,12 @@ class Transfers:
     A copy, upload or publication that is under way keeps its node in later rounds, so a change
     in the membership aborts none of them. Only a node that cannot reach the store is replaced.
 
-    A *first copy* is one of a bundle that only warned nodes hold. It shares its target's link only
-    with other first copies, bootstrap logs and the loads that ranks wait for.
+    `FirstCopies` schedules the bundles that only departing nodes hold. Such a copy shares its
+    links only with bootstrap logs, and with uploads and loads if its source has the time.
 
     Attributes:
         needed_ids: Nodes that an unfinished transfer or an unprotected bundle depends on.
+        exclusive_copies: The first copies whose links nothing else may use.
     """
 
     _environment: Environment
@@ -44,12 +46,14 @@ class Transfers:
     _map: RankMap
     _hosts: Hosts
     _takeovers: Takeovers
+    _first_copies: FirstCopies
     fetches: dict[str, dict[BundleKey, FetchOrder]] = field(
         default_factory=lambda: defaultdict(dict)
     )
     uploads: dict[str, list[BundleKey]] = field(default_factory=lambda: defaultdict(list))
     publications: dict[str, list[BundleKey]] = field(default_factory=lambda: defaultdict(list))
     needed_ids: set[str] = field(default_factory=set)
+    exclusive_copies: list[FirstCopy] = field(default_factory=list)
     is_upload_exclusive: bool = False
     _placement: tuple[dict[str, str], dict[str, list[str]]] = field(
         default_factory=lambda: ({}, {})
@@ -60,8 +64,7 @@ class Transfers:
     _copy_started_at: dict[BundleKey, float] = field(default_factory=dict)
     _workers: dict[tuple[str, BundleKey], str] = field(default_factory=dict)
     _previous_workers: dict[tuple[str, BundleKey], str] = field(default_factory=dict)
-    _has_urgent_upload: bool = False
-    _first_copy_counts: Counter[str] = field(default_factory=Counter)
+    _urgent_uploads: set[BundleKey] = field(default_factory=set)
     _deferrable: set[tuple[str, BundleKey]] = field(default_factory=set)
     _load_source_ids: set[str] = field(default_factory=set)
     _sole_upload_id: str | None = None
@@ -80,6 +83,7 @@ class Transfers:
             self.needed_ids,
             self._deferrable,
             self._load_source_ids,
+            self._urgent_uploads,
         ):
             orders.clear()
         self._previous_targets, self._targets = self._targets, {}
@@ -87,14 +91,12 @@ class Transfers:
         self._copy_started_at = {key: times.get(key, now) for key in self._previous_targets}
         self._previous_workers, self._workers = self._workers, {}
         self._store_workers.start_round()
-        self._is_placement_current = self._has_urgent_upload = False
+        self._first_copies.start_round()
+        self._is_placement_current = False
         # A notice may end before every cache has been tried, so one refusal starts the upload.
         states = [member.state for member in self._members.by_node.values()]
         is_warned = any(state.notice_seconds for state in states)
         self._refused_keys = {item.key for state in states if is_warned for item in state.refusals}
-        self._first_copy_counts = Counter(
-            node_id for (task, _), node_id in self._previous_workers.items() if task == "first copy"
-        )
 
     def restrict_uploads(self, order: EvacuationOrder | None, *, is_deferred: bool) -> None:
         """Upload no checkpoint but that of `order`, if there is one, and none if `is_deferred`."""
@@ -103,29 +105,60 @@ class Transfers:
         self.is_upload_exclusive = bool(order and order.is_exclusive)
 
     def finish_round(self) -> None:
-        """Withdraw the copies that would share a link with a first copy or an exclusive upload."""
-        target_ids = {
-            node_id
-            for node_id, orders in self.fetches.items()
-            if any(map(self._lacks_safe_copy, orders))
-        }
-        for node_id, key in self._deferrable:
-            if node_id in target_ids:
-                self.fetches[node_id].pop(key, None)
-        if self.is_upload_exclusive:
-            self._withdraw_copies_from_uploaders()
-
-    def _withdraw_copies_from_uploaders(self) -> None:
+        """Order the first copies. Withdraw what would share a link with one, or with an upload."""
+        first_copies, members = self._first_copies, self._members.by_node
         uploader_ids = {
             node_id
-            for node_id in self.uploads
-            if not self._members.by_node[node_id].state.is_store_unreachable
+            for node_id in (self.uploads if self.is_upload_exclusive else ())
+            if not members[node_id].state.is_store_unreachable
         }
+        first_copies.assign_links(uploader_ids)
+        for node_id, key in self._deferrable:
+            if first_copies.is_link_used(node_id):
+                self.fetches[node_id].pop(key, None)
+        if first_copies.copies or uploader_ids:
+            self._withdraw_busy_sources(uploader_ids)
+        for key, copy in first_copies.copies.items():
+            request = first_copies.requests[key]
+            holders = sorted(request.holders, key=lambda item: item.node_id != copy.source_id)
+            order = self._create_order(key, request.digest, holders)
+            self.fetches[copy.target_id][key] = replace(order, is_source_assigned=True)
+        self.exclusive_copies = first_copies.list_exclusive_copies()
+        for copy in self.exclusive_copies:
+            self._withdraw_uploads(copy)
+            self.fetches[copy.target_id] = {
+                key: order
+                for key, order in self.fetches[copy.target_id].items()
+                if key == copy.key or key[0] == self._map.header.launch_id
+            }
+
+    def _withdraw_busy_sources(self, uploader_ids: set[str]) -> None:
+        """Keep other fetches off the links of first copies' sources and of exclusive uploads."""
+        sender_ids = {copy.source_id for copy in self._first_copies.copies.values()}
         for orders in self.fetches.values():
             for key, order in list(orders.items()):
-                source, is_bootstrap = order.sources[0], key[0] == self._map.header.launch_id
-                if source and source.node_id in uploader_ids and not is_bootstrap:
+                if key[0] == self._map.header.launch_id:
+                    continue
+                sources = [
+                    item for item in order.sources if not item or item.node_id not in sender_ids
+                ]
+                if not sources or (sources[0] and sources[0].node_id in uploader_ids):
                     del orders[key]
+                else:
+                    orders[key] = replace(order, sources=tuple(sources))
+
+    def _withdraw_uploads(self, copy: FirstCopy) -> None:
+        """An urgent upload yields only to a copy that makes it needless, or can precede it."""
+        first_copies, keys = self._first_copies, []
+        for key in self.uploads.pop(copy.source_id, ()):
+            is_withdrawn = key not in self._urgent_uploads or (
+                key not in self._refused_keys
+                and first_copies.is_in_time(copy, includes_queue=key != copy.key)
+            )
+            if key[0] == self._map.header.launch_id or not is_withdrawn:
+                keys.append(key)
+        if keys:
+            self.uploads[copy.source_id] = keys
 
     def fetch(self, node_id: str, key: BundleKey, digest: str | None) -> None:
         """Have the node obtain the bundle, unless it has it."""
@@ -133,7 +166,10 @@ class Transfers:
         if any(member.node_id == node_id for member in holders):
             return
         self.needed_ids.update(member.node_id for member in holders)
-        if (order := self._create_order(key, digest, holders)).sources:
+        target = self._members.by_node.get(node_id)
+        if holders and target and target.is_safe and self._needs_first_copy(key):
+            self._first_copies.add_request(Request(key, digest, holders, [node_id], is_load=True))
+        elif (order := self._create_order(key, digest, holders)).sources:
             self.fetches[node_id][key] = order
 
     def create_contingency_order(self, key: BundleKey, digest: str | None) -> FetchOrder:
@@ -175,9 +211,9 @@ class Transfers:
         if holders and (lacks_nodes or all(member.is_quarantined for member in holders)):
             self._upload_urgently(key, holders)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
-        if targets and self._lacks_safe_copy(key):
-            if target_id := self._choose_first_target(key, targets):
-                self.fetch(target_id, key, digest)
+        if targets and self._needs_first_copy(key):
+            if sources := self._list_sources(key, digest):
+                self._first_copies.add_request(Request(key, digest, sources, targets[::-1]))
             return
         for node_id in targets:
             if key not in self.fetches[node_id] and key[0] != self._map.header.launch_id:
@@ -206,22 +242,6 @@ class Transfers:
                 return True
         return False
 
-    def pin(self, bundles: dict[BundleKey, str], *, is_lazy: bool) -> None:
-        """Protect the bundles of a retired checkpoint, after the first copies of all others."""
-        members = self._members
-        busy_sources = {
-            member
-            for task, key in self._workers
-            if task == "first copy"
-            for member in members.get_copies(key)
-        }
-        for key, digest in bundles.items():
-            holders = members.get_copies(key)
-            if busy_sources.isdisjoint(holders):
-                self.protect(key, digest, is_lazy=is_lazy)
-            else:
-                self.keep_holders(key)
-
     def upload_in_background(self, bundles: list[tuple[BundleKey, str | None]]) -> None:
         """Upload a few of the `bundles` that the store lacks, those with few safe copies first.
 
@@ -231,7 +251,7 @@ class Transfers:
         remaining = self._list_uploadable(running)
         if len(remaining) < MAX_BACKGROUND_UPLOADS and not self.publications:
             remaining = self._list_uploadable(bundles)
-        for key, holders in remaining[: 0 if self._has_urgent_upload else MAX_BACKGROUND_UPLOADS]:
+        for key, holders in remaining[: 0 if self._urgent_uploads else MAX_BACKGROUND_UPLOADS]:
             self._assign_worker("upload", key, holders, self.uploads)
 
     def publish(self, key: BundleKey, digest: str) -> None:
@@ -245,7 +265,7 @@ class Transfers:
         Uploads that must end within a notice are not limited.
         """
         uploaders = (self._members.by_node[node_id] for node_id in self.uploads)
-        if self._has_urgent_upload and any(item.state.notice_seconds for item in uploaders):
+        if self._urgent_uploads and any(item.state.notice_seconds for item in uploaders):
             return None
         total = self._environment.parameters.flush_bytes_per_second
         node_count = max(len(self.uploads), len(self.publications))
@@ -272,7 +292,7 @@ class Transfers:
         return remaining
 
     def _upload_urgently(self, key: BundleKey, holders: list[Member]) -> None:
-        self._has_urgent_upload = True
+        self._urgent_uploads.add(key)
         self._assign_worker("upload", key, holders, self.uploads)
 
     def _assign_worker(
@@ -322,34 +342,8 @@ class Transfers:
         copy_seconds = self._environment.now - self._copy_started_at[key]
         return is_link_busy and copy_seconds < self._costs.highest.transfer_seconds / 2
 
-    def _lacks_safe_copy(self, key: BundleKey) -> bool:
-        is_held = any(member.is_safe for member in self._members.get_copies(key))
-        return not (is_held or self._inventory.is_stored(key))
-
-    def _choose_first_target(self, key: BundleKey, targets: list[str]) -> str | None:
-        """Return the safe node with the fewest first copies to receive, ideally in `targets`."""
-        task, counts = ("first copy", key), self._first_copy_counts
-        node_id = self._workers.get(task) or self._previous_workers.get(task)
-        member = self._members.by_node.get(node_id or "")
-        if node_id is None or member is None or not member.is_safe or member.lacks_room(key):
-            safe_members = self._redundancy.safe_members
-            slow_ids = {item.node_id for item in safe_members if self._costs.is_slow(item)}
-            standby_ids = {item.target.node_id for item in self._takeovers.by_group.values()}
-            node_id = min(
-                [*reversed(targets), *(item.node_id for item in safe_members)],
-                key=lambda item: (
-                    self._lacks_room(item, key),
-                    item in slow_ids,
-                    counts[item],
-                    item in standby_ids,
-                ),
-            )
-            is_bootstrap = key[0] == self._map.header.launch_id
-            if counts[node_id] >= MAX_FIRST_COPIES_PER_NODE and not is_bootstrap:
-                return None
-            counts[node_id] += 1
-        self._workers[task] = node_id
-        return node_id
+    def _needs_first_copy(self, key: BundleKey) -> bool:
+        return key[0] != self._map.header.launch_id and self._inventory.lacks_safe_copy(key)
 
     def _choose_targets(self, key: BundleKey, digest: str | None, count: int) -> list[str]:
         """Return the safe nodes that should hold the bundle, those that already do included."""
