@@ -17,6 +17,8 @@ PROGRAMS = [
     "processes attributes",
     "descriptors pipes",
     "descriptors unix_sockets",
+    "descriptors empty_message",
+    "descriptors generated_files",
     "descriptors events",
     "descriptors process_handles",
     "descriptors asyncio",
@@ -45,13 +47,16 @@ MOUNT_PROGRAMS = [
     "files directory_position",
     "files sqlite",
     "files hdf5",
-    "threads.c",
+    "model.f90",
 ]
 LONG_PROGRAMS = [
     "memory process_pool spawn",
     "memory process_pool forkserver",
     "memory shared_memory fork",
     "memory numba",
+    "files netcdf",
+    "handler.c",
+    "processes undumpable",
 ]
 
 
@@ -61,11 +66,12 @@ def create_plan(programs, directory, **options):
     plan.launch_directory.mkdir(parents=True, exist_ok=True)
     for program in programs:
         name, *arguments = program.split()
-        if name.endswith(".c"):
-            executable = plan.launch_directory / "model"
+        if name.endswith((".c", ".f90")):
+            executable = plan.launch_directory / name.partition(".")[0]
             flags = ["-O3", "-march=native", "-fopenmp", "-frounding-math"]
             source = PROGRAM_DIRECTORY / name
-            subprocess.run(["gcc", *flags, source, "-o", executable, "-lm"], check=True)
+            compiler = "gcc" if name.endswith(".c") else "gfortran"
+            subprocess.run([compiler, *flags, source, "-o", executable, "-lm"], check=True)
             plan.commands.append([str(executable)])
         else:
             plan.commands.append([sys.executable, f"{PROGRAM_DIRECTORY / name}.py", *arguments])

@@ -38,7 +38,8 @@ class Plan:
     """`commands` has one for each rank. A `restore_share` of the captures is followed by a restore.
 
     Attributes:
-        edit_image: Gets the metadata before each restore, and returns what the restore reads.
+        edit_image: Gets the plan and the metadata before each restore, and returns the metadata.
+        prepare_capture: Gets the plan and the frozen processes before each capture.
         delay_seconds: The range of the delay before a capture, which is drawn log-uniformly.
         has_file_server: Whether the ranks start on a FUSE mount, instead of in /dev/shm.
         has_user_namespace: Whether the driver runs as a user without capabilities.
@@ -53,7 +54,8 @@ class Plan:
     has_file_server: bool = False
     has_user_namespace: bool = False
     permits_connection_reset: bool = False
-    edit_image: Callable[["Plan", bytes], bytes] | None = None
+    edit_image: Callable | None = None
+    prepare_capture: Callable | None = None
 
     @property
     def launch_directory(self):
@@ -191,6 +193,8 @@ class Supervisor:
     def _capture_ranks(self, remaining_count):
         try:
             processes = self._tracer.freeze(FREEZE_TIMEOUT_SECONDS)
+            if self._plan.prepare_capture:
+                self._plan.prepare_capture(self._plan, processes)
             capture = image.inspect_trees(self._context, processes)
             capture.flush_mappings()
         except RetryError as error:

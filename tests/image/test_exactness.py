@@ -1,6 +1,9 @@
 """Each program gives the output of an uninterrupted run through captures and restores."""
 
 import dataclasses
+import os
+import signal
+import struct
 
 import msgspec
 import pytest
@@ -8,6 +11,8 @@ import pytest
 from tests.image import corpus
 from tests.image.driver import run_plan
 from tideover.image import records
+from tideover.support.libc import Call
+from tideover.tracing.batch import CallBatch
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
@@ -31,7 +36,9 @@ def test_program_is_exact_on_the_file_server(program, tmp_path):
 
 def test_several_ranks_are_exact_in_a_user_namespace(tmp_path):
     programs = ["memory memory_files", "memory system_v", "descriptors unix_sockets", "files paths"]
-    check_exactness([*programs, "threads.c"], tmp_path, has_user_namespace=True)
+    check_exactness(
+        [*programs, "processes undumpable", "threads.c"], tmp_path, has_user_namespace=True
+    )
 
 
 def test_ranks_that_have_exited_stay_exited(tmp_path):
@@ -57,8 +64,35 @@ def replace_kernel_and_processor(plan, metadata):
 
 
 def test_restore_adapts_to_another_vdso_and_register_layout(tmp_path):
-    programs = ["processes clock_loop", "processes subprocesses", "threads.c"]
+    programs = ["processes clock_loop", "memory memory_files", "threads.c"]
     check_exactness(programs, tmp_path, edit_image=replace_kernel_and_processor)
+
+
+def add_register_component(plan, metadata):
+    image = records.decode_image(metadata)
+    image.register_layout[40] = (1 << 14, 64)
+    return records.encode_image(image)
+
+
+def test_running_signal_handler_returns_with_converted_registers(tmp_path):
+    check_exactness(["handler.c"], tmp_path, edit_image=add_register_component)
+
+
+def add_signal_reader(plan, processes):
+    """The sandbox refuses the call in a program, but an image can hold its result."""
+    for process in processes.values():
+        if not os.path.lexists(f"/proc/{process.pid}/fd/90"):
+            batch, mask = CallBatch(), struct.pack("Q", 1 << signal.SIGUSR1 - 1)
+            batch.add_call(Call.SIGNALFD4, -1, mask, 8, os.O_NONBLOCK)
+            process.leader.run_batch(batch)
+            process.leader.run_system_call(Call.DUP2, batch.results[0], 90)
+            process.leader.run_system_call(Call.CLOSE, batch.results[0])
+
+
+def test_signalfd_keeps_its_mask_and_unread_signal(tmp_path):
+    plan = corpus.create_plan(["descriptors signal_reader"], tmp_path, restore_share=1)
+    result = run_plan(dataclasses.replace(plan, prepare_capture=add_signal_reader))
+    assert result.outputs == [b"b'\\n\\x00\\x00\\x00' {<Signals.SIGUSR2: 12>}\n"]
 
 
 def test_equal_pages_are_stored_once(tmp_path):

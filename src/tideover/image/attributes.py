@@ -53,11 +53,7 @@ def restore_attributes(
 ) -> None:
     """Call before the memory and the descriptors are restored."""
     leader, batch = process.leader, CallBatch()
-    directory = restoration.files.open_file(attributes.working_directory, os.O_PATH)
-    try:
-        restoration.channel.replace_descriptors(leader, [(0, directory, False)])
-    finally:
-        os.close(directory)
+    restoration.pass_file(leader, attributes.working_directory, os.O_PATH)
     batch.add_call(Call.FCHDIR, 0)
     batch.add_call(Call.UMASK, attributes.umask)
     batch.add_call(Call.PRCTL, _PR_SET_CHILD_SUBREAPER, attributes.is_subreaper)

@@ -24,6 +24,8 @@ class ImageContext:
             a capture. The program finds it reset after a restore.
         has_file_server: Whether the root directory is the file server's mount.
         file_digests: The digests of the host's files, by identity, size and times.
+        empty_message_sockets: The inodes of the sockets with an unread empty message, which a peek
+            shows only once.
     """
 
     tracer: Tracer
@@ -36,3 +38,4 @@ class ImageContext:
     permits_connection_reset: bool = False
     has_file_server: bool = True
     file_digests: dict[tuple[int, ...], bytes] = field(default_factory=dict)
+    empty_message_sockets: set[int] = field(default_factory=set)

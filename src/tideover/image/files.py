@@ -97,7 +97,7 @@ class FileTable:
             return self._indices[key]
         if status.st_dev in self._directories or path.endswith(DELETED_SUFFIX):
             return self._append_file(key, self._save_file(access_path, path, status, section))
-        return self._add_host_file(path)
+        return self._add_host_file(path, access_path)
 
     def add_mapped_file(self, mapping: Mapping) -> int | None:
         """Return the index of the file of `mapping`, or None if only mappings can reach it."""
@@ -108,7 +108,7 @@ class FileTable:
             return None if index in self._mapped_only_indices else index
         if path.endswith(DELETED_SUFFIX) or not path.startswith(b"/"):
             return None
-        return self._add_host_file(path)
+        return self._add_host_file(path, path)
 
     def add_mapped_only_file(self, mapping: Mapping) -> tuple[int, SavedFile]:
         """Return the memory file that replaces that of `mapping`. The caller adds its content."""
@@ -131,10 +131,10 @@ class FileTable:
             self._append_file(reference, MountFile(reference))
         return self._indices[reference]
 
-    def _add_host_file(self, path: bytes) -> int:
+    def _add_host_file(self, path: bytes, access_path: bytes) -> int:
         if path not in self._indices:
             is_generated = path.startswith(KERNEL_DIRECTORIES)
-            digest = None if is_generated else compute_file_digest(self._context, path)
+            digest = None if is_generated else compute_file_digest(self._context, access_path)
             self._append_file(path, HostFile(path, digest))
         return self._indices[path]
 

@@ -1,5 +1,6 @@
 """The relations of processes: parents, zombies, sessions and process groups, and all their ids."""
 
+import errno
 import itertools
 import os
 import resource
@@ -29,7 +30,14 @@ def read_last_pid() -> int:
 
 
 def write_last_pid(pid: int) -> None:
-    procfs.write_file(_LAST_PID_PATH, str(pid))
+    try:
+        procfs.write_file(_LAST_PID_PATH, str(pid))
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        raise RestoreError(
+            f"the image has the id {pid}, above this node's kernel.pid_max"
+        ) from None
 
 
 def save_hierarchy(
@@ -210,7 +218,4 @@ def _iterate_unused_pids(processes: Sequence[Process]) -> Iterator[int]:
 
 def _check_identifier(actual: int, expected: int) -> None:
     if actual != expected:
-        raise RestoreError(
-            f"a restored thread got the id {actual}, expected {expected}; this node's"
-            " kernel.pid_max may be lower than that of the job's other nodes"
-        )
+        raise RestoreError(f"a restored thread got the id {actual}, expected {expected}")

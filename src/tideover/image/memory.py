@@ -7,6 +7,7 @@ import os
 import struct
 from collections import defaultdict
 
+from tideover.errors import RetryError
 from tideover.image import arch
 from tideover.image.contents import (
     Range,
@@ -30,7 +31,6 @@ from tideover.tracing.stopped import StoppedProcess, StoppedThread
 _REFUSED_FLAGS = {
     "io": "a device's memory",
     "pf": "a device's memory",
-    "mm": "a device's memory",
     "ht": "hugetlbfs pages",
     "um": "a userfaultfd range",
     "uw": "a userfaultfd range",
@@ -76,6 +76,7 @@ def save_address_space(inspected: InspectedProcess, inspection: Inspection) -> A
         for mapping in procfs.read_mappings(pid, has_flags=True)
         if mapping.start not in RUNTIME_ADDRESSES and mapping.start < arch.USER_END_ADDRESS
     ]
+    digest_count = len(inspection.context.file_digests)
     auxiliary_vector = procfs.read_file(f"/proc/{pid}/auxv")
     vdso = save_vdso(pid, inspected.label, mappings, auxiliary_vector, inspection.pages, section)
     with open_descriptor(f"/proc/{pid}/pagemap", os.O_RDONLY) as page_map:
@@ -84,6 +85,11 @@ def save_address_space(inspected: InspectedProcess, inspection: Inspection) -> A
             for mapping in mappings
             if not is_vdso_part(mapping) and mapping.start != vdso.address
         ]
+    if len(inspection.context.file_digests) != digest_count:
+        # A digest was read by path, so it is of the mapped file only if that still has the path.
+        names = {mapping.name for mapping in procfs.read_mappings(pid)}
+        if not names.issuperset(mapping.name for mapping in mappings):
+            raise RetryError(f"the host has just replaced a file that {inspected.label} maps")
     fields = procfs.read_stat_fields(pid)
     bounds = [
         *(int(fields[index]) for index in _FIELDS_BEFORE_BREAK),
@@ -170,10 +176,7 @@ def restore_address_space(
 ) -> None:
     """Replace all that a new `process` has outside the runtime's addresses."""
     leader, batch = process.leader, CallBatch()
-    with contextlib.ExitStack() as stack:
-        executable = restoration.files.open_file(space.executable, os.O_RDONLY)
-        stack.callback(os.close, executable)
-        restoration.channel.replace_descriptors(leader, [(0, executable, False)])
+    restoration.pass_file(leader, space.executable, os.O_RDONLY)
     vdso_parts = park_vdso(batch, procfs.read_mappings(process.pid))
     batch.add_call(Call.MUNMAP, 0, RUNTIME_ADDRESSES.start)
     upper_bytes = arch.USER_END_ADDRESS - RUNTIME_ADDRESSES.stop
@@ -190,6 +193,7 @@ def restore_address_space(
     restore_vdso(process, space.vdso, vdso_parts, restoration.sections)
     _map_files(leader, space.areas, restoration)
     _apply_optional_flags(leader, space.areas)
+    # A tracer may write any private page through this file, whatever its protection.
     with open_descriptor(f"/proc/{process.pid}/mem", os.O_WRONLY) as descriptor:
         for area in space.areas:
             restoration.sections.write_runs(descriptor, area.pages, area.file is not None)
@@ -200,9 +204,8 @@ def _add_map_call(batch: CallBatch, area: MemoryArea, descriptor: int) -> None:
     flags = _MAP_FIXED | (mmap.MAP_SHARED if area.is_shared else mmap.MAP_PRIVATE)
     flags |= sum(_MAP_FLAGS.get(flag, 0) for flag in area.flags)
     flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else 0
-    protection = mmap.PROT_READ | mmap.PROT_WRITE if area.pages else area.protection
     size = area.end - area.start
-    batch.add_call(Call.MMAP, area.start, size, protection, flags, descriptor, area.offset)
+    batch.add_call(Call.MMAP, area.start, size, area.protection, flags, descriptor, area.offset)
 
 
 def _add_segment_calls(batch: CallBatch, areas: list[MemoryArea]) -> None:
@@ -264,8 +267,6 @@ def _apply_flags(leader: StoppedThread, areas: list[MemoryArea]) -> None:
     batch = CallBatch()
     for area in areas:
         size = area.end - area.start
-        if area.pages and area.protection != mmap.PROT_READ | mmap.PROT_WRITE:
-            batch.add_call(Call.MPROTECT, area.start, size, area.protection)
         for flag in _ADVICE.keys() & area.flags:
             batch.add_call(Call.MADVISE, area.start, size, _ADVICE[flag])
         if _LOCKED in area.flags:

@@ -76,7 +76,7 @@ class NamedStream(Record, tag="named"):
 
 
 class OpenFile(Record, tag="file"):
-    """`position` is None at the end of a directory whose offsets a restore does not keep."""
+    """`position` is None at the end of a directory or of generated text, whose offsets vary."""
 
     file: int
     position: int | None

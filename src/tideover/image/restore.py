@@ -14,6 +14,7 @@ from tideover.image.files import RestoredFiles
 from tideover.image.hierarchy import restore_hierarchy, write_last_pid
 from tideover.image.memory import restore_address_space
 from tideover.image.records import decode_image
+from tideover.image.signal_frames import adapt_signal_frames
 from tideover.image.signals import restore_signals
 from tideover.image.state import Restoration
 from tideover.image.threads import restore_thread
@@ -63,5 +64,6 @@ def _restore_image(restoration: Restoration) -> None:
     for process, state in processes:
         for thread in state.threads:
             restore_thread(process.threads[thread.tid], thread, image)
+        adapt_signal_frames(process, state, image)
         restore_signals(process, state.signals)
         restore_restrictions(process, state.attributes)

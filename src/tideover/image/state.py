@@ -1,5 +1,6 @@
 """What the handlers of one capture, or of one restore, share."""
 
+import os
 from dataclasses import dataclass
 
 from tideover.image.contents import PagePlan, PageSections
@@ -41,3 +42,11 @@ class Restoration:
     sections: PageSections
     files: RestoredFiles
     channel: DescriptorChannel
+
+    def pass_file(self, thread: StoppedThread, index: int, flags: int) -> None:
+        """Make the file `index` descriptor 0 in the process of `thread`, and close the others."""
+        descriptor = self.files.open_file(index, flags)
+        try:
+            self.channel.replace_descriptors(thread, [(0, descriptor, False)])
+        finally:
+            os.close(descriptor)

@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import os
-import resource
 import socket
 import struct
 from collections.abc import Iterable
@@ -23,8 +22,6 @@ class DescriptorChannel(contextlib.ExitStack):
 
     def __init__(self, minimum_number: int) -> None:
         super().__init__()
-        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         self._sender, receiver = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.enter_context(self._sender)
         with receiver:

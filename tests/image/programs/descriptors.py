@@ -113,6 +113,38 @@ def run_descriptor_in_flight():
             os.write(socket.recv_fds(receiver, 1, 1)[1][0], b"received\n")
 
 
+def run_empty_message():
+    sender, receiver = socket.socketpair(type=socket.SOCK_DGRAM)
+    for step in iterate_steps():
+        for message in (b"", b"a", b"") if step == 1 else ():
+            sender.send(message)
+        if step == 4:
+            record_values([receiver.recv(9, socket.MSG_DONTWAIT) for _ in range(3)])
+
+
+def run_generated_files():
+    """Files of /proc and a directory of the host that stay open, read to their ends."""
+    paths = ("/proc/self/statm", "/proc/meminfo", "/proc/self/cmdline")
+    descriptors = [os.open(path, os.O_RDONLY) for path in paths]
+    directory, buffer = os.open("/usr", os.O_RDONLY), ctypes.create_string_buffer(1 << 16)
+    for _ in iterate_steps():
+        record_values(libc.getdents64(directory, buffer, len(buffer)) > 0)
+        for descriptor in descriptors:
+            record_values(bool(os.read(descriptor, 1 << 16)))
+            os.lseek(descriptor, 0, os.SEEK_SET)
+            record_values(len(os.read(descriptor, 1 << 16).split()))
+
+
+def run_signal_reader():
+    """The driver makes descriptor 90 a signalfd for SIGUSR1."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+    for step in iterate_steps(3):
+        if step == 1:
+            signal.raise_signal(signal.SIGUSR2)
+            signal.raise_signal(signal.SIGUSR1)
+    record_values(os.read(90, 1024)[:4], signal.sigpending())
+
+
 def run_events():
     """eventfd, timerfd and pidfd in epoll instances, with consumed edges and a closed number."""
     counter = os.eventfd(5, os.EFD_NONBLOCK)

@@ -164,6 +164,19 @@ def run_hdf5():
                 record_values([sum(item[:]) for item in same_file.values()])
 
 
+def run_netcdf():
+    import netCDF4
+
+    with netCDF4.Dataset("output.nc", "w") as dataset:
+        dataset.createDimension("time")
+        dataset.createDimension("x", 1000)
+        variable = dataset.createVariable("field", "f8", ("time", "x"), zlib=True)
+        for step in iterate_steps():
+            variable[step] = [step * index for index in range(1000)]
+            record_values(variable[:].sum())
+    record_values(compute_digest(Path("output.nc").read_bytes()))
+
+
 def run_host_mapping(path):
     with open(path, "rb") as file:
         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)

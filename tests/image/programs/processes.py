@@ -197,6 +197,15 @@ def run_timers():
     record_values(signal.SIGRTMAX in signal.sigpending())
 
 
+def run_undumpable():
+    set_dumpable, get_dumpable = 4, 3
+    reader, writer = os.pipe()
+    check_result(libc.prctl(set_dumpable, 0))
+    for step in iterate_steps():
+        os.write(writer, b"%d%d" % (step, step))
+        record_values(libc.prctl(get_dumpable), os.read(reader, 1))
+
+
 def run_attributes():
     set_name, set_death_signal, set_slack, set_subreaper, disable_huge_pages = 15, 1, 29, 36, 41
     membarrier, register_private_expedited, private_expedited = 324, 16, 8

@@ -1,14 +1,17 @@
-"""x86-64: the XSAVE area, the permission for AMX, and the code that redirects a vDSO."""
+"""x86-64: the XSAVE area, signal frames, the permission for AMX, and jumps for the vDSO."""
 
 import ctypes
 import functools
 import mmap
 import struct
+from collections.abc import Iterator
+from dataclasses import dataclass
 
 from tideover.image.errors import RestoreError
 from tideover.support.libc import PAGE_SIZE, Call, get_address
 from tideover.tracing.batch import CallBatch
-from tideover.tracing.stopped import StoppedThread
+from tideover.tracing.context import ThreadContext
+from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
 ARCHITECTURE = "x86_64"
 USER_END_ADDRESS = 0x7FFF_FFFF_F000
@@ -30,6 +33,63 @@ _LEGACY_COMPONENTS = 0b11
 _PROTECTION_KEYS, _TILE_DATA = 9, 18
 _COMPONENT_NAMES = {2: "AVX", 5: "AVX-512", 6: "AVX-512", 7: "AVX-512", 17: "AMX", 19: "APX"}
 _ARCH_GET_XCOMP_PERM, _ARCH_REQ_XCOMP_PERM = 0x1022, 0x1023
+
+
+# In `struct sigcontext`: rsp, rip, eflags, the segment registers, 32 bytes, and the address of the
+# XSAVE area. That area has `struct _fpx_sw_bytes`, and a second magic number at its end.
+_FRAME_REGISTERS = struct.Struct("<Q56xQ")
+_USER_SEGMENTS, _SEGMENTS_OFFSET = struct.pack("<4H", 0x33, 0, 0, 0x2B), 24
+_SOFTWARE_BYTES, _SOFTWARE_OFFSET = struct.Struct("<4sIQI28x"), 464
+_FIRST_MAGIC, _SECOND_MAGIC = b"SXPF", b"EXPF"
+_MIN_STATE_BYTES = 576
+
+
+@dataclass
+class SignalFrame:
+    """The word at `state_pointer_address` points to the XSAVE area."""
+
+    stack_pointer: int
+    state_pointer_address: int
+    extended_state: bytes
+
+
+def get_stack_pointer(context: ThreadContext) -> int:
+    return context.registers["stack_pointer"]
+
+
+def find_signal_frames(
+    process: StoppedProcess, stack: bytes, address: int
+) -> Iterator[SignalFrame]:
+    """Yield the intact frames in `stack`, which `process` has at `address`."""
+    offset = _SEGMENTS_OFFSET - 1
+    while (offset := stack.find(_USER_SEGMENTS, offset + 1)) >= 0:
+        start = offset - _SEGMENTS_OFFSET
+        try:
+            stack_pointer, state = _FRAME_REGISTERS.unpack_from(stack, start)
+            header = process.read_memory(state + _SOFTWARE_OFFSET, _SOFTWARE_BYTES.size)
+            magic, _, _, size = _SOFTWARE_BYTES.unpack(header)
+            if magic == _FIRST_MAGIC and process.read_memory(state + size, 4) == _SECOND_MAGIC:
+                pointer_address = address + start + _FRAME_REGISTERS.size - 8
+                data = process.read_memory(state, size)
+                yield SignalFrame(stack_pointer, pointer_address, data)
+        except (struct.error, OSError):  # Other data with the same bytes.
+            continue
+
+
+def convert_frame_state(state: bytes, layout: Layout, template: bytes) -> bytes:
+    """Like `convert_extended_state`, but for the XSAVE area of a signal frame."""
+    result = bytearray(convert_extended_state(state, layout, template))
+    used_mask = _get_used_mask(bytes(result))
+    ends = (sum(item) for index, item in read_register_layout().items() if used_mask >> index & 1)
+    size = max(ends, default=_MIN_STATE_BYTES)
+    mask = used_mask | _LEGACY_COMPONENTS
+    _SOFTWARE_BYTES.pack_into(result, _SOFTWARE_OFFSET, _FIRST_MAGIC, size + 4, mask, size)
+    return bytes(result[:size]) + _SECOND_MAGIC
+
+
+def is_layout_compatible(layout: Layout) -> bool:
+    """Return whether this CPU can load an XSAVE area of `layout` unchanged."""
+    return layout.items() <= read_register_layout().items()
 
 
 def encode_jump(target_address: int) -> bytes:

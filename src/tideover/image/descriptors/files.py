@@ -7,14 +7,14 @@ import stat
 from tideover.errors import RetryError
 from tideover.image.contents import open_descriptor
 from tideover.image.descriptors.base import DescriptorInspection, OpenDescription, get_field
-from tideover.image.files import DELETED_SUFFIX, KERNEL_DIRECTORIES, get_descriptor_path
+from tideover.image.files import KERNEL_DIRECTORIES, get_descriptor_path
 from tideover.image.records import OpenFile
 from tideover.image.state import Restoration
 from tideover.support.libc import Call, call_kernel
 
 # /dev/null, zero, full, random and urandom.
 _STATELESS_DEVICES = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}
-_LISTING_BYTES = 4096
+_READ_BYTES = 4096
 
 
 def inspect_description(description: OpenDescription, inspection: DescriptorInspection) -> bool:
@@ -45,7 +45,8 @@ def restore_descriptions(states: list[tuple[int, OpenFile]], restoration: Restor
     for flags, state in states:
         descriptors.append(descriptor := restoration.files.open_file(state.file, flags))
         if state.position is None:
-            while _read_entries(descriptor):
+            is_directory = stat.S_ISDIR(os.fstat(descriptor).st_mode)
+            while _read_entries(descriptor) if is_directory else os.read(descriptor, _READ_BYTES):
                 pass
         elif state.position:
             os.lseek(descriptor, state.position, os.SEEK_SET)
@@ -56,12 +57,15 @@ def _save_position(description: OpenDescription, inspection: DescriptorInspectio
     position, path = int(get_field(description.info, "pos")), description.path
     if inspection.files.is_on_mount(description.status.st_dev):
         return position
-    # The kernel generates these files, and would not continue with the same text.
-    if path.startswith(KERNEL_DIRECTORIES) and (
-        position or path.endswith(DELETED_SUFFIX) or not os.path.lexists(path)
-    ):
-        raise RetryError(f"{description.label} is reading {os.fsdecode(path)}")
-    if not position or not stat.S_ISDIR(description.status.st_mode):
+    is_directory = stat.S_ISDIR(description.status.st_mode)
+    if path.startswith(KERNEL_DIRECTORIES):
+        # The kernel generates these files, and would not continue with the same text.
+        is_read = position and not is_directory
+        if not os.path.lexists(path) or (is_read and not _is_at_end(description, position)):
+            raise RetryError(f"{description.label} is reading {os.fsdecode(path)}")
+        if is_read:
+            return None
+    if not position or not is_directory:
         return position
     with open_descriptor(get_descriptor_path(description.descriptor), os.O_RDONLY) as descriptor:
         os.lseek(descriptor, position, os.SEEK_SET)
@@ -70,6 +74,14 @@ def _save_position(description: OpenDescription, inspection: DescriptorInspectio
     return None if description.status.st_nlink else 0
 
 
+def _is_at_end(description: OpenDescription, position: int) -> bool:
+    """A read into an unmapped address fails if there is more text, and consumes none."""
+    try:
+        return call_kernel(Call.PREAD64, description.descriptor, None, 1, position) == 0
+    except OSError:
+        return False
+
+
 def _read_entries(descriptor: int) -> int:
-    buffer = ctypes.create_string_buffer(_LISTING_BYTES)
-    return call_kernel(Call.GETDENTS64, descriptor, buffer, _LISTING_BYTES)
+    buffer = ctypes.create_string_buffer(_READ_BYTES)
+    return call_kernel(Call.GETDENTS64, descriptor, buffer, _READ_BYTES)

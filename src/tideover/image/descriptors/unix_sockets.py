@@ -90,17 +90,22 @@ def _save_socket(
                 raise RetryError(f"{label} has a reset Unix socket with unread messages")
         elif diagnostics.backlog is None:
             messages = _peek_messages(connection, diagnostics)
+        _check_message_sizes(description, messages, diagnostics, connection, inspection)
         is_paired = peer == _CLOSED_PEER or (peer and all_diagnostics[peer].peer == identifier)
         has_credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED)
         if messages and (not is_paired or has_credentials):
             raise RetryError(f"{label} has a Unix socket with unread data that names its sender")
         address_bytes = os.fsencode(connection.getsockname())
+        path = _find_socket_file(description, address_bytes, diagnostics.file_inode, inspection)
+        if peer is None and diagnostics.file_inode is not None and path is None:
+            name = os.fsdecode(address_bytes)
+            raise RetryError(f"{label} has a Unix socket whose file is no longer at {name}")
         return UnixSocket(
             identifier,
             int(connection.type),
             save_options(connection),
             address_bytes,
-            _find_socket_file(description, address_bytes, diagnostics.file_inode, inspection),
+            path,
             diagnostics.backlog,
             peer,
             shutdown,
@@ -165,6 +170,25 @@ def _peek_messages(connection: socket.socket, diagnostics: _Diagnostics) -> list
     return messages
 
 
+def _check_message_sizes(
+    description: OpenDescription,
+    messages: list[bytes],
+    diagnostics: _Diagnostics,
+    connection: socket.socket,
+    inspection: DescriptorInspection,
+) -> None:
+    """Raise `RetryError` while the queue can have an empty message."""
+    inodes, inode = inspection.context.empty_message_sockets, description.status.st_ino
+    is_incomplete = sum(map(len, messages)) < diagnostics.queue_length
+    if b"" in messages or (is_incomplete and connection.type == socket.SOCK_SEQPACKET):
+        inodes.add(inode)
+    events = poll_events(description.descriptor)
+    if not events & select.POLLIN or (events & select.POLLHUP and not diagnostics.queue_length):
+        inodes.discard(inode)
+    if inode in inodes:
+        raise RetryError(f"{description.label} has a Unix socket with an unread empty message")
+
+
 def _find_socket_file(
     description: OpenDescription,
     address: bytes,
@@ -199,8 +223,6 @@ def restore_descriptions(
         sockets[state.identifier] = connection = socket.socket(socket.AF_UNIX, state.socket_type)
         _bind_socket(connection, state)
         if state.backlog is not None:
-            if not connection.getsockname():  # Its file is unlinked, so nothing can connect.
-                connection.bind(b"")
             connection.listen(state.backlog)
             listeners[state.path or state.address] = connection
     for state in paired_states:
