@@ -98,6 +98,7 @@ class FaultInjector:
                 if host.id != self._coordinator_id
                 and any(instance.generation for instance in host.instances.values())
             ],
+            "owner": [host.id for host in hosts if host.instances],
             "spare": [host.id for host in hosts if not host.instances],
             "source": self._source_ids,
             "target": self._target_ids,
@@ -165,6 +166,18 @@ class FaultInjector:
         self._world.invariants.note_node_faults(len(hosts))
         for host in hosts:
             self._raise_counter(host, "full_cache_count", duration)
+
+    def _inject_slow_inbound(self, hosts, duration):
+        for host in hosts:
+            self._raise_counter(host, "slow_inbound_count", duration)
+
+    def _inject_slow_outbound(self, hosts, duration):
+        for host in hosts:
+            self._raise_counter(host, "slow_outbound_count", duration)
+
+    def _inject_slow_link(self, hosts, duration):
+        self._inject_slow_inbound(hosts, duration)
+        self._inject_slow_outbound(hosts, duration)
 
     def _inject_disk_error(self, hosts, duration):
         self._world.invariants.note_node_faults(len(hosts))

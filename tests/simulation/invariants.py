@@ -1,10 +1,14 @@
 """Safety properties, checked against the simulator's ground truth at the instant of each action."""
 
+import bisect
+
 from tests.simulation.workload import compute_expected_inputs, compute_expected_states
 
 # A holder that has been up and in contact with the store for this many failure timeouts is known.
 SETTLING_TIMEOUTS = 3
 MAX_ATTEMPTS = 3
+# P4 assumes that `max_loss_seconds` is at least this many times the time between two boundaries.
+MIN_STEPS_PER_MAX_LOSS = 12
 
 
 class InvariantError(AssertionError):
@@ -30,6 +34,9 @@ class Invariants:
         self._start_positions = {}
         self._steps = {}
         self._published = set()
+        self.cut_steps = [set() for _ in self._groups]
+        self._committed_steps = [0]
+        self._step_seconds = [{} for _ in self._groups]
 
     def note_node_faults(self, node_count):
         """Only the faults of most nodes, repeated ones, or one before any commit fail the job."""
@@ -69,6 +76,7 @@ class Invariants:
         for commit in (*record.commits, record.output):
             if commit and commit not in (*previous.commits, previous.output):
                 self._check_saved(commit)
+                bisect.insort(self._committed_steps, commit.step)
         if record.kind == "finish":
             keys = {(record.output.checkpoint_id, group) for group in self._groups}
             require(keys <= self._published, "P3: the job finishes with unpublished output")
@@ -130,6 +138,24 @@ class Invariants:
             states == compute_expected_inputs(len(self._groups), instance.group, instance.step),
             f"P3: {instance.id} computes step {instance.step} from wrong states",
         )
+
+    def check_risk(self, instance, seconds):
+        """The instance's steps since the commit, with its next one of `seconds`, fit the bound."""
+        scenario, max_seconds = self._world.scenario, self._world.parameters.max_loss_seconds
+        step_seconds, steps = self._step_seconds[instance.group], self._committed_steps
+        step_seconds[instance.step] = seconds
+        if MIN_STEPS_PER_MAX_LOSS * scenario.boundary_stride * scenario.step_seconds > max_seconds:
+            return
+        committed_step = steps[bisect.bisect(steps, instance.step) - 1]
+        total = sum(step_seconds.get(step, 0) for step in range(committed_step, instance.step + 1))
+        if total <= max_seconds:
+            return
+        # A cut moves paused ranks on to its limit, and ranks that miss it run until its restart.
+        cut_count = sum(step > committed_step for step in self.cut_steps[instance.group])
+        max_seconds += max(0, cut_count - 1) * 2 * max(step_seconds.values())
+        missed_count = sum(fault.kind == "missed_capture" for fault in scenario.faults)
+        max_seconds += missed_count * 2 * self._world.parameters.failure_timeout_seconds
+        require(total <= max_seconds, f"P4: {instance.id} puts {total:.1f} s at risk")
 
     def check_return(self):
         commits = (record.newest_commit for record in self._world.store.records)

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from tests.simulation.ranks import Instance
+from tideover.protocol import agent
 from tideover.protocol.cache import CacheState
 from tideover.protocol.coordinator import redundancy
 from tideover.protocol.coordinator.checkpoint import Checkpoints
@@ -15,6 +16,7 @@ from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.instance import InstanceState
 from tideover.protocol.records import Record
+from tideover.protocol.risk import RiskClock
 
 
 def commit_on_one_copy(monkeypatch):
@@ -134,6 +136,28 @@ def relaunch_on_notice(monkeypatch):
 def never_checkpoint_again(monkeypatch):
     """Ignore the bound on lost work."""
     monkeypatch.setattr(Checkpoints, "get_interval", lambda self: 1e9)
+    never_pause(monkeypatch)
+
+
+def never_pause(monkeypatch):
+    """Let the ranks run on while no commit follows."""
+    monkeypatch.setattr(agent, "compute_max_risk", lambda *arguments: 1e9)
+
+
+def forget_risk_in_takeover(monkeypatch):
+    """Let a replacement count the time at risk from its own start."""
+    restart = RiskClock.restart
+    monkeypatch.setattr(RiskClock, "restart", lambda self, position, _: restart(self, position, 0))
+
+
+def count_capture_as_commit(monkeypatch):
+    note_capture = RiskClock.note_capture
+
+    def note_as_commit(self, checkpoint_id):
+        note_capture(self, checkpoint_id)
+        self.note_commit(checkpoint_id)
+
+    monkeypatch.setattr(RiskClock, "note_capture", note_as_commit)
 
 
 def switch_on_stale_synchronization(monkeypatch):

@@ -276,6 +276,7 @@ class Instance:
 
     def _take_capture(self, is_at_end):
         order, self._capture = self._capture, None
+        self._world.invariants.cut_steps[self.group].add(self.step)
         seconds = self._world.scenario.capture_seconds
         bundle = Bundle(order.checkpoint_id, self.group, self.step, self.state)
         summary = CaptureSummary(order.checkpoint_id, self.step, is_at_end, 0, GROUP_BYTES, seconds)
@@ -339,6 +340,7 @@ class Instance:
             states = self._inbox.pop(tag)
             self.phase = "compute"
             seconds = self._world.draw(self._world.scenario.step_seconds)
+            self._world.invariants.check_risk(self, seconds)
             self._call_later(seconds, self._finish_step, tuple(map(states.get, sorted(states))))
 
     def _finish_step(self, states):

@@ -15,8 +15,14 @@ OPERATION_KINDS = ("drain", "drain", "cancelled_drain", "save_request")
 # The seeds from this one on also have bounded caches and nodes that work only in part.
 FIRST_PARTIAL_FAULT_SEED = 20_000_000
 PARTIAL_FAULT_KINDS = ("read_only_store", "store_partition", "full_cache", "disk_error")
-# The seeds from this one on have links that take a large share of a notice, or that slow down.
+# The seeds from this one on have links that take a large share of a notice.
 FIRST_LINK_SEED = 30_000_000
+# The seeds from this one on have faults that stop or slow the commits for longer than the bound.
+FIRST_SLOW_COMMIT_SEED = 40_000_000
+SLOW_COMMIT_KINDS = (
+    "slow_link", "slow_inbound", "slow_outbound", "store_outage", "read_only_store",
+    "store_slowdown",
+)  # fmt: skip
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -170,6 +176,8 @@ def generate_scenario(seed):
     Three seeds in 23 also have a user's operations, every third job is open-ended, and every
     seventh skips its final flush.
     """
+    if seed >= FIRST_SLOW_COMMIT_SEED:
+        return _generate_slow_commits(seed)
     if seed >= FIRST_LINK_SEED:
         return _generate_tight_notices(seed)
     scenario = replace(_generate_fault_scenario(seed), is_open_ended=seed % 3 == 2)
@@ -223,6 +231,29 @@ def _generate_tight_notices(seed):
             "max_loss_seconds": 600.0,
         },
         faults=tuple(faults),
+    )
+
+
+def _generate_slow_commits(seed):
+    """Add one or two such faults to a few others, with a bound of 30 steps."""
+    generator = random.Random(f"slow commits {seed}")
+    choose, uniform, scenario = generator.choice, generator.uniform, _generate_fault_scenario(seed)
+    faults = [
+        Fault(
+            uniform(0, 12), choose(SLOW_COMMIT_KINDS), choose((*SELECTORS, "all")), uniform(15, 70)
+        )
+        for _ in range(choose([1, 1, 2]))
+    ]
+    faults += [replace(item, time=uniform(0, 40)) for item in scenario.faults[: choose([0, 1, 3])]]
+    return replace(
+        scenario,
+        step_count=70,
+        step_seconds=0.5,
+        is_link_shared=True,
+        slow_link_factor=choose([8, 40]) / scenario.transfer_seconds,
+        settings=scenario.settings | {"max_loss_seconds": 15.0},
+        faults=tuple(faults),
+        forbidden_counts=(),
     )
 
 

@@ -65,8 +65,8 @@ def test_scenario_keeps_every_promise_without_a_defect(scenario):
 @for_each_case
 def test_simulator_catches_the_defect(monkeypatch, mutate, scenario, promise):
     mutate(monkeypatch)
-    # The ground truth covers safety. The simulator leaves the cost of a reclaim to the checker.
-    expected = f"^{promise}" if promise <= "P3" else f"^check {promise}"
+    # The ground truth covers safety and the time at risk. The checker finds a relaunch.
+    expected = f"^{promise}" if promise <= "P4" else f"^check {promise}"
     with pytest.raises(InvariantError, match=expected):
         for variant in list_variants(scenario):
             run_scenario(variant)

@@ -184,12 +184,7 @@ def test_disk_error_of_the_last_node_or_before_a_slow_first_record_fails_no_job(
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
 
 
-EXCEEDS_TIME_LIMIT = pytest.mark.xfail(reason="600 repeated steps exceed the limit", strict=True)
-
-
-@pytest.mark.parametrize(
-    "seed", [20043128, 20057600, 20043813, pytest.param(20049746, marks=EXCEEDS_TIME_LIMIT)]
-)
+@pytest.mark.parametrize("seed", [20043128, 20057600, 20043813, 20049746])
 def test_seed_keeps_all_invariants(seed):
     assert list_outcomes(run_scenario(generate_scenario(seed)))[-1] == "finished"
 

@@ -20,6 +20,7 @@ from tideover.protocol.messages import (
 )
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import JobFailure
+from tideover.protocol.risk import compute_max_risk
 from tideover.protocol.store_probe import StoreProbe
 
 
@@ -169,7 +170,15 @@ class AgentState:
         """Return a report with the latest sample."""
         seconds_to_deadline = None if self.deadline is None else self.deadline - now
         sample, uploading = self._sample, tuple(sorted(self.cache.uploading))
-        return Report(state, sample.progress, sample.measurements, seconds_to_deadline, uploading)
+        risks = [item.risk_clock.seconds_at_risk for item in self._instances.values()]
+        return Report(
+            state,
+            sample.progress,
+            sample.measurements,
+            seconds_to_deadline,
+            uploading,
+            seconds_at_risk=max(risks, default=0.0),
+        )
 
     def _update_drain(self, event: events.DrainRequested) -> None:
         """The end of a recommendation does not withdraw the user's drain."""
@@ -212,12 +221,14 @@ class AgentState:
 
     def _reconcile(self, now: float) -> None:
         launch_id = self.plan.header.launch_id
+        step_seconds = self._sample.measurements.step_seconds
+        max_seconds = compute_max_risk(self._parameters.max_loss_seconds, step_seconds)
         for order in self.directive.instances if launch_id else ():
             if order.instance_id not in self._instances:
                 self._instances[order.instance_id] = InstanceState(
                     order, launch_id or "", self.cache, self._output
                 )
-            self._instances[order.instance_id].reconcile(
-                order, self.plan, self.directive, self._ballot
-            )
+            instance = self._instances[order.instance_id]
+            instance.reconcile(order, self.plan, self.directive, self._ballot)
+            instance.bound_risk(max_seconds, now)
         self.cache.reconcile(self.directive, self._owned_groups, now)

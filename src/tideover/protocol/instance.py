@@ -10,6 +10,7 @@ position. Inside its generation it may hold and resume freely. A held standby ma
 routed instance; it gets the position of a hold only when the plan routes to it during that hold.
 """
 
+import math
 from typing import Any
 
 from msgspec import UNSET
@@ -24,10 +25,12 @@ from tideover.protocol.messages import (
     Directive,
     InstanceOrder,
     InstanceReport,
+    Pause,
     Plan,
     PlanHeader,
     ShadowReport,
 )
+from tideover.protocol.risk import RiskClock
 
 
 class InstanceState:
@@ -37,6 +40,7 @@ class InstanceState:
         report: The instance's state, as the coordinator sees it.
         unusable_id: A checkpoint that could not be loaded for lack of its output data.
         interrupted_step: The highest step at which a rollback interrupted its ranks.
+        risk_clock: Measures the time that its ranks have run since the newest commit.
     """
 
     def __init__(
@@ -45,6 +49,7 @@ class InstanceState:
         self.report = InstanceReport(order.instance_id, order.group, launch_id, "pending")
         self.unusable_id: str | None = None
         self.interrupted_step = 0
+        self.risk_clock = RiskClock()
         self._id = order.instance_id
         self._group = order.group
         self._cache = cache
@@ -55,6 +60,11 @@ class InstanceState:
         self._loading_copy_id: object = None
         self._cut: Cut | None = None
         self._is_capture_requested = False
+        self._standby_order = order  # The last one that named a hold.
+        self._pause_id: str | None = None  # That of the limit at which the ranks wait for a commit.
+        self._pause_count = 0
+        self._max_risk_seconds = math.inf
+        self._committed_id: str | None = None
         self._shadow_generation: Epoch | None = None
         self._shadow_hold_id: str | None = None
 
@@ -68,6 +78,8 @@ class InstanceState:
                 self._record(history.SetupFinished, seconds=event.seconds)
             case events.LimitSet() if self._is_cutting(event.checkpoint_id):
                 self._update(limit=(event.checkpoint_id, event.step))
+            case events.LimitSet() if event.checkpoint_id == self._pause_id:
+                self._update(pause=Pause(self._committed_id, event.step))
             case events.CaptureDone() if self._is_cutting(event.summary.checkpoint_id):
                 self._finish_capture(event)
             case events.LoadDone() if phase == "loading":
@@ -109,7 +121,8 @@ class InstanceState:
             case events.InstanceFailed() if phase != "failed":
                 self.note_interruption(event.step)
                 self._release_incomplete_bundles()
-                self._update(phase="failed", failure=event.failure)
+                self._pause_id = None
+                self._update(phase="failed", failure=event.failure, pause=None)
                 self._record(
                     history.InstanceEnded,
                     reason=event.failure.message,
@@ -131,15 +144,23 @@ class InstanceState:
             self._record(history.InstanceEnded, reason="removed")
         self._release_incomplete_bundles()
 
+    def bound_risk(self, max_seconds: float, now: float) -> None:
+        """Pause the ranks while `max_seconds` or more are at risk. Call this after `reconcile`."""
+        self._max_risk_seconds = max_seconds
+        self.risk_clock.advance(now, is_running=self._is_stepping() and self._pause_id is None)
+        self._update_pause()
+
     def reconcile(
         self, order: InstanceOrder, plan: Plan, directive: Directive, ballot: Ballot
     ) -> None:
         """Issue the instructions that the order calls for in the present phase."""
-        header = plan.header
+        header, self._committed_id = plan.header, directive.committed_id
         route = plan.routes[self._group]
         is_routed = route is not None and route.instance_id == self._id
         if is_routed != self.report.is_routed:
             self._update(is_routed=is_routed)
+        if not is_routed and order.position is not None:
+            self._standby_order = order
         if self.report.phase == "pending":
             is_live = is_routed and header.state == "launching"
             self._start(header, is_live=is_live, has_commit=directive.committed_id is not None)
@@ -164,6 +185,7 @@ class InstanceState:
             self._resume(header, ballot)
         is_ended = self.report.phase == "running" and self.report.end_step is not None
         if directive.may_return and is_ended and cut is None:
+            self._end_pause()
             self._update(phase="finishing")
             self._output.append(instructions.ReturnFromRun(self._id))
 
@@ -209,6 +231,7 @@ class InstanceState:
         is_loadable = order.position not in (self.unusable_id, self.report.launch_id)
         if digest is None or order.digest not in (None, digest) or not is_loadable:
             return
+        self._end_pause()
         self._loading = (order.position, digest)
         self._loading_copy_id = self._cache.copy_ids[order.position, self._group]
         self._update(phase="loading", generation=None, position=None, end_step=None)
@@ -222,8 +245,13 @@ class InstanceState:
             position=self.report.position,
             step=self._held_step,
         )
+        if self.report.generation != header.generation:
+            position, order = self.report.position or "", self._standby_order
+            seconds = order.seconds_at_risk if order.position == position else 0.0
+            self.risk_clock.restart(position, seconds)
         self._has_joined = True
         self._update(phase="running", generation=header.generation, position=None)
+        self._update_pause()  # Its limit precedes Resume too.
         self._output.append(instructions.Resume(self._id, header.generation))
 
     def _follow_cut(self, cut: Cut | None) -> None:
@@ -238,6 +266,7 @@ class InstanceState:
             return
         has_ranks = self.report.phase != "exited"
         if self._cut is None and has_ranks:
+            self._end_pause()
             self._output.append(instructions.SetLimit(self._id, cut.checkpoint_id))
         self._cut = cut
         if cut.step is not None and not self._is_capture_requested:
@@ -247,8 +276,31 @@ class InstanceState:
                 instructions.Capture(self._id, cut.checkpoint_id, cut.step, cut.is_hold)
             )
 
+    def _is_stepping(self) -> bool:
+        return self.report.phase == "running" and self.report.end_step is None
+
+    def _update_pause(self) -> None:
+        report = self.report
+        self.risk_clock.note_commit(self._committed_id)
+        has_cut_limit = self._cut is not None and report.capture is None
+        if not self._is_stepping() or self.risk_clock.seconds_at_risk < self._max_risk_seconds:
+            self._end_pause()
+        elif self._pause_id is None and not has_cut_limit:
+            self._pause_count += 1
+            self._pause_id = f"pause-{self._pause_count}"
+            self._output.append(instructions.SetLimit(self._id, self._pause_id))
+        elif report.pause is not None and report.pause.committed_id != self._committed_id:
+            self._update(pause=Pause(self._committed_id, report.pause.step))
+
+    def _end_pause(self) -> None:
+        if self._pause_id is not None:
+            self._pause_id = None
+            self._update(pause=None)
+            self._output.append(instructions.CancelCut(self._id))
+
     def _finish_capture(self, event: events.CaptureDone) -> None:
-        summary = event.summary
+        summary = replace(event.summary, seconds_at_risk=self.risk_clock.seconds_at_risk)
+        self.risk_clock.note_capture(summary.checkpoint_id)
         is_hold = self._cut is not None and self._cut.is_hold
         self._update(capture=summary)
         if is_hold:

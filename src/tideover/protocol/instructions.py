@@ -111,7 +111,7 @@ class StopInstance(InstanceInstruction, frozen=True):
 
 
 class SetLimit(InstanceInstruction, frozen=True):
-    """Set a step limit that no rank has passed. `LimitSet`."""
+    """Set a step limit that no rank has passed, for a cut or for a pause. `LimitSet`."""
 
     checkpoint_id: str
 

@@ -68,7 +68,7 @@ def describe_interval_limit(parameters: Parameters, latency_seconds: float) -> s
     if interval is None or latency_seconds > max_seconds:
         return (
             f"a commit takes {format_duration(latency_seconds)}, so checkpoints run back to back "
-            f"and a reclaim may lose more than {max_loss}; raise --max-loss for fewer checkpoints"
+            f"and the job may wait for them to keep {max_loss}; raise it for fewer checkpoints"
         )
     return (
         f"--checkpoint-interval {format_duration(interval)} is reduced to "

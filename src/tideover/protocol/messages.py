@@ -96,7 +96,7 @@ class InstanceOrder(Value, frozen=True):
     """Run an instance. Unless it is in the current generation, it loads `position`.
 
     With a `shadow_id` it follows the group's routed instance instead, and `position` is the hold
-    at which it must have the same state.
+    at which it must have the same state. A standby's `seconds_at_risk` are those of that hold.
     """
 
     instance_id: str
@@ -104,6 +104,7 @@ class InstanceOrder(Value, frozen=True):
     position: str | None
     digest: str | None
     shadow_id: str | None = None
+    seconds_at_risk: float = 0.0
 
 
 class Source(Value, frozen=True):
@@ -203,6 +204,7 @@ class CaptureSummary(Value, frozen=True):
     message_balance: int
     byte_count: int
     pause_seconds: float
+    seconds_at_risk: float = 0.0
 
 
 class Failure(Value, frozen=True):
@@ -242,6 +244,13 @@ class ShadowReport(Value, frozen=True):
     checkpoint_id: str | None = None
 
 
+class Pause(Value, frozen=True):
+    """The ranks wait at `step` for a commit after `committed_id`, to keep `max_loss_seconds`."""
+
+    committed_id: str | None
+    step: int
+
+
 class InstanceReport(Value, frozen=True):
     """The state of one instance.
 
@@ -268,6 +277,7 @@ class InstanceReport(Value, frozen=True):
     is_routed: bool = False
     shadow: ShadowReport | None = None
     exit_balance: int | None = None
+    pause: Pause | None = None
 
 
 class Traffic(Value, frozen=True):
@@ -399,6 +409,7 @@ class Report(Message, frozen=True):
     measurements: Measurements
     seconds_to_deadline: float | None
     uploading: tuple[BundleKey, ...] = ()
+    seconds_at_risk: float = 0.0
 
 
 class Hello(Message, frozen=True):

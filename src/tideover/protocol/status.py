@@ -51,6 +51,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
         seconds_at_risk: The computing time that a sudden loss would cost now.
         checkpoint_cost_seconds: The time that a recent checkpoint added to the steps.
         flush_slowdown: The share of the flushes' duration that the steps lost.
+        message: The outcome's reason, or what the job waits for.
         last_problem: The newest problem that the coordinator's node recorded, or empty.
         last_problem_time: When it did, in seconds since the Unix epoch.
         highest_step: Under this coordinator. It exceeds `step` while lost steps are repeated.

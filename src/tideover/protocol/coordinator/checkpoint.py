@@ -158,6 +158,13 @@ class Checkpoints:
         if self.attempt and self.attempt.is_output:
             self.attempt = None
 
+    def abort_attempt(self) -> None:
+        """Drop the attempt, and make the next one due."""
+        if self.hold is self.attempt:
+            self.hold = None
+        self.attempt = None
+        self.started_at = -math.inf
+
     def release_ranks(self) -> None:
         """End the hold and any unfinished cut. A captured attempt can still commit."""
         self.hold = None
@@ -190,7 +197,7 @@ class Checkpoints:
                     if digest:
                         attempt.digests[group] = digest
             if not self._inventory.is_available(key, attempt.digests.get(group)):
-                self._abort()
+                self.abort_attempt()
 
     def restart_if_missed(self) -> None:
         """Abort a cut that ranks passed without a capture."""
@@ -214,7 +221,7 @@ class Checkpoints:
                 f"restarting the checkpoint of step {attempt.step}: group {groups[0]} passed that "
                 "step without a capture"
             )
-            self._abort()
+            self.abort_attempt()
 
     def commit_if_saved(self) -> None:
         """Append the record of a saved attempt as soon as the log is free."""
@@ -281,17 +288,11 @@ class Checkpoints:
             )
         if error is not None:
             self._termination.end_job(Outcome("failed", error))
-            self._abort()
+            self.abort_attempt()
             return
         attempt.is_captured, attempt.captured_at = True, self._environment.now
         if not attempt.is_output:
             self.group_bytes = {group: summary.byte_count for group, summary in summaries.items()}
-
-    def _abort(self) -> None:
-        if self.hold is self.attempt:
-            self.hold = None
-        self.attempt = None
-        self.started_at = -math.inf
 
 
 def _describe_end(summary: CaptureSummary) -> str:

@@ -35,6 +35,7 @@ from tideover.protocol.coordinator.hedging import Hedges
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.node_faults import NodeFaults
 from tideover.protocol.coordinator.pacing import RoundPacer
@@ -46,6 +47,7 @@ from tideover.protocol.coordinator.replication import Replication
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.retention import Retention
 from tideover.protocol.coordinator.save_requests import SaveRequests
+from tideover.protocol.coordinator.slow_links import SlowLinks
 from tideover.protocol.coordinator.status import StatusView
 from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.coordinator.takeover import Takeover
@@ -132,9 +134,12 @@ class Coordinator:
             environment, members, log, inventory, reader, rank_map, hosts, checkpoints, takeovers,
             restore_point,
         )  # fmt: skip
+        self._loss_bound = loss_bound = LossBound(
+            environment, members, log, redundancy, rank_map, checkpoints
+        )
         self._failures = Failures(
             environment, members, log, costs, rank_map, hosts, departures, checkpoints, takeovers,
-            recovery, termination,
+            recovery, termination, loss_bound,
         )  # fmt: skip
         self._flush = flush = Flush(environment, members, log, inventory, reader)
         room = CacheRoom(environment, members, log, rank_map, checkpoints, flush)
@@ -147,7 +152,7 @@ class Coordinator:
         self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         self._cut_schedule = CutSchedule(
             environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush,
-            self._evacuation,
+            self._evacuation, loss_bound,
         )  # fmt: skip
         self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
         self._retention = retention = Retention(environment, log, inventory, rank_map, checkpoints)
@@ -158,10 +163,13 @@ class Coordinator:
             environment, members, costs, inventory, redundancy, rank_map, hosts, takeovers,
             self._first_copies,
         )  # fmt: skip
+        hedges = Hedges(environment, members, costs, checkpoints, transfers, loss_bound)
+        self._slow_links = SlowLinks(
+            environment, hosts, checkpoints, loss_bound, hedges, self._failures
+        )
         self._replication = Replication(
             environment, members, log, inventory, redundancy, rank_map, hosts, checkpoints,
-            takeovers, flush, transfers, Hedges(environment, members, costs, transfers),
-            termination,
+            takeovers, flush, transfers, hedges, termination, loss_bound,
         )  # fmt: skip
         self._finish = Finish(
             environment, members, log, rank_map, checkpoints, takeovers, recovery, requests,
@@ -173,7 +181,7 @@ class Coordinator:
         )  # fmt: skip
         self._status = StatusView(
             environment, members, log, inventory, costs, adoption, rank_map, hosts, checkpoints,
-            takeovers, recovery, capacity, flush, termination,
+            takeovers, recovery, capacity, flush, termination, loss_bound,
         )  # fmt: skip
 
         output.append(history.CoordinatorStarted(ballot=leader.ballot))
@@ -375,12 +383,14 @@ class Coordinator:
         termination.record_decisions()
         output_commit = self._finish.find_publishable_output()
         checkpoints.collect_captures()
+        self._loss_bound.update_pauses()
         if output_commit is None:
             termination.withdraw_finish()
         elif self._map.header.state != "waiting":
             checkpoints.cancel_output()
             self._recovery.remove_ranks()
         if termination.outcome is None and output_commit is None:
+            self._slow_links.evict_slow_nodes()
             self._node_faults.replace_faulty_nodes()
         if termination.outcome is None and output_commit is None:
             self._failures.detect_failures(is_sampling=self._pacer.is_sampling)

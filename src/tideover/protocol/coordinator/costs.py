@@ -26,6 +26,7 @@ class Costs:
 
     Attributes:
         highest: The highest costs that the members measured.
+        lowest_transfer_seconds: The shortest transfer time that a member measured.
         target_count: The safe nodes that are not slow, but at least 1.
         first_copy_rounds: How many bundles of departing nodes each of those has to receive.
         copy_seconds: The time until the safe nodes have received those bundles.
@@ -36,6 +37,7 @@ class Costs:
     _members: Members
     _log: Log
     highest: Measurements = field(default_factory=Measurements)
+    lowest_transfer_seconds: float = 0.0
     target_count: int = 1
     first_copy_rounds: int = 1
     copy_seconds: float = 0.0
@@ -61,6 +63,7 @@ class Costs:
         self.highest = self._members.get_highest_costs()
         times = [seconds for item in members if (seconds := item.measurements.transfer_seconds)]
         self._median_transfer_seconds = statistics.median_high(times) if times else 0.0
+        self.lowest_transfer_seconds = min(times, default=0.0)
         safe_members = [member for member in members if member.departure is None]
         target_times = [member.measurements.transfer_seconds for member in safe_members]
         max_seconds = SLOW_TRANSFER_FACTOR * self._median_transfer_seconds

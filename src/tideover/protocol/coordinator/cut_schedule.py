@@ -9,6 +9,7 @@ from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.evacuation import Evacuation
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.save_requests import SaveRequests
 from tideover.protocol.coordinator.takeovers import Takeovers
@@ -30,6 +31,7 @@ class CutSchedule:
     _termination: Termination
     _flush: Flush
     _evacuation: Evacuation
+    _loss_bound: LossBound
     _has_warned: bool = False
 
     def schedule_cut(self) -> None:
@@ -92,6 +94,7 @@ class CutSchedule:
     def _is_cut_due(self) -> bool:
         return (
             self._log.tail.newest_commit is None
+            or self._loss_bound.needs_cut
             or self._is_periodic_cut_due()
             or self._needs_early_checkpoint()
             or self._save_requests.needs_checkpoint()

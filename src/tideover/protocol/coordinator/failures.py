@@ -10,6 +10,7 @@ from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap, is_restorable
 from tideover.protocol.coordinator.recovery import Recovery
@@ -57,6 +58,7 @@ class Failures:
     _takeovers: Takeovers
     _recovery: Recovery
     _termination: Termination
+    _loss_bound: LossBound
     stall_eviction_count: int = 0
     _attempt_count: int = 0
     _failed_step: int = 0
@@ -210,6 +212,9 @@ class Failures:
             progress = self._members.get_progress(route)
             if instance is None or progress is None or not progress.busy_ranks:
                 continue
+            # A model that waits for a paused rank inside its own MPI library appears to be busy.
+            if instance.phase == "running" and self._loss_bound.is_waiting:
+                continue
             marker = (route.instance_id, instance.phase, progress.step)
             since = self._busy_since[marker] = previous.get(marker, self._environment.now)
             is_replay = instance.phase == "starting" and instance.generation is None
@@ -263,7 +268,8 @@ class Failures:
     def _check_deadlock(self) -> None:
         header, cut = self._map.header, self._checkpoints.get_cut()
         samples: list[Progress] = []
-        if header.state in ("launching", "running") and (cut is None or cut.step is not None):
+        is_at_limit = self._loss_bound.is_waiting or (cut is not None and cut.step is None)
+        if header.state in ("launching", "running") and not is_at_limit:
             samples = [item for item in self._map.list_samples() if item and not item.busy_ranks]
         calls = [call for sample in samples for call in sample.blocked_calls]
         if len(samples) < self._environment.parameters.group_count or not calls:

@@ -7,16 +7,19 @@ journal/checkpoint-cost.md.
 import statistics
 from dataclasses import dataclass, field
 
-from tideover.protocol.coordinator.checkpoint import Attempt
-from tideover.protocol.coordinator.costs import Costs
+from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
+from tideover.protocol.coordinator.costs import SLOW_TRANSFER_FACTOR, Costs
 from tideover.protocol.coordinator.environment import Environment
-from tideover.protocol.coordinator.membership import Members
+from tideover.protocol.coordinator.loss_bound import LossBound
+from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.placement import get_partner_order
 
 # A copy is late after this multiple of the time in which half of the attempt's copies ended.
 LATE_FACTOR = 1.25
+# With no such time, it is late after this share of `max_loss_seconds`.
+LATE_SHARE = 0.25
 # A hedge that loses has only shared its source's link, so its group gets none for this long.
 BACKOFF_ATTEMPT_COUNT = 8
 
@@ -28,10 +31,14 @@ class Hedges:
     _environment: Environment
     _members: Members
     _costs: Costs
+    _checkpoints: Checkpoints
     _transfers: Transfers
+    _loss_bound: LossBound
     _attempt: Attempt | None = None
     _attempt_count: int = 0
     _median_seconds: float | None = None
+    _median_bytes: int | None = None
+    _are_all_late: bool = False
     _target_ids: dict[int, str] = field(default_factory=dict)
     _late_ids: dict[int, list[str]] = field(default_factory=dict)
     _first_attempt_counts: dict[int, int] = field(default_factory=dict)
@@ -40,22 +47,53 @@ class Hedges:
         """Call after the round's other copies are ordered."""
         if attempt is not self._attempt:
             self._attempt, self._median_seconds, self._target_ids = attempt, None, {}
-            self._late_ids = {}
+            self._late_ids, self._median_bytes, self._are_all_late = {}, None, False
             self._attempt_count += 1
         self._close_hedges(attempt, unsaved_groups)
-        if attempt.captured_at is None or not 0 < 2 * len(unsaved_groups) <= len(attempt.summaries):
+        if attempt.captured_at is None or not unsaved_groups:
             return
+        parameters, is_waiting = self._environment.parameters, self._loss_bound.is_waiting
         elapsed_seconds = self._environment.now - attempt.captured_at
-        if self._median_seconds is None:
+        is_half_saved = 2 * len(unsaved_groups) <= len(attempt.summaries)
+        if is_half_saved and self._median_seconds is None:
             self._median_seconds = elapsed_seconds
-        if elapsed_seconds < self._median_seconds + self._environment.parameters.heartbeat_seconds:
-            return
-        median_bytes = statistics.median_low(item.byte_count for item in attempt.summaries.values())
+        # In a small job, one slow link delays most of the copies.
+        self._are_all_late |= (
+            not is_half_saved
+            and len(unsaved_groups) < 2 * parameters.replica_count
+            and (is_waiting or elapsed_seconds > LATE_SHARE * parameters.max_loss_seconds)
+            and elapsed_seconds > SLOW_TRANSFER_FACTOR * self._costs.lowest_transfer_seconds
+        )
         for group in unsaved_groups:
-            size_factor = max(1.0, attempt.summaries[group].byte_count / max(1, median_bytes))
-            is_late = elapsed_seconds >= LATE_FACTOR * size_factor * self._median_seconds
-            if is_late and self._attempt_count >= self._first_attempt_counts.get(group, 0):
+            is_late = self._are_all_late or self._is_late(attempt, group, LATE_FACTOR)
+            is_allowed = self._attempt_count >= self._first_attempt_counts.get(group, 0)
+            is_allowed |= is_waiting and is_half_saved
+            if group in self._target_ids or (is_late and is_allowed):
                 self._order_copy(attempt, group)
+
+    def list_slow_sources(self) -> list[Member]:
+        """Return the nodes whose bundle has reached neither its partner nor its hedge's target."""
+        attempt = self._attempt
+        if attempt is None or attempt is not self._checkpoints.attempt:
+            return []
+        holders = (
+            self._members.list_holders((attempt.checkpoint_id, group), None)
+            for group in self._target_ids
+            if self._is_late(attempt, group, SLOW_TRANSFER_FACTOR)
+        )
+        return [members[0] for members in holders if len(members) == 1 and members[0].is_safe]
+
+    def _is_late(self, attempt: Attempt, group: int, factor: float) -> bool:
+        """Return whether the copy has taken `factor` times the median, for the bundle's size."""
+        if attempt.captured_at is None or self._median_seconds is None:
+            return False
+        if self._median_bytes is None:
+            byte_counts = (item.byte_count for item in attempt.summaries.values())
+            self._median_bytes = max(1, statistics.median_low(byte_counts))
+        size_factor = max(1.0, attempt.summaries[group].byte_count / self._median_bytes)
+        min_seconds = self._median_seconds + self._environment.parameters.heartbeat_seconds
+        seconds = max(min_seconds, factor * size_factor * self._median_seconds)
+        return self._environment.now - attempt.captured_at >= seconds
 
     def _close_hedges(self, attempt: Attempt, unsaved_groups: list[int]) -> None:
         for group in sorted(self._target_ids.keys() - unsaved_groups):
@@ -93,6 +131,10 @@ class Hedges:
             if not (fetches.get(member.node_id) or member.node_id in self._target_ids.values())
             and get_partner_order(domain, member.node.failure_domain) <= worst_order
         ]
+        if not candidates and self._loss_bound.is_waiting:  # Any copy is better than none.
+            others = [member for member in others if member not in late_targets]
+            others.sort(key=lambda member: len(fetches.get(member.node_id, ())))
+            candidates = [member.node_id for member in others[:1]]
         if not candidates:
             return None
         self._late_ids[key[1]] = late_ids

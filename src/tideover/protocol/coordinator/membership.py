@@ -55,6 +55,7 @@ class Member:
     progress: dict[str, Progress] = field(default_factory=dict)
     measurements: Measurements = field(default_factory=Measurements)
     uploading: tuple[BundleKey, ...] = ()
+    seconds_at_risk: float = 0.0
     departure: Departure | None = None
     is_closed: bool = False
     is_refused: bool = False
@@ -148,7 +149,7 @@ class Members:
         """Store what the member has reported."""
         member.heard_at, member.uploading, member.is_suspected = now, report.uploading, False
         member.progress = {progress.instance_id: progress for progress in report.progress}
-        member.measurements = report.measurements
+        member.measurements, member.seconds_at_risk = report.measurements, report.seconds_at_risk
         if report.state is not None:
             self._set_state(member, report.state)
 

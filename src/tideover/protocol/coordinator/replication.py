@@ -9,6 +9,7 @@ from tideover.protocol.coordinator.hedging import Hedges
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.redundancy import Redundancy
@@ -36,6 +37,7 @@ class Replication:
     _transfers: Transfers
     _hedges: Hedges
     _termination: Termination
+    _loss_bound: LossBound
     _spread_version: object = None  # Of the last state in which no bundle had to change pools.
 
     def order_loads(self) -> None:
@@ -82,7 +84,8 @@ class Replication:
                 self._transfers.defer_copies(key, attempt.digests.get(group))
             else:
                 self._transfers.protect(key, attempt.digests.get(group))
-        if attempt.is_captured and not (attempt.is_hold or self._takeovers.by_group):
+        is_periodic = not (attempt.is_hold or self._takeovers.by_group)
+        if attempt.is_captured and (is_periodic or self._loss_bound.is_waiting):
             digests = [attempt.digests.get(group) for group in self._environment.groups]
             groups = self._redundancy.list_unsaved_groups(attempt.checkpoint_id, digests)
             self._hedges.order_copies(attempt, groups)

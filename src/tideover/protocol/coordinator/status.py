@@ -1,6 +1,5 @@
 """Builds the job status from the coordinator's state."""
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -13,6 +12,7 @@ from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
@@ -39,6 +39,7 @@ class StatusView:
     _capacity: CapacityWait
     _flush: Flush
     _termination: Termination
+    _loss_bound: LossBound
 
     def create_status(self, now: float) -> JobStatus:
         """Return a snapshot of the job and its nodes."""
@@ -73,11 +74,19 @@ class StatusView:
         newest = self._log.tail.newest_commit
         cut_time = self._checkpoints.get_cut_time(newest.checkpoint_id if newest else "")
         start_time = max(cut_time, self._map.resumed_at)
-        if state != "running" or self._checkpoints.get_captured_hold():
+        is_stepping = state == "running" or self._is_waiting_for_commit()
+        if not is_stepping or self._checkpoints.get_captured_hold():
             return min(estimated_seconds, now - cut_time)
-        if start_time == -math.inf:  # The ranks were running when this coordinator took over.
-            return max(estimated_seconds, now - self._environment.started_at)
-        return now - start_time
+        # The agents' clocks omit the pauses, and may not know of the newest commit yet.
+        reported_seconds = max(
+            (
+                member.seconds_at_risk + now - member.heard_at
+                for member in self._members.ordered
+                if member.instances
+            ),
+            default=estimated_seconds,
+        )
+        return min(now - start_time, reported_seconds)
 
     def _get_job_state(self) -> JobState:
         tail, outcome, state = self._log.tail, self._termination.outcome, self._map.header.state
@@ -87,14 +96,23 @@ class StatusView:
             return "stopping"
         if self._recovery.is_returning or (tail.output and state == "waiting"):
             return "finishing"
-        if self._capacity.is_waiting:
+        if self._capacity.is_waiting or self._is_waiting_for_commit():
             return "paused"
         if state == "running":
             return "running"
         may_have_ranks = self._adoption.expected_hosts and not self._adoption.is_finished
         return "starting" if self._recovery.is_first_start and not may_have_ranks else "recovering"
 
+    def _is_waiting_for_commit(self) -> bool:
+        return self._loss_bound.is_waiting and self._map.header.state == "running"
+
     def _describe_wait(self, state: JobState) -> str:
+        reason = self._describe_obstacle(state)
+        if state == "paused" and self._is_waiting_for_commit():
+            return "; ".join(filter(None, (self._loss_bound.describe_wait(), reason)))
+        return reason
+
+    def _describe_obstacle(self, state: JobState) -> str:
         usable_count = len(self._members.list_safe())
         required_count = self._environment.parameters.group_count
         if state in ("starting", "paused") and usable_count < required_count:

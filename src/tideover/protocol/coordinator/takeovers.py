@@ -108,16 +108,18 @@ class Takeovers:
         """Return an instance's order, with the checkpoint that it loads outside the generation."""
         hold, commit = self._checkpoints.hold, self._log.tail.newest_commit
         position = digest = shadow_id = None
+        seconds_at_risk = 0.0
         if self.is_standby(group, route):
             shadow_id = self.by_group[group].shadow_id
             is_due = self.by_group[group].needs_hold and not self._awaits_captures(group)
             if hold is not None and group in hold.summaries and is_due:
                 position, digest = hold.checkpoint_id, hold.digests.get(group)
+                seconds_at_risk = hold.summaries[group].seconds_at_risk
         else:
             position = self._map.header.position
             if commit is not None and commit.checkpoint_id == position:
                 digest = commit.digests[group]
-        return InstanceOrder(route.instance_id, group, position, digest, shadow_id)
+        return InstanceOrder(route.instance_id, group, position, digest, shadow_id, seconds_at_risk)
 
     def _awaits_captures(self, group: int) -> bool:
         """A diverged standby's load ends all ranks, so each group must have captured the hold."""

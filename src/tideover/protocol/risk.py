@@ -1,0 +1,54 @@
+"""The time at risk: for how long an instance's ranks have run since the newest commit's cut.
+
+Each agent measures it and pauses its own ranks, so the bound also holds without a coordinator.
+See journal/bug-fleet-2-time-at-risk.md.
+"""
+
+# The rest of `max_loss_seconds` is for the rollback. Checkpoints aim at 80%.
+PAUSE_SHARE = 0.9
+# The steps that ranks may still take: up to a pause's limit, to the next cut, and after that.
+PAUSE_LEAD_STEP_COUNT = 4
+# Long steps must leave some time to run.
+MIN_PAUSE_SHARE = 0.5
+
+
+def compute_max_risk(max_loss_seconds: float, step_seconds: float) -> float:
+    """Return the seconds at risk from which the ranks wait for a commit."""
+    seconds = PAUSE_SHARE * max_loss_seconds - PAUSE_LEAD_STEP_COUNT * step_seconds
+    return max(seconds, MIN_PAUSE_SHARE * max_loss_seconds)
+
+
+class RiskClock:
+    """Advances only while the ranks run."""
+
+    def __init__(self) -> None:
+        self._run_seconds = self._committed_seconds = 0.0
+        self._running_since: float | None = None
+        self._capture_seconds: dict[str, float] = {}
+
+    @property
+    def seconds_at_risk(self) -> float:
+        """As of the last call of `advance`."""
+        return self._run_seconds - self._committed_seconds
+
+    def advance(self, now: float, *, is_running: bool) -> None:
+        """Count the time since the last call, if the ranks were running then."""
+        if self._running_since is not None:
+            self._run_seconds += now - self._running_since
+        self._running_since = now if is_running else None
+
+    def restart(self, checkpoint_id: str, seconds_at_risk: float) -> None:
+        """The ranks start from a checkpoint that was `seconds_at_risk` ahead of the commit."""
+        self._run_seconds, self._committed_seconds = seconds_at_risk, 0.0
+        self._capture_seconds = {checkpoint_id: seconds_at_risk}
+
+    def note_capture(self, checkpoint_id: str) -> None:
+        """The ranks have captured the checkpoint."""
+        self._capture_seconds[checkpoint_id] = self._run_seconds
+
+    def note_commit(self, checkpoint_id: str | None) -> None:
+        """The checkpoint is the newest recorded commit."""
+        if (seconds := self._capture_seconds.pop(checkpoint_id or "", None)) is not None:
+            self._committed_seconds = seconds
+            times = self._capture_seconds.items()
+            self._capture_seconds = {key: time for key, time in times if time >= seconds}

@@ -1,0 +1,82 @@
+"""FLEET-2: a job whose commits stop pauses before `--max-loss`, says why, and then goes on."""
+
+import socket
+import threading
+from contextlib import suppress
+
+from tests.end_to_end.harness import wait_until
+from tests.faults.driver import LONG_TIMEOUT, Workload
+from tests.sandbox.proxy import TcpProxy
+from tideover.protocol import history
+
+MAX_LOSS_SECONDS = 6
+OPTIONS = (LONG_TIMEOUT, f"--max-loss={MAX_LOSS_SECONDS}s", "--checkpoint-interval=1s")
+MAX_RANK_MESSAGE_BYTES = 20_000
+
+
+class GatedProxy(TcpProxy):
+    """While `is_open` is clear, pieces stop in the proxy and small messages still pass."""
+
+    def __init__(self):
+        self.is_open = threading.Event()
+        self.is_open.set()
+        super().__init__(host="127.0.0.2")
+
+    def forward_bytes(self, source, target):
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if len(data) > MAX_RANK_MESSAGE_BYTES:
+                    self.is_open.wait()
+                target.sendall(data)
+            target.shutdown(socket.SHUT_WR)
+
+
+def wait_for_pause(job, text):
+    """Return the status once the job has waited for longer than `--max-loss` at one step."""
+    status = job.wait_for_status(
+        lambda status: (
+            status.state == "paused"
+            and text in status.message
+            and status.seconds_without_progress > MAX_LOSS_SECONDS
+        )
+    )
+    assert "--max-loss 6s" in status.message
+    # Each step sleeps for this time, so a slow machine only makes fewer of them.
+    assert (status.step - status.committed_step) * job.workload.step_seconds < MAX_LOSS_SECONDS
+    return status
+
+
+def test_job_pauses_while_the_store_hangs(job):
+    job.start_workload(*OPTIONS, "--store-bandwidth=20MB/s", "--spares=0", nodes=2)
+    job.wait_for_commit()
+    server = job.find_file_server()
+    server.suspend()
+    # A status query needs the store, but the launcher's own output does not.
+    try:
+        wait_until(lambda: "waits for a commit" in job.launcher.stderr, "the message")
+    finally:
+        server.resume()
+    job.wait_for_commit()
+    assert job.verify()["recomputed_step_count"] == 0
+
+
+def test_job_pauses_while_a_link_moves_no_piece(job):
+    job.workload = Workload(state_bytes=4_000_000, large_rank_factor=1)
+    proxy = GatedProxy()
+    try:
+        address = (f"--listen=127.0.0.1:{proxy.port}", "--advertise=127.0.0.2")
+        agents = [job.start_agent(*OPTIONS, "--nodes=2", "--node-id=slow", *address)]
+        agents.append(job.start_agent(*OPTIONS, "--nodes=2"))
+        job.wait_for_commit()
+        proxy.is_open.clear()
+        status = wait_for_pause(job, "are not yet on another node")
+        proxy.is_open.set()
+        job.wait_for_status(lambda item: item.committed_step > status.step)
+        job.release()
+        assert [agent.wait() for agent in agents] == [0, 0]
+    finally:
+        proxy.is_open.set()
+        proxy.close()
+    assert any("--max-loss 6s" in entry.message for entry in job.read_events(history.Problem))
+    assert not job.read_events(history.RecoveryStarted)
+    job.check_history()
