@@ -4,6 +4,7 @@ Each rank reads one byte of its standard input before each step. Once all have r
 supervisor captures them after random delays. So every step is captured, at any load.
 """
 
+import contextlib
 import dataclasses
 import fcntl
 import os
@@ -42,6 +43,7 @@ class Plan:
         prepare_capture: Gets the plan and the frozen processes before each capture.
         delay_seconds: The range of the delay before a capture, which is drawn log-uniformly.
         has_file_server: Whether the ranks start on a FUSE mount, instead of in /dev/shm.
+        directory_descriptor: Set by the driver. Through it `directory` is writable in a sandbox.
         has_user_namespace: Whether the driver runs as a user without capabilities.
     """
 
@@ -56,6 +58,7 @@ class Plan:
     permits_connection_reset: bool = False
     edit_image: Callable | None = None
     prepare_capture: Callable | None = None
+    directory_descriptor: int = -1
 
     @property
     def launch_directory(self):
@@ -71,6 +74,7 @@ class Result:
     capture_count: int = 0
     restore_count: int = 0
     max_section_bytes: int = 0
+    durations: dict[str, list[float]] = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass
@@ -119,7 +123,8 @@ class Supervisor:
             remaining_count = self._plan.captures_per_step
         else:
             sections = [memoryview(section) for section in checkpoint.sections]
-            pids = image.restore_trees(self._context, checkpoint.metadata, sections)
+            with self._measure_duration("restore"):
+                pids = image.restore_trees(self._context, checkpoint.metadata, sections)
             self._context.root_pids = pids
             self._result.restore_count += 1
             remaining_count = checkpoint.remaining_capture_count
@@ -195,7 +200,8 @@ class Supervisor:
             processes = self._tracer.freeze(FREEZE_TIMEOUT_SECONDS)
             if self._plan.prepare_capture:
                 self._plan.prepare_capture(self._plan, processes)
-            capture = image.inspect_trees(self._context, processes)
+            with self._measure_duration("inspection"):
+                capture = image.inspect_trees(self._context, processes)
             capture.flush_mappings()
         except RetryError as error:
             self._result.retry_reasons.append(str(error))
@@ -204,12 +210,19 @@ class Supervisor:
         if self._plan.has_file_server:
             snapshot = self._call_server("save", capture.file_references)
         buffers = [memoryview(bytearray(bound)) for bound in capture.page_byte_bounds]
-        sizes = capture.write_pages(buffers)
+        with self._measure_duration("pages"):
+            sizes = capture.write_pages(buffers)
         self._result.max_section_bytes = max(self._result.max_section_bytes, *sizes)
         self._result.capture_count += 1
         self._read_outputs()
         sections = [bytes(buffer[:size]) for buffer, size in zip(buffers, sizes, strict=True)]
         return Checkpoint(capture.encode(), sections, snapshot, remaining_count)
+
+    @contextlib.contextmanager
+    def _measure_duration(self, phase):
+        start_time = time.monotonic()
+        yield
+        self._result.durations.setdefault(phase, []).append(time.monotonic() - start_time)
 
     def _call_server(self, *command):
         send_object(self._server, command)
@@ -244,10 +257,11 @@ def run_incarnation(plan, result, checkpoint, connection):
         snapshot = pickle.dumps(checkpoint and checkpoint.file_snapshot)
         run_memory_server(server_settings, descriptor, server_commands, server_events, snapshot)
 
+    plan.directory_descriptor = os.open(plan.directory, os.O_PATH)
     sandbox = enter_sandbox(
         settings,
         run_file_server if plan.has_file_server else None,
-        [item.fileno() for item in (connection, commands, events)],
+        [plan.directory_descriptor, *(item.fileno() for item in (connection, commands, events))],
         [server_commands.fileno(), server_events.fileno()],
     )
     try:

@@ -5,6 +5,7 @@ import collections
 import dataclasses
 import difflib
 import re
+import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -36,11 +37,16 @@ def run_program(program, arguments):
     reasons = collections.Counter(
         re.sub(r"\d+", "N", reason) for result in results for reason in result.retry_reasons
     )
+    durations = {
+        phase: round(1000 * statistics.median(values))
+        for phase, values in results[-1].durations.items()
+    }
     print(
         f"{program}: {len(results) - failure_count} of {len(results)} runs exact,"
         f" {sum(result.capture_count for result in results)} captures,"
         f" {sum(result.restore_count for result in results)} restores,"
-        f" {time.monotonic() - start_time:.1f} s, retries: {dict(reasons)}",
+        f" {time.monotonic() - start_time:.1f} s, median ms: {durations},"
+        f" retries: {dict(reasons)}",
         flush=True,
     )
     return failure_count == 0

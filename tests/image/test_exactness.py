@@ -11,6 +11,7 @@ import pytest
 from tests.image import corpus
 from tests.image.driver import run_plan
 from tideover.image import records
+from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing.batch import CallBatch
 
@@ -93,6 +94,24 @@ def test_signalfd_keeps_its_mask_and_unread_signal(tmp_path):
     plan = corpus.create_plan(["descriptors signal_reader"], tmp_path, restore_share=1)
     result = run_plan(dataclasses.replace(plan, prepare_capture=add_signal_reader))
     assert result.outputs == [b"b'\\n\\x00\\x00\\x00' {<Signals.SIGUSR2: 12>}\n"]
+
+
+def replace_mapped_file(plan, processes):
+    """Replace the file as a package manager does, once it is mapped."""
+    directory = plan.directory_descriptor
+    for pid in processes:
+        if any(mapping.name.endswith(b"/table") for mapping in procfs.read_mappings(pid)):
+            os.replace("update", "table", src_dir_fd=directory, dst_dir_fd=directory)
+
+
+def test_mapped_file_that_the_host_has_replaced_is_in_the_image(tmp_path):
+    (tmp_path / "table").write_bytes(b"first")
+    (tmp_path / "update").write_bytes(b"other")
+    program = f"files host_mapping {tmp_path / 'table'}"
+    plan = corpus.create_plan([program], tmp_path, restore_share=1, captures_per_step=1)
+    result = run_plan(dataclasses.replace(plan, prepare_capture=replace_mapped_file))
+    assert (result.error, result.outputs) == (None, [b"b'first'\n" * 6])
+    assert (tmp_path / "table").read_bytes() == b"other"
 
 
 def test_equal_pages_are_stored_once(tmp_path):

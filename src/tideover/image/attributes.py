@@ -1,7 +1,9 @@
 """A process's working directory, limits, and the settings that it has asked the kernel for."""
 
+import contextlib
 import os
 import resource
+from collections.abc import Iterable, Iterator
 
 from tideover.image import arch
 from tideover.image.errors import RestoreError
@@ -20,11 +22,27 @@ _LIMIT_COUNT = 16
 _BARRIER_REGISTRATIONS = {1 << 3: 1 << 4, 1 << 5: 1 << 6, 1 << 7: 1 << 8}
 
 
-def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attributes:
+@contextlib.contextmanager
+def make_dumpable(processes: Iterable[StoppedProcess]) -> Iterator[list[StoppedProcess]]:
+    """Yield those of `processes` that were not: root owns their /proc, which a user cannot read."""
+    changed_processes = []
+    try:
+        for process in processes:
+            if process.leader.run_system_call(Call.PRCTL, _PR_GET_DUMPABLE) != 1:
+                process.leader.run_system_call(Call.PRCTL, _PR_SET_DUMPABLE, 1)
+                changed_processes.append(process)
+        yield changed_processes
+    finally:
+        for process in changed_processes:
+            process.leader.run_system_call(Call.PRCTL, _PR_SET_DUMPABLE, 0)
+
+
+def save_attributes(
+    inspected: InspectedProcess, inspection: Inspection, is_dumpable: bool
+) -> Attributes:
     pid, batch = inspected.pid, CallBatch()
     subreaper_address = batch.add_data(bytes(4))
     batch.add_call(Call.PRCTL, _PR_GET_CHILD_SUBREAPER, subreaper_address)
-    dumpable_index = batch.add_call(Call.PRCTL, _PR_GET_DUMPABLE)
     huge_page_index = batch.add_call(Call.PRCTL, _PR_GET_THP_DISABLE)
     barrier_indices = {
         registration: batch.add_call(Call.MEMBARRIER, command)
@@ -35,7 +53,7 @@ def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attr
         inspection.files.add_link_target(b"/proc/%d/cwd" % pid, inspected.section),
         int(procfs.read_status(pid)["Umask"], 8),
         [resource.prlimit(pid, index) for index in range(_LIMIT_COUNT)],
-        batch.results[dumpable_index] == 1,
+        is_dumpable,
         any(batch.get_data(subreaper_address, 4)),
         batch.results[huge_page_index] > 0,
         _read_oom_adjustment(pid) - _read_oom_adjustment(os.getpid()),

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from tideover.filesystem.references import get_inode_path, prepare_snapshot
 from tideover.image import arch, system_v
-from tideover.image.attributes import save_attributes
+from tideover.image.attributes import make_dumpable, save_attributes
 from tideover.image.contents import PagePlan, open_descriptor
 from tideover.image.context import ImageContext
 from tideover.image.descriptors.table import save_descriptors
@@ -37,8 +37,10 @@ class Capture:
         metadata_byte_bound: An upper bound of the result of `encode`.
     """
 
-    def __init__(self, image: Image, pages: PagePlan, has_file_server: bool) -> None:
-        self._has_file_server = has_file_server
+    def __init__(
+        self, context: ImageContext, image: Image, pages: PagePlan, undumpable: list[StoppedProcess]
+    ) -> None:
+        self._has_file_server, self._undumpable = context.has_file_server, undumpable
         references = {
             index: file.reference
             for index, file in enumerate(image.files)
@@ -66,7 +68,8 @@ class Capture:
 
     def write_pages(self, buffers: Sequence[memoryview]) -> list[int]:
         """Write each rank's page section into its buffer, and return the bytes used."""
-        return self._pages.write_sections(buffers)
+        with make_dumpable(self._undumpable):
+            return self._pages.write_sections(buffers)
 
     def encode(self) -> bytes:
         """Return the group's metadata."""
@@ -81,6 +84,18 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
         ProgramError: A process has a kind of object that no image holds.
     """
     pages = PagePlan(len(context.root_pids))
+    with make_dumpable(stopped.values()) as undumpable:
+        return Capture(
+            context, _describe_trees(context, stopped, pages, undumpable), pages, undumpable
+        )
+
+
+def _describe_trees(
+    context: ImageContext,
+    stopped: Mapping[int, StoppedProcess],
+    pages: PagePlan,
+    undumpable: list[StoppedProcess],
+) -> Image:
     files = FileTable(context, pages)
     inspection = Inspection(context, pages, files)
     processes, live_processes = save_hierarchy(context, stopped)
@@ -92,13 +107,13 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
             save_address_space(inspected, inspection),
             tables[inspected.pid],
             save_signals(inspected),
-            save_attributes(inspected, inspection),
+            save_attributes(inspected, inspection, inspected.process not in undumpable),
         )
         for inspected in live_processes
     }
     for process in processes:
         process.state = states.get(process.pid)
-    image = Image(
+    return Image(
         version=FORMAT_VERSION,
         architecture=arch.ARCHITECTURE,
         register_layout=arch.read_register_layout(),
@@ -112,4 +127,3 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
         tracer_state=context.tracer.save_state(context.saved_directories),
         clocks=Clocks(time.monotonic_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)),
     )
-    return Capture(image, pages, context.has_file_server)

@@ -13,12 +13,13 @@ from tideover.image.errors import RestoreError
 from tideover.image.files import RestoredFiles
 from tideover.image.hierarchy import restore_hierarchy, write_last_pid
 from tideover.image.memory import restore_address_space
-from tideover.image.records import decode_image
+from tideover.image.records import ProcessState, decode_image
 from tideover.image.signal_frames import adapt_signal_frames
 from tideover.image.signals import restore_signals
 from tideover.image.state import Restoration
 from tideover.image.threads import restore_thread
 from tideover.image.transfer import DescriptorChannel
+from tideover.tracing.stopped import StoppedProcess
 
 
 def restore_trees(
@@ -40,15 +41,17 @@ def restore_trees(
         DescriptorChannel(context.first_runtime_descriptor) as channel,
     ):
         files.verify_host_files()
-        _restore_image(Restoration(context, image, sections, files, channel))
+        processes = _restore_image(Restoration(context, image, sections, files, channel))
     if context.has_file_server:
         finish_restore()
     context.tracer.restore_state(image.tracer_state)
+    for process, state in processes:
+        restore_restrictions(process, state.attributes)
     write_last_pid(image.last_pid)
     return image.root_pids
 
 
-def _restore_image(restoration: Restoration) -> None:
+def _restore_image(restoration: Restoration) -> list[tuple[StoppedProcess, ProcessState]]:
     image = restoration.image
     created = restore_hierarchy(restoration.context, image.processes)
     processes = [(created[item.pid], item.state) for item in image.processes if item.state]
@@ -66,4 +69,4 @@ def _restore_image(restoration: Restoration) -> None:
             restore_thread(process.threads[thread.tid], thread, image)
         adapt_signal_frames(process, state, image)
         restore_signals(process, state.signals)
-        restore_restrictions(process, state.attributes)
+    return processes

@@ -132,7 +132,7 @@ def run_generated_files():
         for descriptor in descriptors:
             record_values(bool(os.read(descriptor, 1 << 16)))
             os.lseek(descriptor, 0, os.SEEK_SET)
-            record_values(len(os.read(descriptor, 1 << 16).split()))
+            record_values(bool(os.read(descriptor, 1 << 16)))
 
 
 def run_signal_reader():

@@ -17,6 +17,7 @@ from steps import (
     compute_digest,
     get_error_name,
     iterate_steps,
+    libc,
     record_values,
     run_selected_program,
 )
@@ -178,10 +179,15 @@ def run_netcdf():
 
 
 def run_host_mapping(path):
+    """A private and a shared mapping whose descriptor is closed."""
+    libc.mmap.restype = ctypes.c_void_p
     with open(path, "rb") as file:
-        mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-    for _ in iterate_steps():
-        record_values(mapping[:])
+        addresses = [
+            libc.mmap(None, 1 << 16, mmap.PROT_READ, flags, file.fileno(), 0)
+            for flags in (mmap.MAP_PRIVATE, mmap.MAP_SHARED)
+        ]
+    for step in iterate_steps():
+        record_values(ctypes.string_at(addresses[step % 2]))
 
 
 if __name__ == "__main__":

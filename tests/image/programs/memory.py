@@ -6,9 +6,11 @@ import hashlib
 import mmap
 import multiprocessing
 import os
+import random
 import re
 import struct
 import time
+import zlib
 from multiprocessing.shared_memory import SharedMemory
 from pathlib import Path
 
@@ -62,6 +64,14 @@ def run_repeated_pages():
     for step in iterate_steps(2):
         data[step * 5000] = 2
         record_values(hashlib.sha1(data).hexdigest())
+
+
+def run_random_pages(mebibytes):
+    data = bytearray(random.Random(1).randbytes(1 << 20) * int(mebibytes))
+    for index in range(0, len(data), 4096):
+        struct.pack_into("Q", data, index, index)
+    for _ in iterate_steps(2):
+        record_values(zlib.crc32(data))
 
 
 def run_memory_files():

@@ -10,7 +10,17 @@ from collections import Counter
 from tideover.image import arch
 from tideover.image.descriptors.base import DescriptorInspection, OpenDescription, poll_events
 from tideover.image.errors import refuse_object
-from tideover.image.records import Epoll, EpollTarget, NamedStream, NetworkSocket, UnixSocket
+from tideover.image.records import (
+    Description,
+    DescriptionState,
+    Epoll,
+    EpollTarget,
+    NamedStream,
+    NetworkSocket,
+    SignalReader,
+    TimerReader,
+    UnixSocket,
+)
 from tideover.image.state import Restoration
 from tideover.support.libc import Call, call_kernel
 from tideover.tracing.batch import CallBatch
@@ -51,6 +61,29 @@ def _save_targets(epoll: OpenDescription, inspection: DescriptorInspection) -> l
     return targets
 
 
+def discard_new_edges(descriptor: int, epoll: Epoll, descriptions: list[Description]) -> None:
+    """Consume the events that the test of an eventfd's mode has caused in an idle instance."""
+    states = [
+        descriptions[target.description].state
+        for target in epoll.targets
+        if target.events & (select.EPOLLET | select.EPOLLONESHOT)
+    ]
+    can_have_event = any(_is_external(item) or isinstance(item, TimerReader) for item in states)
+    if states and not epoll.has_events and not can_have_event:
+        _consume_events(descriptor, len(epoll.targets))
+
+
+def _is_external(state: DescriptionState) -> bool:
+    """Return whether a target can become ready while the trees are frozen, or by a restore."""
+    is_reset = isinstance(state, UnixSocket) and state.is_reset
+    return is_reset or isinstance(state, NamedStream | NetworkSocket | SignalReader | Epoll)
+
+
+def _consume_events(descriptor: int, count: int) -> None:
+    events = ctypes.create_string_buffer(count * arch.EPOLL_EVENT.size)
+    call_kernel(Call.EPOLL_PWAIT, descriptor, events, count, 0)
+
+
 def restore_descriptions(instances: list[tuple[int, Epoll]], restoration: Restoration) -> list[int]:
     """The instances are empty until `add_targets`."""
     return [call_kernel(Call.EPOLL_CREATE1, os.O_CLOEXEC) for _ in instances]
@@ -66,21 +99,16 @@ def add_targets(
     descriptions = restoration.image.descriptions
     epoll = descriptions[index].state
     assert isinstance(epoll, Epoll)
-    unchanged_targets: list[EpollTarget] = []
-    changed_targets: list[EpollTarget] = []
+    internal_targets: list[EpollTarget] = []
+    external_targets: list[EpollTarget] = []
     for target in epoll.targets:
-        state = descriptions[target.description].state
-        is_changed = isinstance(state, NamedStream | NetworkSocket | Epoll) or (
-            isinstance(state, UnixSocket) and state.is_reset
-        )
-        (changed_targets if is_changed else unchanged_targets).append(target)
-    _register_targets(thread, descriptors[index], unchanged_targets, descriptors, restoration)
-    if unchanged_targets and not epoll.has_events:
+        is_external = _is_external(descriptions[target.description].state)
+        (external_targets if is_external else internal_targets).append(target)
+    _register_targets(thread, descriptors[index], internal_targets, descriptors, restoration)
+    if internal_targets and not epoll.has_events:
         # Adding a ready target makes an edge-triggered event, which the program has already had.
-        count = len(unchanged_targets)
-        events = ctypes.create_string_buffer(count * arch.EPOLL_EVENT.size)
-        call_kernel(Call.EPOLL_PWAIT, descriptors[index], events, count, 0)
-    _register_targets(thread, descriptors[index], changed_targets, descriptors, restoration)
+        _consume_events(descriptors[index], len(internal_targets))
+    _register_targets(thread, descriptors[index], external_targets, descriptors, restoration)
 
 
 def _register_targets(

@@ -31,11 +31,11 @@ KINDS = (
     _define_kind("Pipes and FIFOs", records.PipeEnd, pipes),
     _define_kind("Unix sockets", records.UnixSocket, unix_sockets),
     _define_kind("TCP and UDP sockets", records.NetworkSocket, network_sockets),
+    _define_kind("epoll", records.Epoll, epoll),  # Before eventfd, whose test makes events.
     _define_kind("eventfd", records.EventCounter, event_counters),
     _define_kind("signalfd", records.SignalReader, signal_readers),
     _define_kind("timerfd", records.TimerReader, timer_readers),
     _define_kind("pidfd", records.ProcessHandle, process_handles),
-    _define_kind("epoll", records.Epoll, epoll),
 )
 
 

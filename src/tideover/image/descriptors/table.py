@@ -45,7 +45,11 @@ def save_descriptors(
             items = [scan.descriptions[index] for index in indices]
             for index, item, state in zip(indices, items, kind.save(items, scan), strict=True):
                 saved[index] = Description(item.flags, state, _read_signal_owner(item))
-        return [saved[index] for index in range(len(saved))], tables
+        descriptions = [saved[index] for index in range(len(saved))]
+        for item, description in zip(scan.descriptions, descriptions, strict=True):
+            if isinstance(description.state, Epoll):
+                epoll.discard_new_edges(item.descriptor, description.state, descriptions)
+        return descriptions, tables
     finally:
         for item in scan.descriptions:
             os.close(item.descriptor)
