@@ -9,6 +9,7 @@ figure is a median with its range. Every run's digest is compared with that of t
 
 import argparse
 import contextlib
+import math
 import os
 import statistics
 import threading
@@ -143,11 +144,14 @@ class Benchmark:
         times = run.step_end_times[: WARM_UP_STEPS + 1]
         print(f"  warm-up: {times[-1] - times[0] - WARM_UP_STEPS * run.step_seconds:.2f} s added")
         reported = [
-            item.seconds
+            item
             for item in run.select(history.StepsSlowed)
             if any(item.start_time < time < item.end_time for time in capture_times)
         ]
-        print(f"  these checkpoints: {sum(added):.2f} s added, {sum(reported):.2f} s reported")
+        seconds = sum(item.seconds for item in reported)
+        error_seconds = math.hypot(*(item.error_seconds for item in reported))
+        text = f"{seconds:.2f} s" if history.is_accurate(seconds, error_seconds) else "unknown"
+        print(f"  these checkpoints: {sum(added):.2f} s added, {text} reported")
 
     def measure_memory(self, capture):
         def measure_peak(*run_options, block_size=None):

@@ -131,6 +131,17 @@ def test_interval_set_agrees_with_a_set_of_unit_intervals(intervals):
         units.update(range(start, end))
 
 
+def test_costs_that_were_not_measured_are_unknown():
+    entries = [
+        history.Resumed("i", 0, (1, 0), (1, 0, 1), "launch", 0, time=0),
+        history.Captured("i", 0, "a", 10, is_hold=False, pause_seconds=1, time=11),
+        history.StepsSlowed("checkpoint", 9, 15, 0, 6, time=20),
+        history.StepsSlowed("flush", 16, 26, 2, 0.2, time=30),
+        history.StepsSlowed("transfer", 41, 45, 0.1, 0.2, time=50),
+    ]
+    assert summarize(entries, "running").unknown_costs == ("startup", "checkpoints", "transfers")
+
+
 def test_slower_steps_are_counted_once_with_their_capture():
     entries = [
         history.Resumed("i", 0, (1, 0), (1, 0, 1), "launch", 1, time=0),

@@ -1,5 +1,7 @@
 """The meter recovers the delays that were added to a series of steps."""
 
+import random
+
 import pytest
 
 from tideover.node.ranks.slowdown import SlowdownMeter, StepMark
@@ -60,4 +62,29 @@ def test_cost_is_unknown_without_an_undisturbed_step():
     job = SteppingJob()
     job.run_steps("checkpoint", 100, 0.5)
     job.hold(1)
-    assert (job.slowdowns, job.meter.checkpoint_seconds, job.meter.flush_share) == ([], None, None)
+    assert (job.meter.checkpoint_seconds, job.meter.flush_share) == (None, None)
+    assert [(item.seconds, item.error_seconds) for item in job.slowdowns] == [(0, 150)]
+
+
+def test_checkpoints_back_to_back_each_get_their_share():
+    job = SteppingJob()
+    job.run_steps(None, 20)
+    for _ in range(40):
+        job.run_steps("checkpoint", 1, 0.25)
+        job.meter.count_capture()
+        job.run_steps("checkpoint", 3, 0.25)
+    assert job.meter.checkpoint_seconds == pytest.approx(1.0, rel=0.1)
+
+
+@pytest.mark.parametrize(("noise_seconds", "known_counts"), [(0.03, [100]), (0.4, range(20))])
+def test_reported_cost_is_accurate_or_unknown(noise_seconds, known_counts):
+    costs = []
+    for seed in range(100):
+        job, generator = SteppingJob(), random.Random(seed)
+        for work, step_count, delay_seconds in [(None, 20, 0), ("checkpoint", 5, 0.2)] * 9:
+            for _ in range(step_count):
+                job.run_steps(work, 1, delay_seconds + generator.gauss(0, noise_seconds))
+        costs.append(job.meter.checkpoint_seconds)
+    known_costs = [cost for cost in costs if cost is not None]
+    assert len(known_costs) in known_counts
+    assert sum(cost != pytest.approx(1.0, rel=0.3) for cost in known_costs) <= 5

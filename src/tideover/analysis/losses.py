@@ -26,11 +26,14 @@ from tideover.protocol.history import (
     Resumed,
     StepReached,
     StepsSlowed,
+    is_accurate,
 )
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import BackgroundWork
 
 Interval = tuple[float, float]
+
+_COST_NAMES = {"checkpoint": "checkpoints", "flush": "flushes", "transfer": "transfers"}
 
 
 class Interruption(msgspec.Struct, frozen=True, kw_only=True):
@@ -55,7 +58,12 @@ class Interruption(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Losses(msgspec.Struct, frozen=True, kw_only=True):
-    """Disjoint shares of a job's time. `downtime_seconds` lie between two runs of the job."""
+    """Disjoint shares of a job's time.
+
+    Attributes:
+        downtime_seconds: They lie between two runs of the job.
+        unknown_costs: As in `Summary`.
+    """
 
     downtime_seconds: float
     startup_seconds: float
@@ -67,6 +75,7 @@ class Losses(msgspec.Struct, frozen=True, kw_only=True):
     interruptions: list[Interruption]
     downtimes: list[Interval]
     capacity_waits: list[Interval]
+    unknown_costs: tuple[str, ...] = ()
 
 
 class IntervalSet:
@@ -126,17 +135,23 @@ def compute_losses(index: EventIndex) -> Losses:
         slowest = max(captures, key=lambda entry: entry.pause_seconds)
         checkpoint_seconds += counted.add(slowest.time - slowest.pause_seconds, slowest.time)
     slowdowns = _sum_slowdowns(windows, overlaps, counted)
+    slowdowns["checkpoint"] += checkpoint_seconds
+    unknown_costs = _list_unknown_costs(windows, slowdowns)
+    # An unmodified model's start-up begins after the resumption, and looks like any of its steps.
+    if resumptions and resumptions[0][0].step == 0 and 0 not in launches:
+        unknown_costs = ("startup", *unknown_costs)
     return Losses(
         downtime_seconds=downtime_seconds,
         startup_seconds=startup_seconds,
         finish_seconds=counted.add(_find_last_step_time(index, last_time), last_time),
         capacity_seconds=capacity_seconds,
-        checkpoint_seconds=checkpoint_seconds + slowdowns["checkpoint"],
+        checkpoint_seconds=slowdowns["checkpoint"],
         flush_seconds=slowdowns["flush"],
         transfer_seconds=slowdowns["transfer"],
         interruptions=interruptions,
         downtimes=downtimes,
         capacity_waits=capacity.list_intervals(),
+        unknown_costs=unknown_costs,
     )
 
 
@@ -159,6 +174,20 @@ def _sum_slowdowns(
         lasting_share = 1 - overlap / (window.end_time - window.start_time)
         totals[window.cause] += lasting_share * window.seconds - pause_seconds
     return {cause: max(0.0, seconds) for cause, seconds in totals.items()}
+
+
+def _list_unknown_costs(
+    windows: Sequence[StepsSlowed], totals: dict[str, float]
+) -> tuple[str, ...]:
+    """Independent errors add as squares. Those of windows without a baseline have one sign."""
+    names = []
+    for cause, name in _COST_NAMES.items():
+        own_windows = [item for item in windows if item.cause == cause]
+        error_seconds = math.hypot(*(item.error_seconds for item in own_windows if item.seconds))
+        error_seconds += sum(item.error_seconds for item in own_windows if not item.seconds) / 2
+        if not is_accurate(totals[cause], error_seconds):
+            names.append(name)
+    return tuple(names)
 
 
 def _find_downtimes(index: EventIndex) -> list[Interval]:

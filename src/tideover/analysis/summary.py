@@ -49,6 +49,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         rollback_count: Recoveries that restored the surviving ranks in place.
         relaunch_count: Recoveries that restarted surviving ranks. With the client or markers, every
             takeover and rollback does.
+        unknown_costs: Those of "startup", "checkpoints", "flushes" and "transfers" whose figure
+            may be wrong by over 30%.
         interruptions: The progress lost to each takeover and recovery.
     """
 
@@ -66,6 +68,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     injected_fault_count: int = 0
     skipped_fault_count: int = 0
     lost_seconds: LostSeconds = LostSeconds()
+    unknown_costs: tuple[str, ...] = ()
     interruptions: tuple[Interruption, ...] = ()
 
 
@@ -107,5 +110,6 @@ def summarize_index(index: EventIndex, losses: Losses, state: str) -> Summary:
             recomputation=sum(item.recomputation_seconds for item in recoveries),
             capacity=losses.capacity_seconds,
         ),
+        unknown_costs=losses.unknown_costs,
         interruptions=tuple(losses.interruptions),
     )

@@ -88,6 +88,8 @@ def format_status(job_name: str, job_status: "JobStatus") -> str:
         )
     if job_status.checkpoint_cost_seconds is not None:
         rows.append(("Cost of a checkpoint", format_duration(job_status.checkpoint_cost_seconds)))
+    elif job_status.state == "running":
+        rows.append(("Cost of a checkpoint", "unknown"))
     if job_status.flush_slowdown is not None:
         rows.append(("Slowdown in a flush", f"{job_status.flush_slowdown:.1%}"))
     if job_status.step_count and job_status.step_seconds and job_status.state == "running":

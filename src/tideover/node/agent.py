@@ -240,6 +240,10 @@ class Agent:
                 for instance in self._ranks.instances.values():
                     instance.record_notice()
             case events.CaptureDone():
+                if (
+                    captured := self._ranks.instances.get(event.instance_id)
+                ) and not captured.group:
+                    self._ranks.slowdown.count_capture()
                 self._context.tasks.start(self._free_idle_buffers())
         if not self._is_poll_scheduled:
             self._is_poll_scheduled = True

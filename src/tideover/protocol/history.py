@@ -143,13 +143,20 @@ class StepReached(InstanceEntry, frozen=True):
 class StepsSlowed(Entry, frozen=True):
     """The steps between two Unix times took `seconds` longer than undisturbed ones.
 
-    That includes any capture among them. Noise can make `seconds` negative.
+    That includes any capture among them. Noise can make `seconds` negative, and `error_seconds` is
+    its standard error. Without undisturbed steps, they are 0 and the whole duration.
     """
 
     cause: Literal["checkpoint", "flush", "transfer"]
     start_time: float
     end_time: float
     seconds: float
+    error_seconds: float = 0.0
+
+
+def is_accurate(seconds: float, error_seconds: float) -> bool:
+    """Return whether a measured cost is within 30% of the true one, by two standard errors."""
+    return 2 * error_seconds <= 0.3 * seconds
 
 
 class InstanceEnded(InstanceEntry, frozen=True):

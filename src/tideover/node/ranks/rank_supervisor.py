@@ -31,6 +31,7 @@ from tideover.rank import stack_dumps
 from tideover.rank.shared_words import (
     PROCESS_ID,
     STACK_DUMP_COUNT,
+    STEP,
     STEP_END_NANOSECONDS,
     TIMED_STEP,
 )
@@ -54,6 +55,7 @@ class RankSupervisor:
         self.plan = Plan(PlanHeader(), (None,) * context.settings.parameters.group_count)
         self.slowdown = SlowdownMeter(self._record_slowdown)
         self._stopped_at = 0.0
+        self._sampled_mark: StepMark | None = None
         self._context = context
         self._fork_server = fork_server
         self._print_lines = print_lines
@@ -82,11 +84,22 @@ class RankSupervisor:
         instance = next((item for item in self.instances.values() if item.group == 0), None)
         if instance is None or instance.links.generation is None or instance.captures.is_held:
             self._stopped_at = now
-        elif (end_time := instance.ranks[0].words[STEP_END_NANOSECONDS] / 1e9) > self._stopped_at:
-            mark = StepMark(instance.ranks[0].words[TIMED_STEP], end_time)
+            self._sampled_mark = None
+        elif (mark := self._read_mark(instance.ranks[0].words, now)).time <= self._stopped_at:
+            mark = None
         self.slowdown.update(work, mark, now)
         if instance is None:  # Another node's measurements replace these.
             self.slowdown = SlowdownMeter(self._record_slowdown)
+
+    def _read_mark(self, words: memoryview, now: float) -> StepMark:
+        """The step of a rank that reads no clock has the time of the sample that first shows it."""
+        if words[STEP_END_NANOSECONDS]:
+            return StepMark(words[TIMED_STEP], words[STEP_END_NANOSECONDS] / 1e9)
+        if self._sampled_mark is None:
+            self._sampled_mark = StepMark(words[STEP], self._stopped_at)
+        elif self._sampled_mark.step != words[STEP]:
+            self._sampled_mark = StepMark(words[STEP], now)
+        return self._sampled_mark
 
     def reserve_buffers(self, group_bytes: int) -> None:
         """Allocate a spare's buffers in the background, again if the pieces' size doubles."""
@@ -228,10 +241,10 @@ class RankSupervisor:
             )
 
     def _record_slowdown(self, slowdown: Slowdown) -> None:
-        cause, start_time, end_time, seconds = slowdown
+        cause, start_time, end_time, *seconds = slowdown
         offset = time.time() - time.monotonic()
         self._context.record(
-            history.StepsSlowed(cause, start_time + offset, end_time + offset, seconds)
+            history.StepsSlowed(cause, start_time + offset, end_time + offset, *seconds)
         )
 
     def _warn_of_stall(
