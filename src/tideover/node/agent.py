@@ -161,6 +161,9 @@ class Agent:
         status = replace(
             status, reported_at=time.time(), resume_command=self._settings.resume_command
         )
+        if (rejection := self._context.store_rejection) and not status.has_ended:
+            note = f"the store rejects the requests of {self._settings.node_id}: {rejection}"
+            status = replace(status, message="; ".join(filter(None, (status.message, note))))
         if problem is None:
             return status
         return replace(status, last_problem=problem.message, last_problem_time=problem.time)

@@ -14,7 +14,7 @@ from tideover.node.connections.network import Network
 from tideover.node.settings import NodeSettings
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.protocol import events, history
-from tideover.store.base import Store
+from tideover.store.base import RejectedRequestError, Store
 from tideover.store.keys import InvalidKeyError, KeyTooLongError
 from tideover.store.throttle import TokenBucket
 from tideover.ticks import Ticker
@@ -36,6 +36,7 @@ class NodeContext:
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
         get_committed_id: Returns the newest recorded checkpoint that this node knows of.
         received_bytes: About how many bytes of pieces have arrived from peers.
+        store_rejection: Why the store refuses this node's requests, until one of them succeeds.
         store_failure_counts: The failures in a row of each store request that is under way.
     """
 
@@ -54,6 +55,7 @@ class NodeContext:
     get_committed_id: Callable[[], str | None] = lambda: None
     received_bytes: int = field(default=0, init=False)
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
+    store_rejection: str = field(default="", init=False)
     _store_problem_at: float = field(default=-math.inf, init=False)
 
     async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:
@@ -85,6 +87,8 @@ class NodeContext:
 
     def report_store_error(self, error: StoreError) -> None:
         """Tell the user, but not about every retry."""
+        if isinstance(error, RejectedRequestError):
+            self.store_rejection = str(error)
         if time.monotonic() - self._store_problem_at >= STORE_PROBLEM_INTERVAL_SECONDS:
             self._store_problem_at = time.monotonic()
             self.record(history.Problem(message=f"store request failed, retrying: {error}"))

@@ -120,6 +120,7 @@ class StoreAccess:
             try:
                 await run_in_thread(write)
                 counts.pop(kind, None)
+                self._context.store_rejection = ""
             except StoreError as error:
                 if kind == "heartbeat" and self._is_leading:
                     counts[kind] = counts.get(kind, 0) + 1
