@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from tideover.libmpi.interface.abi import HANDLE_KINDS, MPICH, OPEN_MPI, PREDEFINED_HANDLES, Abi
 
+_CALLBACKS = "__mpi_f08_callbacks_MOD_mpi"
 _STATUS_CONVERSIONS = ("c2f", "f2c", "c2f08", "f082c", "f082f", "f2f08")
 # The size in bytes of each type of MPI_Sizeof, by its name in `use mpi` and in mpi_f08.
 _MPICH_SIZES = {"ch1": 1, "l4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16} | {
@@ -53,6 +54,7 @@ def define_procedures(abi: Abi) -> Iterator[str]:
     for item in PREDEFINED_HANDLES:
         handle = item.open_mpi_handle if abi is OPEN_MPI else item.handle
         synonyms = {"LONG_LONG_INT": ["LONG_LONG"], "C_FLOAT_COMPLEX": ["C_COMPLEX"]}
+        synonyms["CXX_FLOAT_COMPLEX"] = ["CXX_COMPLEX"]
         for name in [item.name, *synonyms.get(item.name, [])] if handle is not None else []:
             yield f"EXPORT const int __{module}_MOD_mpi_{name.lower()} = {handle};"
 
@@ -72,6 +74,7 @@ def _define_functions() -> Iterator[str]:
             yield from define_function("uint64_t", symbols, parameters, body)
     symbols = [*list_c_symbols("Pcontrol"), *_list_all_fortran_symbols("Pcontrol")]
     symbols += [*_list_all_fortran_symbols("F_sync_reg"), *list_f08_symbols("F_sync_reg", "f08ts")]
+    symbols += [*list_fortran_symbols("conversion_fn_null"), f"{_CALLBACKS}_conversion_fn_null"]
     # A program that asks for support of a GPU gets the answer "no".
     symbols += [f"MPIX_Query_{name}_support" for name in ("cuda", "rocm", "hip", "ze")]
     yield from define_function("int", symbols, [], "return 0;")
@@ -120,7 +123,7 @@ def _define_callbacks() -> Iterator[str]:
             symbols += ["MPIR_Dup_fn"] * (prefix + name == "dup_fn")
             yield from define_function("int", symbols, parameters, f"{c_body} return 0;")
             symbols = list_fortran_symbols(prefix + name)
-            symbols.append(f"__mpi_f08_callbacks_MOD_mpi_{prefix}{name}")
+            symbols.append(f"{_CALLBACKS}_{prefix}{name}")
             body = f"{fortran_body} *error = 0;"
             yield from define_function("void", symbols, [*parameters, "int *error"], body)
 

@@ -110,7 +110,7 @@ _ENVIRONMENT = {
     "Finalize": "",
     "Abort": "comm? int",
     **dict.fromkeys(("Get_version", "Abi_get_version"), ">int >int"),
-    **dict.fromkeys(("Abi_get_info", "Abi_get_fortran_info"), ">info"),
+    "Abi_get_info": ">info",
     **dict.fromkeys(("Get_library_version", "Get_processor_name"), ">string >int"),
     "Get_address": "location >aint",
     "Address": "location >oldaint",
@@ -317,13 +317,13 @@ _REFUSED_SUFFIXES = {
         create_errhandler create_keyval delete_attr detach fence flush flush_all flush_local
         flush_local_all free free_keyval get_attr get_errhandler get_group get_info get_name lock
         lock_all post set_attr set_errhandler set_info set_name shared_query* start sync test unlock
-        unlock_all wait""",
+        unlock_all wait allocate_cptr allocate_shared_cptr shared_query_cptr""",
     "Comm_": "accept connect create_from_group join remote_group remote_size spawn spawn_multiple",
     "Intercomm_": "create create_from_groups merge",
     "Session_": """attach_buffer* call_errhandler create_errhandler detach_buffer* finalize
         flush_buffer get_errhandler get_info get_nth_pset get_num_psets get_pset_info iflush_buffer
         init set_errhandler set_info""",
-    "Abi_": "get_fortran_booleans set_fortran_booleans set_fortran_info",
+    "Abi_": "get_fortran_booleans get_fortran_info set_fortran_booleans set_fortran_info",
     "T_category_": """changed get_categories get_cvars get_events get_index get_info get_num
         get_num_events get_pvars""",
     "T_cvar_": "get_index get_info get_num handle_alloc handle_free read write",

@@ -3,7 +3,13 @@
 from collections.abc import Sequence
 from typing import Any
 
-from tideover.libmpi.interface.abi import MPICH, PREDEFINED_HANDLES, ErrorClass, limit_count
+from tideover.libmpi.interface.abi import (
+    HANDLES,
+    MPICH,
+    PREDEFINED_HANDLES,
+    ErrorClass,
+    limit_count,
+)
 from tideover.libmpi.interface.routines import Parameter, Routine
 from tideover.libmpi.objects.context import Context, MpiError, check_argument, pack_integers
 from tideover.libmpi.objects.tables import Datatype, Tables
@@ -20,6 +26,7 @@ _OBJECT_KINDS = {
 }
 _NULL_HANDLES = {item.kind: item.handle for item in PREDEFINED_HANDLES if "_NULL" in item.name}
 _TYPE_NAMES = {item.handle: item.name for item in PREDEFINED_HANDLES if item.kind == "type"}
+_TYPE_NAMES[HANDLES["C_FLOAT_COMPLEX"]] = "C_COMPLEX"
 _SPECIAL_RANKS = ("PROC_NULL", "ANY_SOURCE", "ROOT")
 _STATUS_IGNORE, _STATUS_WORD_COUNT = 1, 5
 
@@ -32,12 +39,14 @@ def find_datatype(tables: Tables, handle: int) -> Datatype | None:
     return tables.datatypes.get(handle)
 
 
-def get_object(tables: Tables, kind: str, handle: int) -> Any:
+def get_object(context: Context, kind: str, handle: int) -> Any:
     table_name, noun, error_class = _OBJECT_KINDS[kind]
-    table = getattr(tables, table_name)
-    item = find_datatype(tables, handle) if kind == "type" else table.get(handle)
+    table = getattr(context.tables, table_name)
+    item = find_datatype(context.tables, handle) if kind == "type" else table.get(handle)
     if item is None:
         problem = "is null" if handle == _NULL_HANDLES[kind] else "is unknown or has been freed"
+        if kind == "info" and not context.is_open_mpi:
+            error_class = ErrorClass.ARG
         raise MpiError(error_class, f"The {noun} {problem}.")
     return item
 
@@ -77,7 +86,7 @@ def _decode_input(context: Context, routine: Routine, parameter: Parameter, argu
     if kind in _OBJECT_KINDS:
         if parameter.is_nullable and argument == _NULL_HANDLES[kind]:
             return None
-        values = [get_object(context.tables, kind, handle) for handle in values]
+        values = [get_object(context, kind, handle) for handle in values]
     return values[0] if parameter.length is None else values
 
 

@@ -142,11 +142,10 @@ def split_by_type(
     """Only the ranks of a group share memory for good."""
     integers = context.integers
     guided_types = integers["COMM_TYPE_HW_GUIDED"], integers.get("COMM_TYPE_RESOURCE_GUIDED")
-    if split_type in guided_types and not (info and info.entries):
-        split_type = UNDEFINED
-    elif split_type in guided_types and info:
-        is_shared = info.entries.get(b"mpi_hw_resource_type") == b"mpi_shared_memory"
-        split_type = integers["COMM_TYPE_SHARED"] if is_shared else split_type
+    if split_type in guided_types:
+        resource = info.entries.get(b"mpi_hw_resource_type") if info else None
+        known_types = {None: UNDEFINED, b"mpi_shared_memory": integers["COMM_TYPE_SHARED"]}
+        split_type = known_types.get(resource, split_type)
     if split_type not in (UNDEFINED, integers["COMM_TYPE_SHARED"]):
         description = f"MPI_Comm_split_type with {split_type=} instead of MPI_COMM_TYPE_SHARED"
         return errors.refuse_call(context, description.encode())

@@ -24,6 +24,7 @@ from tideover.libmpi.objects import (  # noqa: F401
     errors,
     groups,
     infos,
+    request_statuses,
     topologies,
     type_constructors,
 )
@@ -39,10 +40,10 @@ from tideover.libmpi.objects.type_maps import describe_map
 
 
 def create_control_plane(rank: int, rank_count: int, group_size: int) -> ControlPlane:
-    return _RankControlPlane(rank, rank_count, group_size)
+    return RankControlPlane(rank, rank_count, group_size)
 
 
-class _RankControlPlane:
+class RankControlPlane:
     def __init__(self, rank: int, rank_count: int, group_size: int) -> None:
         self._rank_count, self._group_size = rank_count, group_size
         self._tables = create_tables(rank, rank_count)

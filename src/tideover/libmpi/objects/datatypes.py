@@ -16,8 +16,7 @@ from tideover.libmpi.objects.type_maps import (
 )
 
 Status = Sequence[int]  # The five integers of MPICH's MPI_Status.
-# By the name after "MPI_TYPECLASS_": the types that MPI_Type_match_size gives in MPICH and in
-# Open MPI, by their sizes.
+# By the name after "MPI_TYPECLASS_": the types that MPI_Type_match_size gives, by their sizes.
 _MATCHING_TYPES = {
     "INTEGER": {size: f"INTEGER{size}" for size in (1, 2, 4, 8)},
     "REAL": {size: f"REAL{size}" for size in (4, 8, 16)},
@@ -142,7 +141,8 @@ def match_size(context: Context, type_class: int, size: int) -> int:
     classes = {context.integers[f"TYPECLASS_{key}"]: item for key, item in _MATCHING_TYPES.items()}
     names = classes.get(type_class, {})
     check_argument(size in names, f"No type of class {type_class} has {size} bytes.")
-    return HANDLES[names[size]]
+    is_default_complex = context.is_open_mpi and names[size] == "COMPLEX8"
+    return HANDLES["COMPLEX" if is_default_complex else names[size]]
 
 
 @register_handler("Type_get_value_index")

@@ -4,6 +4,7 @@ from tideover.libmpi.calls import Callback, Fatal
 from tideover.libmpi.interface.abi import HANDLES, ErrorClass
 from tideover.libmpi.objects.attributes import delete_attributes
 from tideover.libmpi.objects.context import Context, check_argument, register_handler
+from tideover.libmpi.objects.infos import create_info
 from tideover.libmpi.objects.tables import Communicator, Operation
 
 _THREAD_SINGLE, _THREAD_MULTIPLE = 0, 3
@@ -72,9 +73,10 @@ def get_standard_abi_version(context: Context) -> tuple[int, int]:
     return -1, -1
 
 
-@register_handler("Abi_get_info", "Abi_get_fortran_info", needs_init=False)
-def get_standard_abi_info(context: Context) -> int:
-    return HANDLES["INFO_NULL"]
+@register_handler("Abi_get_info", needs_init=False)
+def get_integer_sizes(context: Context) -> int:
+    keys = b"mpi_aint_size", b"mpi_count_size", b"mpi_offset_size"
+    return create_info(context, dict.fromkeys(keys, b"8"))
 
 
 @register_handler("Get_library_version", needs_init=False)
@@ -100,7 +102,8 @@ def create_operation(context: Context, function: int, is_commutative: int, adapt
 
 @register_handler("Op_commutative", is_cached=True)
 def is_commutative(context: Context, operation: Operation) -> bool:
-    return operation.is_commutative
+    is_selection = operation.handle in (HANDLES["REPLACE"], HANDLES["NO_OP"])
+    return context.is_open_mpi if is_selection else operation.is_commutative
 
 
 @register_handler("Op_free")

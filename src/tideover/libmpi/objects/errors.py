@@ -217,5 +217,6 @@ def remove_user_error(context: Context, code: int) -> None:
     check_argument(is_expected, f"{code} is an error {'class' if is_class else 'code'}.")
     code_count = sum(item.error_class == code for item in user_errors.values())
     check_argument(code_count <= 1, f"The error class {code} still has codes.", ErrorClass.OTHER)
+    check_argument(not user_errors[code].text, f"{code} still has a string.", ErrorClass.OTHER)
     del user_errors[code]
     _invalidate_last_used_code(context)

@@ -34,7 +34,8 @@ def _create_map(context: Context, blocks: Sequence[Block], axes: Pairs = ()) -> 
     for count, _ in axes:
         check_argument(count >= 0, f"The count {count} is negative.", ErrorClass.COUNT)
     for _, length, _ in blocks:
-        check_argument(length >= 0, f"The block length {length} is negative.")
+        error_class = ErrorClass.ARG if context.is_open_mpi else ErrorClass.COUNT
+        check_argument(length >= 0, f"The block length {length} is negative.", error_class)
     return create_map(blocks, axes, "struct" in context.call.name, context.is_open_mpi)
 
 

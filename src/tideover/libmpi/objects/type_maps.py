@@ -185,7 +185,7 @@ def create_map(
         true_bounds = _repeat_bounds(true_bounds, 0, count, stride)
     compute_bounds = _compute_open_mpi_bounds if is_open_mpi else _compute_mpich_bounds
     bounds = compute_bounds(used, axes) if used else (0, 0)
-    if is_struct and not is_open_mpi:
+    if is_struct and not is_open_mpi and len(children) > 1:  # It treats others as hindexed.
         bounds = _pad_bounds(bounds, alignment)
     elements = {item.element for _, _, item in data or blocks}
     return TypeMap(
