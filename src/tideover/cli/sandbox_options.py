@@ -12,7 +12,9 @@ from tideover.cli.model_options import check_script_options, create_model_progra
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 from tideover.job_token import get_default_token_file
+from tideover.libmpi.service import build_libraries
 from tideover.node.startup.program import Program, SandboxOptions
+from tideover.sandbox.machine import check_machine
 
 # botocore reads keys from these files, and the variables override their paths.
 _KEY_FILES = {
@@ -44,6 +46,9 @@ def create_sandbox_program(options: JobOptions) -> Program:
     for directory in options.job_directories or ():
         if not directory.is_dir():
             raise ConfigurationError(f"--job-directory {directory} is not a directory")
+    if problems := check_machine():
+        raise ConfigurationError("\n".join(problem.describe() for problem in problems))
+    build_libraries()
     sandbox = SandboxOptions(
         launch_directory=os.getcwd(),
         job_directories=tuple(map(os.path.realpath, options.job_directories or ())),

@@ -29,6 +29,7 @@ from tideover.node.connections.control import ControlConnections
 from tideover.node.connections.handshake import Credentials
 from tideover.node.connections.network import Network
 from tideover.node.context import NodeContext
+from tideover.node.files.publications import FilePublications
 from tideover.node.local_faults import DISK_ERRNOS
 from tideover.node.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.node.output_files import Publications
@@ -140,12 +141,16 @@ class Agent:
         self._control = ControlConnections(network, context.tasks, self._submit)
         self._store_access = StoreAccess(context, job.identity)
         self._transfers = Transfers(context)
-        self._publications = Publications(
+        publication_arguments = (
             context,
             self._store_access.log,
             lambda: self._node.agent.directive.log_position,
             self._transfers.flush_bucket,
-            self._ranks.mark_stored,
+        )
+        self._publications = (
+            FilePublications(*publication_arguments)
+            if settings.program.sandbox
+            else Publications(*publication_arguments, self._ranks.mark_stored)
         )
 
     @property
@@ -337,6 +342,8 @@ class Agent:
                 await self._control.accept(connection)
             case requests.RankRequest():
                 await self._ranks.accept_rank_connection(connection, request)
+            case requests.FileRequest():
+                await self._ranks.accept_file_connection(connection, request)
             case requests.FenceRequest():
                 await self._ranks.serve_fence(connection, request)
             case requests.PiecesRequest():

@@ -2,7 +2,6 @@
 
 import os
 import runpy
-import signal
 import traceback
 
 from tideover.checks import Check
@@ -86,10 +85,3 @@ def _format_failure(error: BaseException) -> str:
     parts = (_truncate_text(part, MAX_FAILURE_LENGTH // 4) for part in report.format())
     text = "".join(parts).rstrip()
     return f"\n{text}".encode(errors="backslashreplace").decode()
-
-
-def describe_exit(exit_code: int) -> str:
-    """Describe an exit code, or a signal's number negated."""
-    if exit_code >= 0:
-        return f"exited with code {exit_code}"
-    return f"was killed by signal {-exit_code} ({signal.strsignal(-exit_code)})"

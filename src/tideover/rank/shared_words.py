@@ -35,6 +35,7 @@ STACK_DUMP_COUNT = 15  # One more than the dumps by `stack_dumps`, or 0 for a co
 LONG_STEP_MEMORY_NANOSECONDS = 6 * 3600 * 10**9
 
 _WORDS_PER_LINE = 16
+LIMIT_OFFSET = 0
 
 
 class SharedWords:
@@ -65,6 +66,11 @@ def create_shared_words(group_size: int) -> tuple[SharedWords, int]:
     for rank_words in words.ranks:
         rank_words[STEP] = SETUP_STEP
     return words, descriptor
+
+
+def get_step_offset(index: int) -> int:
+    """Return the position in bytes of the step of the group's rank `index`."""
+    return 8 * (_WORDS_PER_LINE * (index + 1) + STEP)
 
 
 def record_step_time(words: memoryview, start_ns: int) -> None:

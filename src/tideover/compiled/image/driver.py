@@ -18,9 +18,10 @@ from tideover.rank import messages
 from tideover.rank.agent_link import AgentLink, Rollback
 from tideover.rank.compiled.base_driver import BaseDriver
 from tideover.rank.compiled.settings import OUTPUT_DIRECTORY_NOTE, ModelSettings
-from tideover.rank.failures import describe_exit, describe_failure
+from tideover.rank.failures import describe_failure
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.piece import PieceReader
+from tideover.support.exits import describe_exit
 from tideover.transport.shared_memory import fence_memory
 
 

@@ -39,7 +39,6 @@ from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, NodeFault, Plan, Progress, Route
 from tideover.rank import messages
-from tideover.rank.failures import describe_exit
 from tideover.rank.output_path import get_directory_name
 from tideover.rank.piece import PieceLabel, PieceWriter
 from tideover.rank.shared_words import (
@@ -54,6 +53,7 @@ from tideover.rank.shared_words import (
     STEP_STRIDE,
     create_shared_words,
 )
+from tideover.support.exits import describe_exit
 from tideover.transport.shared_memory import GroupChannels
 
 MAX_REPORTED_CALLS = 4
@@ -182,6 +182,12 @@ class Instance:
                         report_evidence(self._context, self.instance_id, self._save_evidence())
                     )
                 self._stop()
+
+    def apply_plan(self, plan: Plan) -> None:
+        """Use new routes."""
+        self.links.apply_plan(plan)
+        if self.world:
+            self.world.apply_plan(plan)
 
     def record_notice(self) -> None:
         """Tell the ranks that SIGTERM may be on its way to the node's other processes."""

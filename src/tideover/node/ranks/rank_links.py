@@ -10,10 +10,11 @@ import socket
 import struct
 import termios
 from collections import defaultdict
+from collections.abc import Sequence
+from typing import Protocol
 
 from tideover.node.connections.requests import RankRequest
 from tideover.node.context import NodeContext
-from tideover.node.ranks.rank_process import RankProcess
 from tideover.protocol import events
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import LinkFailure, Plan, Route, Traffic
@@ -21,6 +22,15 @@ from tideover.rank import messages
 
 # tcpi_bytes_acked and tcpi_bytes_received in `struct tcp_info` of linux/tcp.h.
 _TCP_INFO = struct.Struct("120xQQ")
+
+
+class LinkedRank(Protocol):
+    """The receiver of connections."""
+
+    rank: int
+
+    def send(self, message: messages.ToRank, descriptors: Sequence[int], /) -> None:
+        """Deliver an `Attach`, `AddConnection` or `DropConnections`."""
 
 
 class RankLinks:
@@ -31,7 +41,7 @@ class RankLinks:
     """
 
     def __init__(
-        self, context: NodeContext, instance_id: str, ranks: list[RankProcess], plan: Plan
+        self, context: NodeContext, instance_id: str, ranks: Sequence[LinkedRank], plan: Plan
     ) -> None:
         self.generation: Epoch | None = None
         self.plan = plan
@@ -97,7 +107,7 @@ class RankLinks:
         rank = self._ranks[request.target_rank % self._group_size]
         self._hand_over(connection, rank, request.source_rank)
 
-    def connect(self, rank: RankProcess, peer_rank: int) -> None:
+    def connect(self, rank: LinkedRank, peer_rank: int) -> None:
         """Open a connection in the background, for as long as the route is current."""
         route = self._get_route(peer_rank)
         is_new = (rank.rank, peer_rank) not in self._pairs
@@ -112,7 +122,7 @@ class RankLinks:
         """Report a broken connection, unless the rank has yet to learn that its route is stale."""
         route = self._get_route(message.peer_rank)
         if route is not None and message.route_change_count == self._route_change_count:
-            self._report_failure(route)
+            self.report_failure(route)
 
     def measure_traffic(self) -> tuple[Traffic, ...]:
         """Return the byte counts per peer group, or none if the kernel does not have them."""
@@ -126,7 +136,7 @@ class RankLinks:
         except (OSError, struct.error):
             return ()
 
-    async def _connect(self, rank: RankProcess, route: Route, request: RankRequest) -> None:
+    async def _connect(self, rank: LinkedRank, route: Route, request: RankRequest) -> None:
         def is_current() -> bool:
             is_routed = self._get_route(request.target_rank) == route
             return is_routed and self.generation == request.generation
@@ -138,7 +148,7 @@ class RankLinks:
                 )
             except OSError:
                 if is_current():
-                    self._report_failure(route)
+                    self.report_failure(route)
                 await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
                 continue
             if is_current():
@@ -147,12 +157,13 @@ class RankLinks:
                 connection.close()
             return
 
-    def _hand_over(self, connection: socket.socket, rank: RankProcess, peer_rank: int) -> None:
+    def _hand_over(self, connection: socket.socket, rank: LinkedRank, peer_rank: int) -> None:
         self._sockets[peer_rank // self._group_size].append(connection)
         self._pairs.add((rank.rank, peer_rank))
         rank.send(messages.AddConnection(peer_rank), [connection.fileno()])
 
-    def _report_failure(self, route: Route) -> None:
+    def report_failure(self, route: Route) -> None:
+        """Tell the coordinator that a connection to `route` has failed."""
         if self.generation is not None:
             failure = LinkFailure(
                 route.node_id, self.generation, route.instance_id, self._instance_id

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tideover.node.connections.requests import (
     ChunkRequest,
     FenceRequest,
+    FileRequest,
     ManifestRequest,
     RankRequest,
     SharedOutputRequest,
@@ -21,6 +22,7 @@ from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.instance import Instance
 from tideover.node.ranks.rank_process import RankProcess
 from tideover.node.ranks.slowdown import Slowdown, SlowdownMeter, StepMark
+from tideover.node.sandboxes.instance import SandboxInstance
 from tideover.node.supervisor_messages import LinesPrinted
 from tideover.node.tasks import run_in_thread
 from tideover.output.chunks import read_local_chunk
@@ -51,7 +53,9 @@ class RankSupervisor:
         fork_server: ForkServer,
         print_lines: Callable[[LinesPrinted], None],
     ) -> None:
-        self.instances: dict[str, Instance] = {}
+        self.instances: dict[str, Instance | SandboxInstance] = {}
+        # After the job's failure, their file servers serve each other until the agent exits.
+        self._failed_instances: dict[str, Instance | SandboxInstance] = {}
         self.plan = Plan(PlanHeader(), (None,) * context.settings.parameters.group_count)
         self.slowdown = SlowdownMeter(self._record_slowdown)
         self._stopped_at = 0.0
@@ -119,22 +123,20 @@ class RankSupervisor:
         """Use new routes."""
         self.plan = plan
         for instance in self.instances.values():
-            instance.links.apply_plan(plan)
-            if instance.world:
-                instance.world.apply_plan(plan)
+            instance.apply_plan(plan)
         self._announce_change()
 
     def execute(self, instruction: instructions.InstanceInstruction) -> None:
         """Start an instance, or pass the instruction to it."""
         instance_id = instruction.instance_id
         if isinstance(instruction, instructions.StartInstance):
-            self.instances[instance_id] = Instance(
-                self._context, self._fork_server, instruction, self.plan, self._print_lines
-            )
+            self.instances[instance_id] = self._start_instance(instruction)
         else:
             self.instances[instance_id].execute(instruction)
         if isinstance(instruction, instructions.StopInstance):
-            del self.instances[instance_id]
+            instance = self.instances.pop(instance_id)
+            if instruction.saves_evidence:
+                self._failed_instances[instance_id] = instance
         self._context.cache.local_groups = {item.group for item in self.instances.values()}
         self._announce_change()
 
@@ -176,6 +178,17 @@ class RankSupervisor:
                 await self._changed.wait()
         connection.close()
 
+    async def accept_file_connection(self, connection: socket.socket, request: FileRequest) -> None:
+        """Hand the connection to a file server once both nodes follow the same plan."""
+        async with asyncio.timeout(PLAN_TIMEOUTS * self._context.network.timeout_seconds):
+            while request.generation >= self.plan.header.generation:
+                instance = (self.instances | self._failed_instances).get(request.target_instance_id)
+                if isinstance(instance, SandboxInstance) and instance.files.is_expected(request):
+                    instance.files.accept(connection, request)
+                    return
+                await self._changed.wait()
+        connection.close()
+
     async def serve_fence(self, connection: socket.socket, request: FenceRequest) -> None:
         """Answer before the caller's timeout, whether or not the fence is decided."""
         network = self._context.network
@@ -185,7 +198,7 @@ class RankSupervisor:
     async def start_wave(self, connection: socket.socket, request: WaveRequest) -> None:
         """Connect a rank to its shadow, if the rank runs in the shadow's generation."""
         instance = self.instances.get(request.instance_id)
-        if instance is None or instance.links.generation != request.generation:
+        if not isinstance(instance, Instance) or instance.links.generation != request.generation:
             connection.close()
             return
         rank = instance.ranks[request.rank % len(instance.ranks)]
@@ -209,23 +222,32 @@ class RankSupervisor:
     ) -> None:
         """Pass the call to its instance, if `job.run` has returned there."""
         instance = self.instances.get(request.instance_id)
-        if instance is not None and instance.shared_output is not None:
+        if isinstance(instance, Instance) and instance.shared_output is not None:
             instance.shared_output.serve(connection, request)
         else:
             await self._context.network.reply(connection, None)
 
+    def _start_instance(self, start: instructions.StartInstance) -> Instance | SandboxInstance:
+        context, fork_server = self._context, self._fork_server
+        if context.settings.program.sandbox is None:
+            return Instance(context, fork_server, start, self.plan, self._print_lines)
+        return SandboxInstance(
+            context, start, self.plan, self._print_lines, fork_server.print_error_text
+        )
+
     def _list_running_pids(self) -> list[int]:
-        ranks = (rank for instance in self.instances.values() for rank in instance.ranks)
+        instances = (item for item in self.instances.values() if isinstance(item, Instance))
+        ranks = (rank for instance in instances for rank in instance.ranks)
         return [pid for rank in ranks if (pid := rank.words[PROCESS_ID]) and not rank.has_exited]
 
     def _find_rank(self, rank: int) -> tuple[Instance, RankProcess] | None:
         group, index = divmod(rank, self._context.settings.parameters.group_size)
         for instance in self.instances.values():
-            if instance.group == group:
+            if isinstance(instance, Instance) and instance.group == group:
                 return instance, instance.ranks[index]
         return None
 
-    def _record_step(self, instance: Instance, progress: Progress) -> None:
+    def _record_step(self, instance: Instance | SandboxInstance, progress: Progress) -> None:
         if instance.group != 0 or instance.links.generation is None:
             return
         now, (recorded_step, recorded_at) = time.monotonic(), self._step_entry
@@ -248,7 +270,7 @@ class RankSupervisor:
         )
 
     def _warn_of_stall(
-        self, instance: Instance, progress: Progress, since: float | None
+        self, instance: Instance | SandboxInstance, progress: Progress, since: float | None
     ) -> float | None:
         """Print a busy rank's stack once, well before the step timeout. Return None after that."""
         timeout = self._context.settings.parameters.step_timeout_seconds
@@ -257,9 +279,11 @@ class RankSupervisor:
             return since
         rank = progress.busy_ranks[0]
         location = f"step {progress.step}" if progress.step > 0 else "set-up or step 0"
-        message = f"rank {rank} has been in {location} for {delay:.0f} s; its stack follows"
+        message = f"rank {rank} has been in {location} for {delay:.0f} s"
+        if isinstance(instance, Instance):
+            message += "; its stack follows"
+            self._context.tasks.start(_request_stack(instance.ranks[rank % len(instance.ranks)]))
         self._context.record(history.Problem(message=message))
-        self._context.tasks.start(_request_stack(instance.ranks[rank % len(instance.ranks)]))
         return None
 
     def _announce_change(self) -> None:

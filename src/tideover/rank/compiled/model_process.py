@@ -18,10 +18,10 @@ from tideover.rank.compiled.link import DriverLink
 from tideover.rank.compiled.pmi import PmiConnection
 from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS, iterate_writable_descriptors
 from tideover.rank.compiled.shared_segments import SharedSegments
-from tideover.rank.failures import describe_exit
 from tideover.rank.messages import RankSpecification
 from tideover.rank.stop_signals import ignore_stop_signals, is_signal_delivered
 from tideover.removal_guard import RemovalGuard
+from tideover.support.exits import describe_exit
 from tideover.system_calls import open_process_descriptor
 
 # A signal to all processes of a node reaches each of them within this time.

@@ -1,0 +1,114 @@
+"""One run of a sandbox's processes, as the agent sees it. Each load starts a new one."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+from tideover.notice_signals import NOTICE_SIGNALS
+from tideover.sandbox.sandbox import STOP_SIGNAL
+from tideover.supervisor import messages
+from tideover.support.async_channel import AsyncChannel
+from tideover.support.channel import create_socket_pair
+from tideover.system_calls import open_process_descriptor
+
+ExpectedReply = TypeVar("ExpectedReply", bound=messages.Reply)
+
+_decoder: msgspec.msgpack.Decoder[messages.Reply | messages.Event] = msgspec.msgpack.Decoder(
+    messages.Reply | messages.Event
+)
+# A scheduler sends these to all of a node's processes. The sandbox inherits them as blocked.
+_NODE_SIGNALS = (*NOTICE_SIGNALS, signal.SIGINT)
+
+
+class SandboxEndedError(ConnectionError):
+    """The sandbox has ended before it answered."""
+
+
+class Incarnation:
+    """Starts the supervisor in a new interpreter, whose memory has never held the job's token.
+
+    Attributes:
+        exit_code: Resolves once the sandbox has no process left.
+    """
+
+    def __init__(
+        self, environment: dict[str, str], handle_event: Callable[[messages.Event], None]
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.exit_code: asyncio.Future[int] = self._loop.create_future()
+        self._handle_event = handle_event
+        self._replies: deque[tuple[messages.Message, type, asyncio.Future[Any]]] = deque()
+        self._is_killed = False
+        agent_end, supervisor_end = create_socket_pair()
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _NODE_SIGNALS)
+        try:
+            with supervisor_end:
+                self._process = subprocess.Popen(
+                    [sys.executable, "-P", "-m", "tideover.supervisor"],
+                    stdin=supervisor_end,
+                    stdout=subprocess.DEVNULL,
+                    env=environment,
+                )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        self._channel = AsyncChannel(agent_end, _decoder, self._handle_message)
+        self.send = self._channel.send
+        self._process_descriptor = open_process_descriptor(self._process.pid)
+        self._loop.add_reader(self._process_descriptor, self._handle_exit)
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether the supervisor owes a reply for which it waits for no rank."""
+        return any(not isinstance(item, messages.AwaitBoundary) for item, *_ in self._replies)
+
+    def call(
+        self,
+        request: messages.Message,
+        reply_type: type[ExpectedReply],
+        descriptors: Sequence[int] = (),
+    ) -> "asyncio.Future[ExpectedReply]":
+        """Send `request` now. The result is its reply, or `SandboxEndedError`."""
+        future: asyncio.Future[Any] = self._loop.create_future()
+        if self.exit_code.done():
+            future.set_exception(SandboxEndedError())
+        else:
+            self._replies.append((request, reply_type, future))
+            self.send(request, descriptors)
+        return future
+
+    def kill(self) -> None:
+        """End all processes. No event follows."""
+        self._channel.read_available()
+        self._is_killed = True
+        self._channel.close()
+        if not self.exit_code.done():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._process.pid, STOP_SIGNAL)
+
+    def _handle_message(self, message: messages.Reply | messages.Event) -> None:
+        if isinstance(message, messages.Reply):
+            request, reply_type, future = self._replies.popleft()
+            if not isinstance(message, reply_type):
+                raise TypeError(f"the supervisor answered {request} with {message}")
+            if not future.done():
+                future.set_result(message)
+        elif not self._is_killed:
+            self._handle_event(message)
+
+    def _handle_exit(self) -> None:
+        self._loop.remove_reader(self._process_descriptor)
+        os.close(self._process_descriptor)
+        self._channel.read_available()
+        self._channel.close()
+        self.exit_code.set_result(self._process.wait())
+        while self._replies:
+            if not (future := self._replies.popleft()[2]).done():
+                future.set_exception(SandboxEndedError())

@@ -1,0 +1,36 @@
+"""The step at which the ranks of a sandbox wait for a cut."""
+
+from tideover.rank.shared_words import NO_LIMIT, STEP, SharedWords
+from tideover.transport.shared_memory import fence_memory
+
+
+class StepLimit:
+    """A waiting rank sees a higher limit only after the supervisor's next `Proceed`."""
+
+    def __init__(self, words: SharedWords) -> None:
+        self._words = words
+
+    @property
+    def step(self) -> int:
+        """The present limit."""
+        return self._words.limit[0]
+
+    def get_highest_step(self) -> int:
+        """Return the step of the rank that is furthest."""
+        return max(words[STEP] for words in self._words.ranks)
+
+    def place_ahead(self) -> int:
+        """Set a limit that no running rank has reached, and return it."""
+        while True:
+            self.move_to(self.get_highest_step() + 1)
+            if self.get_highest_step() < self.step:
+                return self.step
+
+    def move_to(self, step: int) -> None:
+        """Set the limit to `step`."""
+        self._words.limit[0] = step
+        fence_memory()
+
+    def lift(self) -> None:
+        """Let the ranks run without a limit."""
+        self.move_to(NO_LIMIT)

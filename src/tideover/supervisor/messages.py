@@ -1,0 +1,197 @@
+"""Messages between an agent and its supervisor. A docstring names the descriptors that travel along.
+
+Each request has exactly one reply, and replies keep the order of the requests. A request that waits
+is answered at once when another request or `Proceed` arrives.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from tideover.filesystem.references import FileReference
+from tideover.filesystem.settings import FileServerSettings
+
+
+class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """What a sandbox runs.
+
+    Attributes:
+        environment: The variables of every rank, without credentials.
+        stdin_path: The standard input of rank 0, or None if that is a pipe.
+        mount_directory: An empty directory for the sandbox's root.
+        limit_offset: The position of the step limit in the shared words, in bytes.
+        step_offsets: Likewise, for the step of each rank of the group.
+    """
+
+    job_id: str
+    group: int
+    group_size: int
+    rank_count: int
+    command: tuple[str, ...]
+    environment: dict[str, str]
+    launch_directory: str
+    stdin_path: str | None
+    may_reset_connections: bool
+    mount_directory: str
+    limit_offset: int
+    step_offsets: tuple[int, ...]
+    files: FileServerSettings
+
+    @property
+    def first_rank(self) -> int:
+        """The rank in the job of the group's rank 0."""
+        return self.group * self.group_size
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Base class."""
+
+
+class Start(Message, frozen=True):
+    """The first message. Descriptors: the shared words, the file server's channel, the pieces.
+
+    With a `checkpoint_id` it is answered by `Restored`. `byte_counts` are the ranks' pieces' sizes.
+    """
+
+    settings: GroupSettings
+    checkpoint_id: str | None = None
+    byte_counts: tuple[int, ...] = ()
+
+
+class Proceed(Message, frozen=True):
+    """Launch, thaw or wake the ranks, as far as the step limit allows."""
+
+
+class AwaitBoundary(Message, frozen=True):
+    """Answered by a `Position` when every rank is at the limit or has exited, or at the timeout."""
+
+    timeout_seconds: float
+
+
+class Freeze(Message, frozen=True):
+    """Stop the ranks and flush their mappings. Answered by `Frozen`."""
+
+
+class WritePieces(Message, frozen=True):
+    """Descriptors: a buffer for each rank. Answered by `PiecesWritten`."""
+
+    checkpoint_id: str
+    step: int
+
+
+class EndRanks(Message, frozen=True):
+    """Kill the ranks, and keep the file server. No request is answered from then on."""
+
+
+class AddConnection(Message, frozen=True):
+    """Descriptor: an authenticated TCP socket."""
+
+    rank: int
+    peer_rank: int
+
+
+class DropConnections(Message, frozen=True):
+    """The connections to `groups` are stale. `change_count` counts the instance's such messages."""
+
+    groups: tuple[int, ...]
+    change_count: int
+
+
+class Restored(Message, frozen=True):
+    """The ranks hold at the cut of `step`. `corruption` says why the pieces could not be read."""
+
+    step: int
+    corruption: str | None = None
+
+
+class Position(Message, frozen=True):
+    """Where the ranks of a group are.
+
+    Attributes:
+        is_final: Every rank has exited.
+        obstacle: Why the group cannot be saved now.
+        unsaved_message_count: A cut needs the sum over all groups to be 0.
+    """
+
+    lowest_step: int
+    highest_step: int
+    is_final: bool
+    obstacle: str | None
+    unsaved_message_count: int
+
+
+class Frozen(Message, frozen=True):
+    """`byte_bounds` has a sufficient buffer size for each rank, unless there is an obstacle."""
+
+    position: Position
+    byte_bounds: tuple[int, ...] = ()
+    file_references: tuple[FileReference, ...] = ()
+
+
+class PiecesWritten(Message, frozen=True):
+    """The size of each rank's piece."""
+
+    byte_counts: tuple[int, ...]
+
+
+class ConnectionRequest(Message, frozen=True):
+    """Answered by `AddConnection` once the peer is reachable."""
+
+    rank: int
+    peer_rank: int
+
+
+class LinkLost(Message, frozen=True):
+    """`change_count` is that of the last `DropConnections`."""
+
+    peer_rank: int
+    change_count: int
+
+
+class Blocked(Message, frozen=True):
+    """Describes the MPI call that `rank` is blocked in; None when that ends."""
+
+    rank: int
+    description: str | None
+
+
+class LinesRead(Message, frozen=True):
+    """Whole lines of standard output. `first_index` counts the rank's lines since its launch."""
+
+    rank: int
+    first_index: int
+    lines: list[bytes]
+
+
+class ErrorTextRead(Message, frozen=True):
+    """Bytes of standard error."""
+
+    rank: int
+    text: bytes
+
+
+class RankExited(Message, frozen=True):
+    """The rank's process tree has ended without an error, now or before the restored checkpoint."""
+
+    rank: int
+
+
+class Failed(Message, frozen=True):
+    """The job stops after an "error", and tries again after a "crash"."""
+
+    kind: Literal["error", "crash"]
+    message: str
+
+
+ToSupervisor = (
+    Start
+    | Proceed
+    | AwaitBoundary
+    | Freeze
+    | WritePieces
+    | EndRanks
+    | AddConnection
+    | DropConnections
+)
+Reply = Restored | Position | Frozen | PiecesWritten
+Event = ConnectionRequest | LinkLost | Blocked | LinesRead | ErrorTextRead | RankExited | Failed

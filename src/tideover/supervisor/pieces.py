@@ -1,0 +1,97 @@
+"""The ranks' pieces of a sandbox's bundle.
+
+Each has the section "pages" of its rank's process tree. The first also has the sections "image",
+"mpi" and "group", which describe the whole group.
+"""
+
+import mmap
+from collections.abc import Sequence
+
+import msgspec
+
+from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
+from tideover.errors import CorruptDataError
+from tideover.image.capture import Capture
+from tideover.supervisor.messages import GroupSettings
+from tideover.supervisor.streams import LinePosition
+
+
+class GroupState(msgspec.Struct, frozen=True):
+    """What the supervisor itself knows. Before the launch, a bundle has no other section.
+
+    Attributes:
+        first_runtime_descriptor: That of the launch. The ranks' client has it in its memory.
+        steps: For each rank.
+    """
+
+    is_launched: bool
+    first_runtime_descriptor: int
+    steps: tuple[int, ...]
+    line_positions: tuple[LinePosition, ...]
+
+
+class GroupWriter:
+    """The frozen state of a group, whose pages are not copied yet."""
+
+    def __init__(self, state: GroupState, capture: Capture | None, mpi_state: bytes) -> None:
+        self._capture = capture
+        self._sections = {"group": msgspec.msgpack.encode(state), "mpi": mpi_state}
+        first, *others = capture.page_byte_bounds if capture else [0] * len(state.steps)
+        image_bytes = capture.metadata_byte_bound if capture else 0
+        first_bound = compute_piece_bound(first, image_bytes, *map(len, self._sections.values()))
+        self.byte_bounds = (first_bound, *map(compute_piece_bound, others))
+
+    def write_pieces(
+        self, settings: GroupSettings, checkpoint_id: str, step: int, descriptors: Sequence[int]
+    ) -> tuple[int, ...]:
+        """Fill the buffers `descriptors`. Return the pieces' sizes."""
+        writers = [
+            PieceWriter(buffer, _create_label(settings, checkpoint_id, index), step)
+            for index, buffer in enumerate(_map_buffers(descriptors, self.byte_bounds))
+        ]
+        if self._capture:
+            byte_counts = self._capture.write_pages([item.get_free_space() for item in writers])
+            for writer, byte_count in zip(writers, byte_counts, strict=True):
+                writer.end_section("pages", byte_count)
+            writers[0].add_section("image", self._capture.encode())
+        for name, data in self._sections.items():
+            writers[0].add_section(name, data)
+        return tuple(writer.finish() for writer in writers)
+
+
+class GroupReader:
+    """Raises `CorruptDataError` for another checkpoint's piece."""
+
+    def __init__(
+        self,
+        settings: GroupSettings,
+        checkpoint_id: str,
+        descriptors: Sequence[int],
+        byte_counts: Sequence[int],
+    ) -> None:
+        self._pieces = [
+            PieceReader(buffer, _create_label(settings, checkpoint_id, index))
+            for index, buffer in enumerate(_map_buffers(descriptors, byte_counts))
+        ]
+        self.step = self._pieces[0].step
+        if any(piece.step != self.step for piece in self._pieces):
+            raise CorruptDataError(f"checkpoint {checkpoint_id} has pieces of different steps")
+        self.state = msgspec.msgpack.decode(self.get_section("group"), type=GroupState)
+
+    def get_section(self, name: str) -> bytes:
+        """Return a section that describes the whole group."""
+        return bytes(self._pieces[0].sections[name])
+
+    def list_page_sections(self) -> list[memoryview]:
+        """Return the pages of each rank."""
+        return [piece.sections["pages"] for piece in self._pieces]
+
+
+def _create_label(settings: GroupSettings, checkpoint_id: str, index: int) -> PieceLabel:
+    return PieceLabel(settings.job_id, checkpoint_id, settings.group, index)
+
+
+def _map_buffers(descriptors: Sequence[int], byte_counts: Sequence[int]) -> list[memoryview]:
+    """Each mapping lasts until its last view is dropped."""
+    pairs = zip(descriptors, byte_counts, strict=True)
+    return [memoryview(mmap.mmap(descriptor, byte_count)) for descriptor, byte_count in pairs]

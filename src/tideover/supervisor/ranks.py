@@ -1,0 +1,139 @@
+"""The process trees of a group's ranks: their launch, capture, restore and exit."""
+
+import contextlib
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+from tideover.errors import RetryError
+from tideover.filesystem.references import FileReference, finish_restore
+from tideover.image import ImageContext, inspect_trees, restore_trees
+from tideover.libmpi.service import MpiService
+from tideover.sandbox.sandbox import Sandbox
+from tideover.sandbox.settings import RUNTIME_DIRECTORY
+from tideover.supervisor import messages
+from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
+from tideover.supervisor.streams import RankStreams
+from tideover.supervisor.words import StepWords
+
+FREEZE_TIMEOUT_SECONDS = 5.0
+OUTPUT_DIRECTORY_VARIABLE = "TIDEOVER_OUTPUT_DIRECTORY"
+
+
+class RankTrees:
+    """The ranks of one incarnation.
+
+    Attributes:
+        root_pids: The first process of each rank, while it runs.
+    """
+
+    def __init__(
+        self,
+        settings: messages.GroupSettings,
+        state: GroupState,
+        sandbox: Sandbox,
+        mpi: MpiService,
+        words: StepWords,
+        send: Callable[[messages.Event], None],
+    ) -> None:
+        self.is_launched, self.is_frozen = state.is_launched, False
+        self.root_pids: list[int | None] = [None] * len(state.steps)
+        self.streams = [
+            RankStreams(rank, position, send)
+            for rank, position in enumerate(state.line_positions, start=settings.first_rank)
+        ]
+        self._settings = settings
+        self._sandbox = sandbox
+        self._mpi = mpi
+        self._words = words
+        named_descriptors = {}
+        for index, streams in enumerate(self.streams):
+            named_descriptors[f"stdout/{index}"] = streams.stdout.write_descriptor
+            named_descriptors[f"stderr/{index}"] = streams.stderr.write_descriptor
+        self._context = ImageContext(
+            tracer=sandbox.tracer,
+            confine_process=sandbox.confine_process,
+            saved_directories=sandbox.saved_directories,
+            named_descriptors=named_descriptors,
+            first_runtime_descriptor=state.first_runtime_descriptor,
+            root_pids=self.root_pids,
+            first_rank=settings.first_rank,
+            permits_connection_reset=settings.may_reset_connections,
+        )
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether no process is left. A rank's background process may still write output."""
+        return self.is_launched and not any(self.root_pids) and not self._sandbox.tracer.list_pids()
+
+    def describe_process(self, pid: int) -> str:
+        """Name the rank of `pid`, unless that process has left its rank's session."""
+        with contextlib.suppress(OSError, ValueError):
+            return f"rank {self._settings.first_rank + self.root_pids.index(os.getsid(pid))}"
+        return f"a process of group {self._settings.group}"
+
+    def launch(self) -> None:
+        """Start the command for each rank."""
+        settings = self._settings
+        self.is_launched = True
+        self._mpi.install_client(settings.command, Path(RUNTIME_DIRECTORY))
+        for index, streams in enumerate(self.streams):
+            rank = settings.first_rank + index
+            environment = settings.environment | self._mpi.get_environment(rank)
+            environment[OUTPUT_DIRECTORY_VARIABLE] = settings.files.output_directory
+            stdin = _open_stdin(settings.stdin_path if rank == 0 else os.devnull)
+            self.root_pids[index] = self._sandbox.start_process(
+                settings.command,
+                environment,
+                settings.launch_directory,
+                (stdin, streams.stdout.write_descriptor, streams.stderr.write_descriptor),
+            )
+            os.close(stdin)
+
+    def restore(self, reader: GroupReader) -> None:
+        """Recreate the trees of a checkpoint. They stay frozen."""
+        self._words.set_steps(reader.state.steps)
+        if not self.is_launched:
+            finish_restore()
+            return
+        image, pages = reader.get_section("image"), reader.list_page_sections()
+        self.root_pids[:] = restore_trees(self._context, image, pages)
+        self._mpi.restore(reader.get_section("mpi"))
+        self.is_frozen = True
+
+    def freeze(self) -> tuple[GroupWriter, list[FileReference]]:
+        """Stop the parked ranks, and flush their mappings. After `RetryError`, call `thaw`."""
+        if not self.is_launched:
+            return GroupWriter(self._get_state(), None, b""), []
+        processes = self._sandbox.tracer.freeze(FREEZE_TIMEOUT_SECONDS)
+        self.is_frozen = True
+        if not {*self.root_pids} <= {None, *processes}:
+            raise RetryError("a rank is exiting")
+        if not self._mpi.is_parked():
+            raise RetryError("a thread is entering an MPI call")
+        if reason := self._mpi.get_status().reason:
+            raise RetryError(reason)
+        capture = inspect_trees(self._context, processes)
+        capture.flush_mappings()
+        return GroupWriter(self._get_state(), capture, self._mpi.save()), capture.file_references
+
+    def thaw(self) -> None:
+        """Let the ranks go on, if they are frozen."""
+        if self.is_frozen:
+            self.is_frozen = False
+            self._sandbox.tracer.thaw()
+
+    def _get_state(self) -> GroupState:
+        for streams in self.streams:
+            streams.forward_text()
+        return GroupState(
+            self.is_launched,
+            self._context.first_runtime_descriptor,
+            self._words.get_steps(),
+            tuple(streams.lines.get_position() for streams in self.streams),
+        )
+
+
+def _open_stdin(path: str | None) -> int:
+    """A pipe's data would reach only one node, so a read fails instead of finding no input."""
+    return os.open(path, os.O_RDONLY) if path else os.open(os.devnull, os.O_WRONLY)

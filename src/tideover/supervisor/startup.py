@@ -1,0 +1,102 @@
+"""Enters the sandbox that the agent's first message describes."""
+
+import os
+import socket
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.filesystem.server import run_file_server
+from tideover.image import read_clocks
+from tideover.libmpi.settings import MpiSettings
+from tideover.sandbox.sandbox import enter_sandbox
+from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
+from tideover.supervisor import messages
+from tideover.supervisor.pieces import GroupReader, GroupState
+from tideover.supervisor.streams import LinePosition
+from tideover.supervisor.supervisor import Supervisor, decoder
+from tideover.support.address_space import get_first_runtime_descriptor
+from tideover.support.channel import receive_message, send_message
+
+
+def run_group(channel: socket.socket) -> NoReturn:
+    """Become the keeper of a sandbox, whose first process serves the agent on `channel`."""
+    try:
+        start, descriptors = receive_message(channel, decoder)
+    except EOFError:
+        os._exit(0)
+    assert isinstance(start, messages.Start)
+    try:
+        _run_sandbox(channel, start, *descriptors)
+    except CorruptDataError as error:
+        send_message(channel, messages.Restored(0, str(error)))
+    except ConfigurationError as error:
+        send_message(channel, messages.Failed("error", str(error)))
+    while channel.recv(1):  # The agent ends the sandbox.
+        pass
+    os._exit(1)
+
+
+def _run_sandbox(
+    channel: socket.socket,
+    start: messages.Start,
+    words_descriptor: int,
+    server_descriptor: int,
+    *piece_descriptors: int,
+) -> NoReturn:
+    settings = start.settings
+    files = replace(settings.files, read_only_directories=list_read_only_directories())
+    os.makedirs(settings.mount_directory, exist_ok=True)
+    sandbox_settings = SandboxSettings(
+        mount_directory=os.path.realpath(settings.mount_directory),
+        hostname=f"tideover-{settings.group}",
+        read_only_directories=files.read_only_directories,
+        writable_directories=(
+            *files.shared_directories,
+            *files.private_directories,
+            files.output_directory,
+        ),
+        hidden_paths=files.hidden_paths,
+    )
+    state = GroupState(
+        is_launched=False,
+        first_runtime_descriptor=get_first_runtime_descriptor(),
+        steps=(0,) * settings.group_size,
+        line_positions=(LinePosition(),) * settings.group_size,
+    )
+
+    def open_pieces(checkpoint_id: str) -> GroupReader:
+        return GroupReader(settings, checkpoint_id, piece_descriptors, start.byte_counts)
+
+    if start.checkpoint_id is not None:
+        reader = open_pieces(start.checkpoint_id)
+        if (state := reader.state).is_launched:
+            clocks = read_clocks(reader.get_section("image"))
+            sandbox_settings = replace(
+                sandbox_settings, monotonic_ns=clocks.monotonic_ns, boottime_ns=clocks.boottime_ns
+            )
+        del reader  # The keeper and the file server must not keep the agent's buffers mapped.
+    sandbox = enter_sandbox(
+        sandbox_settings,
+        lambda fuse_descriptor: run_file_server(files, fuse_descriptor, server_descriptor),
+        kept_descriptors=(channel.fileno(), words_descriptor, *piece_descriptors),
+        server_descriptors=(server_descriptor,),
+    )
+    mpi_settings = MpiSettings(
+        rank_count=settings.rank_count,
+        first_rank=settings.first_rank,
+        local_rank_count=settings.group_size,
+        group_size=settings.group_size,
+        words_descriptor=words_descriptor,
+        limit_offset=settings.limit_offset,
+        step_offsets=settings.step_offsets,
+        socket_path=f"{RUNTIME_DIRECTORY}/mpi.socket",
+    )
+    supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings)
+    with supervisor.reporting_failures():
+        if start.checkpoint_id is not None:
+            supervisor.restore(open_pieces(start.checkpoint_id))
+        for descriptor in piece_descriptors:
+            os.close(descriptor)
+        supervisor.serve()

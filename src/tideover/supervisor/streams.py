@@ -1,0 +1,104 @@
+"""A rank's standard output and standard error: pipes that the supervisor reads.
+
+A line's index counts the rank's lines since its launch, and is part of the checkpoint. So a line
+that a rollback repeats has the same index, and the agent's reporter passes it once.
+"""
+
+import fcntl
+import os
+from collections.abc import Callable
+
+import msgspec
+
+from tideover.supervisor import messages
+
+# Text that overwrites itself with carriage returns may never end its line.
+MAX_PROGRESS_BYTES = 1 << 16
+
+
+class LinePosition(msgspec.Struct, frozen=True):
+    """The number of whole lines so far, and the text after the last."""
+
+    line_count: int = 0
+    partial_line: bytes = b""
+
+
+class LineSplitter:
+    """Splits text into lines that do not depend on how it is divided into reads."""
+
+    def __init__(self, position: LinePosition) -> None:
+        self.line_count = position.line_count
+        self._text = bytearray(position.partial_line)
+
+    def get_position(self) -> LinePosition:
+        """Return the state that a checkpoint holds."""
+        return LinePosition(self.line_count, bytes(self._text))
+
+    def add_text(self, text: bytes) -> list[bytes]:
+        """Return the lines that `text` completes."""
+        lines, start, searched_end = [], 0, len(self._text)
+        self._text += text
+        while True:
+            end = self._text.find(b"\n", max(start, searched_end))
+            search_start = max(start + MAX_PROGRESS_BYTES, searched_end)
+            carriage_return = self._text.find(b"\r", search_start, end if end >= 0 else None)
+            if carriage_return >= 0:
+                end = carriage_return
+            elif end < 0:
+                break
+            lines.append(bytes(self._text[start:end]))
+            start = end + 1
+        del self._text[:start]
+        self.line_count += len(lines)
+        return lines
+
+
+class Pipe:
+    """The supervisor keeps both ends open, so the read end never reports an end of file."""
+
+    def __init__(self) -> None:
+        self.read_descriptor, self.write_descriptor = os.pipe()
+        os.set_blocking(self.read_descriptor, False)
+
+    def read_available(self) -> bytes:
+        """Return all that the pipe holds."""
+        try:
+            capacity_bytes = fcntl.fcntl(self.read_descriptor, fcntl.F_GETPIPE_SZ)
+            return os.read(self.read_descriptor, capacity_bytes)
+        except BlockingIOError:
+            return b""
+
+
+class RankStreams:
+    """Passes the text of one rank to `send`."""
+
+    def __init__(
+        self, rank: int, position: LinePosition, send: Callable[[messages.Event], None]
+    ) -> None:
+        self.stdout, self.stderr = Pipe(), Pipe()
+        self.lines = LineSplitter(position)
+        self._rank = rank
+        self._send = send
+
+    def forward_text(self) -> None:
+        """Empty both pipes."""
+        self._send_lines(self.stdout.read_available())
+        if text := self.stderr.read_available():
+            self._send(messages.ErrorTextRead(self._rank, text))
+
+    def end_line(self) -> None:
+        """End the last line of a rank that has exited without an error."""
+        self.forward_text()
+        if self.lines.get_position().partial_line:
+            self._send_lines(b"\n")
+
+    def report_partial_line(self) -> None:
+        """On standard output, a failed rank's fragment would displace the line of the repeat."""
+        self.forward_text()
+        if text := self.lines.get_position().partial_line:
+            self._send(messages.ErrorTextRead(self._rank, text + b"\n"))
+
+    def _send_lines(self, text: bytes) -> None:
+        first_index = self.lines.line_count
+        if lines := self.lines.add_text(text):
+            self._send(messages.LinesRead(self._rank, first_index, lines))

@@ -1,0 +1,271 @@
+"""The event loop of a sandbox's first process. It has one thread, which ptrace requires."""
+
+import contextlib
+import os
+import selectors
+import signal
+import socket
+import time
+from collections.abc import Callable, Iterator
+from typing import Literal, NoReturn
+
+import msgspec
+
+from tideover.errors import ProgramError, RetryError
+from tideover.libmpi.service import MpiService
+from tideover.libmpi.settings import MpiSettings
+from tideover.sandbox.sandbox import Sandbox
+from tideover.supervisor import messages
+from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
+from tideover.supervisor.ranks import RankTrees
+from tideover.supervisor.words import StepWords
+from tideover.support.channel import receive_message, send_message
+from tideover.support.exits import describe_exit
+from tideover.tracing.tracer import Exited
+
+# An MPI call may run a long reduction operation of the program, or a process may be stopped.
+PARK_TIMEOUT_SECONDS = 5.0
+
+decoder: msgspec.msgpack.Decoder[messages.ToSupervisor] = msgspec.msgpack.Decoder(
+    messages.ToSupervisor
+)
+
+
+class RankFailedError(Exception):
+    """The ranks must not go on."""
+
+    def __init__(self, kind: Literal["error", "crash"], message: str) -> None:
+        self.event = messages.Failed(kind, message)
+
+
+class Supervisor:
+    """Serves the agent, the tracer, the MPI library and the ranks' standard streams."""
+
+    def __init__(
+        self,
+        channel: socket.socket,
+        settings: messages.GroupSettings,
+        state: GroupState,
+        sandbox: Sandbox,
+        mpi_settings: MpiSettings,
+    ) -> None:
+        self._channel = channel
+        self._settings = settings
+        self._tracer = sandbox.tracer
+        self._words = StepWords(settings, mpi_settings.words_descriptor)
+        self._mpi = MpiService(mpi_settings, self)
+        self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
+        self._request: messages.AwaitBoundary | messages.Freeze | None = None
+        self._deadline = 0.0
+        self._writer: GroupWriter | None = None
+        self._waiting_ranks: set[int] = set()
+        self._reported_ranks: set[int] = set()
+        self._is_parking = self._is_parked = False
+        self._change_count = 0
+
+    @contextlib.contextmanager
+    def reporting_failures(self) -> Iterator[None]:
+        """End the ranks after a failure in the block, and tell the agent."""
+        try:
+            yield
+        except ProgramError as error:
+            self._end_ranks(messages.Failed("error", str(error)))
+        except RankFailedError as error:
+            self._end_ranks(error.event)
+
+    def request_connection(self, rank: int, peer_rank: int) -> None:
+        self._send(messages.ConnectionRequest(rank, peer_rank))
+
+    def report_link_lost(self, rank: int, peer_rank: int) -> None:
+        self._send(messages.LinkLost(peer_rank, self._change_count))
+
+    def report_blocked(self, rank: int, description: str | None) -> None:
+        self._send(messages.Blocked(rank, description))
+
+    def report_boundary(self, rank: int, step: int) -> None:
+        self._waiting_ranks.add(rank)
+
+    def report_parked(self) -> None:
+        self._is_parked = self._is_parking
+
+    def report_failure(self, rank: int, message: str) -> None:
+        raise self._create_failure("error", rank, message)
+
+    def restore(self, reader: GroupReader) -> None:
+        """Recreate the ranks of a checkpoint, which hold until `Proceed`."""
+        self._trees.restore(reader)
+        self._is_parking = self._is_parked = self._trees.is_launched
+        self._report_exits()
+        self._send(messages.Restored(reader.step))
+
+    def serve(self) -> NoReturn:
+        """Serve until the agent has gone."""
+        selector = selectors.DefaultSelector()
+        handlers: dict[int, Callable[[], None]] = {
+            self._channel.fileno(): self._handle_message,
+            self._tracer.fileno(): self._handle_processes,
+            self._mpi.fileno(): self._mpi.handle_events,
+        }
+        for streams in self._trees.streams:
+            for pipe in (streams.stdout, streams.stderr):
+                handlers[pipe.read_descriptor] = streams.forward_text
+        for descriptor in handlers:
+            selector.register(descriptor, selectors.EVENT_READ)
+        while True:
+            timeout_seconds = self._deadline - time.monotonic() if self._request else None
+            for key, _ in selector.select(timeout_seconds):
+                handlers[key.fd]()
+            self._report_exits()
+            self._answer_request(is_due=time.monotonic() >= self._deadline)
+
+    def _handle_message(self) -> None:
+        message, descriptors = self._receive()
+        match message:
+            case messages.AddConnection():
+                self._mpi.add_connection(message.rank, message.peer_rank, descriptors[0])
+            case messages.DropConnections():
+                self._change_count = message.change_count
+                if self._trees.is_launched:
+                    self._mpi.drop_connections(message.groups)
+            case messages.Proceed():
+                self._withdraw_request()
+                self._proceed()
+            case messages.AwaitBoundary():
+                self._start_request(message, message.timeout_seconds)
+            case messages.Freeze():
+                self._start_request(message, PARK_TIMEOUT_SECONDS)
+                self._is_parking = True
+                self._mpi.park()
+            case messages.WritePieces() if self._writer:
+                arguments = (self._settings, message.checkpoint_id, message.step, descriptors)
+                byte_counts, self._writer = self._writer.write_pieces(*arguments), None
+                for descriptor in descriptors:
+                    os.close(descriptor)
+                self._send(messages.PiecesWritten(byte_counts))
+            case messages.EndRanks():
+                self._end_ranks(None)
+            case _:
+                raise RuntimeError(f"the supervisor did not expect {message}")
+
+    def _proceed(self) -> None:
+        self._writer = None
+        self._waiting_ranks.clear()
+        if self._is_parking:
+            self._is_parking = self._is_parked = False
+            self._mpi.unpark()
+        self._trees.thaw()
+        self._mpi.wake_ranks()
+        self._handle_processes()  # A freeze may have seen an exit.
+        if not self._trees.is_launched and self._words.limit > 0:
+            self._trees.launch()
+
+    def _start_request(
+        self, request: messages.AwaitBoundary | messages.Freeze, timeout_seconds: float
+    ) -> None:
+        self._withdraw_request()
+        self._request, self._deadline = request, time.monotonic() + timeout_seconds
+
+    def _withdraw_request(self) -> None:
+        self._is_parked &= self._request is None
+        self._answer_request(is_due=True)
+
+    def _answer_request(self, *, is_due: bool) -> None:
+        match self._request:
+            case messages.AwaitBoundary() if is_due or self._is_at_boundary():
+                self._send(self._get_position(self._mpi.get_status().reason))
+            case messages.Freeze() if self._is_parked:
+                self._send(self._freeze())
+            case messages.Freeze() if is_due:
+                self._send(messages.Frozen(self._get_position("a rank did not leave its MPI call")))
+            case _:
+                return
+        self._request = None
+
+    def _is_at_boundary(self) -> bool:
+        limit, first_rank = self._words.limit, self._settings.first_rank
+        ranks = enumerate(zip(self._trees.root_pids, self._words.get_steps(), strict=True))
+        return all(
+            pid is None or (step >= limit and first_rank + index in self._waiting_ranks)
+            for index, (pid, step) in ranks
+        )
+
+    def _freeze(self) -> messages.Frozen:
+        try:
+            self._writer, references = self._trees.freeze()
+        except RetryError as error:
+            return messages.Frozen(self._get_position(str(error)))
+        position = self._get_position(None)
+        position.unsaved_message_count = self._mpi.get_status().unsaved_message_count
+        return messages.Frozen(position, self._writer.byte_bounds, tuple(references))
+
+    def _get_position(self, obstacle: str | None) -> messages.Position:
+        steps = self._words.get_steps()
+        is_final = len(self._reported_ranks) == len(steps)
+        return messages.Position(min(steps), max(steps), is_final, obstacle, 0)
+
+    def _handle_processes(self) -> None:
+        root_pids, first_rank = self._trees.root_pids, self._settings.first_rank
+        for event in self._tracer.handle_events():
+            if not isinstance(event, Exited):
+                name = self._trees.describe_process(event.pid)
+                raise RankFailedError("error", f"{name} {event.description}")
+            if event.pid in root_pids:
+                index = root_pids.index(event.pid)
+                root_pids[index] = None
+                self._check_exit(first_rank + index, os.waitstatus_to_exitcode(event.wait_status))
+
+    def _check_exit(self, rank: int, exit_code: int) -> None:
+        """A signal may be the node's fault, so it counts as a crash, which is tried again."""
+        self._mpi.handle_events()  # An abort has the better message.
+        if exit_code:
+            kind: Literal["error", "crash"] = "crash" if exit_code < 0 else "error"
+            raise self._create_failure(kind, rank, f"the program {describe_exit(exit_code)}")
+        if rank in self._mpi.get_status().unfinalized_ranks:
+            raise self._create_failure("error", rank, "the program exited without MPI_Finalize")
+
+    def _report_exits(self) -> None:
+        """The group's last rank counts as running until no process is left."""
+        trees, first_rank = self._trees, self._settings.first_rank
+        if not trees.is_launched:
+            return
+        ranks = {first_rank + index for index, pid in enumerate(trees.root_pids) if pid is None}
+        new_ranks = sorted(ranks - self._reported_ranks)
+        if new_ranks and len(ranks) == len(trees.root_pids):
+            if trees.has_ended:
+                for streams in trees.streams:
+                    streams.end_line()
+            else:
+                new_ranks.pop()
+        for rank in new_ranks:
+            self._reported_ranks.add(rank)
+            self._send(messages.RankExited(rank))
+
+    def _create_failure(
+        self, kind: Literal["error", "crash"], rank: int, text: str
+    ) -> RankFailedError:
+        step = self._words.get_steps()[rank - self._settings.first_rank]
+        return RankFailedError(kind, f"rank {rank} failed in step {step}: {text}")
+
+    def _end_ranks(self, failure: messages.Failed | None) -> NoReturn:
+        """Kill the ranks, but keep the sandbox, whose file server has the failure's evidence."""
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(-1, signal.SIGKILL)  # All other processes of the PID namespace.
+        for streams in self._trees.streams:
+            streams.report_partial_line()
+        if failure is not None:
+            self._send(failure)
+        while True:
+            for descriptor in self._receive()[1]:
+                os.close(descriptor)
+
+    def _receive(self) -> tuple[messages.ToSupervisor, list[int]]:
+        try:
+            return receive_message(self._channel, decoder)
+        except EOFError:
+            os._exit(0)
+
+    def _send(self, message: messages.Reply | messages.Event) -> None:
+        try:
+            send_message(self._channel, message)
+        except ConnectionError:
+            os._exit(0)
