@@ -1,4 +1,4 @@
-"""Messages between an agent and its supervisor. A docstring names the descriptors that travel along.
+"""Messages between an agent and its supervisor. A docstring names the descriptors that it carries.
 
 Each request has exactly one reply, and replies keep the order of the requests. A request that waits
 is answered at once when another request or `Proceed` arrives.

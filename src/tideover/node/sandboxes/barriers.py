@@ -1,4 +1,4 @@
-"""Barriers of all groups, at which each learns every group's value. Group 0's agent decides them."""
+"""Barriers at which each group learns all groups' values. Group 0's agent decides them."""
 
 import asyncio
 from typing import TypeVar

@@ -2,7 +2,7 @@
 
 | Barrier  | Each group has before it                       | It guarantees                       |
 |----------|------------------------------------------------|-------------------------------------|
-| arrived  | reached the step limit, or waited long enough  | no freeze delays a group that is late |
+| arrived  | reached the step limit, or waited long enough  | no freeze delays a late group       |
 | frozen   | stopped its ranks and flushed their mappings   | every write is in a file server     |
 | saved    | taken its snapshots                            | no later write is in a snapshot     |
 
