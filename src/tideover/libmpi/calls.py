@@ -4,10 +4,11 @@ Both sides see only MPICH's C interface: its handles as signed 32-bit values, it
 classes and `MPI_Status`. The client converts those of other bindings.
 """
 
-from enum import IntEnum
 from typing import Protocol
 
 from msgspec import Struct
+
+from tideover.libmpi.data_plane.constants import Element as Element
 
 _COLLECTIVES = (
     *("Barrier", "Bcast", "Gather", "Gatherv", "Scatter", "Scatterv", "Allgather", "Allgatherv"),
@@ -22,7 +23,7 @@ NATIVE_ROUTINES = frozenset(
         *_COLLECTIVES,
         *_TRANSFERS,
         *(f"I{name.lower()}" for name in (*_COLLECTIVES, *_TRANSFERS)),
-        *(f"{name}_init" for name in _TRANSFERS),
+        *(f"{name}_init" for name in (*_COLLECTIVES, *_TRANSFERS)),
         *("Sendrecv", "Sendrecv_replace", "Isendrecv", "Isendrecv_replace"),
         *("Probe", "Iprobe", "Mprobe", "Improbe", "Mrecv", "Imrecv"),
         *("Wait", "Waitall", "Waitany", "Waitsome", "Test", "Testall", "Testany", "Testsome"),
@@ -30,21 +31,6 @@ NATIVE_ROUTINES = frozenset(
         *("Get_count", "Pack", "Unpack", "Reduce_local", "Mark_step"),
     )
 )
-
-
-class Element(IntEnum):
-    """The type of the values that a predefined operation combines. The numbers are stored."""
-
-    NONE = 0
-    INT8, INT16, INT32, INT64 = 1, 2, 3, 4
-    UINT8, UINT16, UINT32, UINT64 = 5, 6, 7, 8
-    FLOAT32, FLOAT64, LONG_DOUBLE = 9, 10, 11
-    COMPLEX64, COMPLEX128, LONG_DOUBLE_COMPLEX = 12, 13, 14
-    BYTE = 15
-    BOOL = 16
-    LOGICAL = 17  # Fortran's, of 4 bytes.
-    SHORT_INT, INT_INT, LONG_INT, FLOAT_INT, DOUBLE_INT, LONG_DOUBLE_INT = 18, 19, 20, 21, 22, 23
-    FLOAT_FLOAT, DOUBLE_DOUBLE = 24, 25
 
 
 class CommunicatorDescriptor(Struct, frozen=True):

@@ -39,12 +39,11 @@ from tideover.transport.engine.schedules import (
     VECTOR_CLASS,
 )
 from tideover.transport.engine.state import Plan
-from tideover.transport.layouts import StagingBuffer
+from tideover.transport.layouts import StagingBuffer, allocate_buffer
 from tideover.transport.messages import (
     VECTOR_ELEMENT_TYPES,
     OperationCode,
     Payload,
-    allocate_buffer,
     convert_to_integer,
     create_signature,
 )

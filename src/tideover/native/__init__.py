@@ -1,6 +1,6 @@
-"""Python functions that numba compiles into one shared library, and the memory that they use.
+"""Python functions that numba compiles into shared libraries, and the memory that they use.
 
 A *native* function has annotations of the types in `structures`, allocates no Python object by
 itself, raises no exception and does not call itself.
-numba is imported only to compile the library.
+numba is imported only to compile a library.
 """

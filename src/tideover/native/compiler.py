@@ -1,4 +1,4 @@
-"""Compiles the native library: `python -m tideover.native.compiler PATH`.
+"""Compiles a native library: `python -m tideover.native.compiler NAME PATH`.
 
 numba compiles each function alone, with calls of the others left unresolved. LLVM then links and
 optimises all of them together, for any processor of this type.
@@ -27,14 +27,15 @@ from tideover.native.structures import get_size
 _symbols: dict[Callable[..., Any], str] = {}
 
 
-def compile_library(path: Path) -> None:
-    _register_functions()
+def compile_library(description: build.Library, path: Path) -> None:
+    _register_functions(description)
     indices = [index for index, item in enumerate(_symbols) if not _is_external(item)]
     texts = [_compile_function(indices[0])]  # The workers inherit numba's initialised state.
     worker_count = min(len(os.sched_getaffinity(0)), 8)
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
         texts += pool.map(_compile_function, indices[1:], chunksize=4)
-    library = binding.parse_assembly(str(_generate_entry_points()))
+    entry_points = _generate_entry_points() if description.uses_interpreter else ir.Module()
+    library = binding.parse_assembly(str(entry_points))
     for text in texts:
         library.link_in(binding.parse_assembly(text))
     for item in (*library.functions, *library.global_variables):
@@ -54,8 +55,8 @@ def _is_external(function: Callable[..., Any]) -> bool:
     return functions.declarations[function] == "external"
 
 
-def _register_functions() -> None:
-    for source in build.list_sources():
+def _register_functions(description: build.Library) -> None:
+    for source in build.list_sources(description):
         if source.parent.name != "native":
             parts = source.relative_to(build.PACKAGE_DIRECTORY.parent).with_suffix("").parts
             importlib.import_module(".".join(parts).removesuffix(".__init__"))
@@ -166,4 +167,4 @@ def _link_library(object_code: bytes, path: Path) -> None:
 
 
 if __name__ == "__main__":
-    compile_library(Path(sys.argv[1]))
+    compile_library(build.LIBRARIES[sys.argv[1]], Path(sys.argv[2]))

@@ -1,4 +1,4 @@
-"""The decorators that declare native functions, and the primitives that only those can call."""
+"""The decorators that declare native functions, and the primitives that those call."""
 
 import ctypes
 import functools
@@ -16,6 +16,7 @@ METH_KEYWORDS, METH_FASTCALL = 0x2, 0x80
 declarations: dict[Callable[..., Any], str] = {}
 # While the library is compiled, there is none to load.
 is_compiling = build.COMPILER_VARIABLE in os.environ
+_heap_word = ctypes.c_int64()
 
 
 class MethodDefinition(ctypes.Structure):
@@ -93,11 +94,42 @@ def _load_library() -> ctypes.CDLL:
     return ctypes.CDLL(str(build.build_library()))
 
 
-# The compiler generates the code of the following primitives.
+# The compiler generates the code of the following primitives. Interpreted code may call those
+# that have a body.
 
 
 def copy_bytes(target: int, source: int, size: int) -> None:
     """Copy between ranges that do not overlap."""
+    ctypes.memmove(int(target), int(source), size)
+
+
+def clear_bytes(address: int, size: int) -> None:
+    ctypes.memset(int(address), 0, size)
+
+
+def get_heap_word() -> int:
+    """Return the address of the global word that selects the heap."""
+    return ctypes.addressof(_heap_word)
+
+
+def add_long_doubles(result: int, left: int, right: int) -> None:
+    """The arguments of this function and the next four are addresses of C's `long double`."""
+    raise NotImplementedError
+
+
+def subtract_long_doubles(result: int, left: int, right: int) -> None:
+    raise NotImplementedError
+
+
+def multiply_long_doubles(result: int, left: int, right: int) -> None:
+    raise NotImplementedError
+
+
+def is_long_double_less(left: int, right: int) -> bool:
+    raise NotImplementedError
+
+
+def is_long_double_equal(left: int, right: int) -> bool:
     raise NotImplementedError
 
 

@@ -33,6 +33,9 @@ _STORAGE_TYPES: dict[Any, Any] = {
     ctypes.py_object: types.int64,
     ctypes.c_int32: types.int32,
     ctypes.c_uint32: types.uint32,
+    ctypes.c_int16: types.int16,
+    ctypes.c_uint16: types.uint16,
+    ctypes.c_int8: types.int8,
     ctypes.c_uint8: types.uint8,
     ctypes.c_bool: types.uint8,
     ctypes.c_float: types.float32,
@@ -45,7 +48,7 @@ class PointerType(types.Type):  # type: ignore[misc]
 
     def __init__(self, pointer_class: Any) -> None:
         self.pointer_class = pointer_class
-        super().__init__(pointer_class.__qualname__)
+        super().__init__(f"{pointer_class.__module__}.{pointer_class.__qualname__}")
 
     def can_convert_to(self, typing_context: Any, other: Any) -> Any:
         return Conversion.promote if other == types.int64 else None
@@ -229,6 +232,32 @@ def _copy_bytes(builder: Any, target: Any, source: Any, size: Any) -> None:
     cgutils.raw_memcpy(builder, *pointers, size, 1)
 
 
+def _clear_bytes(builder: Any, address: Any, size: Any) -> None:
+    cgutils.memset(builder, builder.inttoptr(address, _BYTE.as_pointer()), size, 0)
+
+
+class _LongDoubleType(ir.Type):  # type: ignore[misc]
+    def _to_string(self) -> str:
+        return "x86_fp80" if platform.machine() == "x86_64" else "fp128"
+
+
+_LONG_DOUBLE_POINTER = _LongDoubleType().as_pointer()
+
+
+def _load_long_doubles(builder: Any, *addresses: Any) -> list[Any]:
+    pointers = (builder.inttoptr(address, _LONG_DOUBLE_POINTER) for address in addresses)
+    return [builder.load(pointer, align=1) for pointer in pointers]
+
+
+def _compute_long_double(instruction: str, builder: Any, result: Any, *operands: Any) -> None:
+    value = getattr(builder, instruction)(*_load_long_doubles(builder, *operands))
+    builder.store(value, builder.inttoptr(result, _LONG_DOUBLE_POINTER), align=1)
+
+
+def _compare_long_doubles(relation: str, builder: Any, *operands: Any) -> Any:
+    return builder.fcmp_ordered(relation, *_load_long_doubles(builder, *operands))
+
+
 def _stream_line(builder: Any, target: Any, source: Any) -> None:
     pointer_type = ir.VectorType(WORD, 8).as_pointer()
     line = builder.load(builder.inttoptr(source, pointer_type), align=1)
@@ -251,6 +280,16 @@ def get_global_memory(builder: Any, symbol: str, size: int) -> Any:
 
 
 _define_primitive(functions.copy_bytes, _copy_bytes)
+_define_primitive(functions.clear_bytes, _clear_bytes)
+_define_primitive(
+    functions.get_heap_word,
+    functools.partial(get_global_memory, symbol="tideover_heap_word", size=8),
+)
+_define_primitive(functions.add_long_doubles, functools.partial(_compute_long_double, "fadd"))
+_define_primitive(functions.subtract_long_doubles, functools.partial(_compute_long_double, "fsub"))
+_define_primitive(functions.multiply_long_doubles, functools.partial(_compute_long_double, "fmul"))
+_define_primitive(functions.is_long_double_less, functools.partial(_compare_long_doubles, "<"))
+_define_primitive(functions.is_long_double_equal, functools.partial(_compare_long_doubles, "=="))
 _define_primitive(functions.stream_line, _stream_line)
 _define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
 _define_primitive(functions.pause_processor, _pause_processor)

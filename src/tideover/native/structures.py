@@ -13,6 +13,9 @@ from tideover.alignment import round_up
 Item = TypeVar("Item")
 
 Int32: TypeAlias = Annotated[int, ctypes.c_int32]
+Int16: TypeAlias = Annotated[int, ctypes.c_int16]
+Int8: TypeAlias = Annotated[int, ctypes.c_int8]
+UInt16: TypeAlias = Annotated[int, ctypes.c_uint16]
 UInt8: TypeAlias = Annotated[int, ctypes.c_uint8]
 UInt32: TypeAlias = Annotated[int, ctypes.c_uint32]
 Float32: TypeAlias = Annotated[float, ctypes.c_float]

@@ -42,8 +42,8 @@ def describe_operation(engine: Engine, handle: int) -> str:
     for kind, activity in ((state.RECEIVE, "waiting for"), (state.SEND, "sending to")):
         for part in iterate_operations(engine, kind):
             if part.parent == operation.collective and not part.is_complete:
-                return f"{_describe_call(header)} {activity} rank {part.peer_rank}"
-    return _describe_call(header)
+                return f"{describe_header(header)} {activity} rank {part.peer_rank}"
+    return describe_header(header)
 
 
 def create_error(engine: Engine) -> ProgramError:
@@ -56,7 +56,7 @@ def create_error(engine: Engine) -> ProgramError:
         return _create_mismatch_error(engine, expected, source, message)
     if message.context % 2:
         return ProgramError(
-            f"Mismatched sizes in {_describe_call(message)}: rank {source} sent {message.size} "
+            f"Mismatched sizes in {describe_header(message)}: rank {source} sent {message.size} "
             f"bytes, but rank {engine.rank} expects {expected.size} bytes."
         )
     return ProgramError(
@@ -83,7 +83,12 @@ def check_all_received(engine: Engine) -> None:
 
 
 def check_collectives(engine: Engine) -> None:
-    """Compare unexpected collective messages with the calls that this rank has made."""
+    if mismatch := find_mismatch(engine):
+        raise _create_mismatch_error(engine, *mismatch)
+
+
+def find_mismatch(engine: Engine) -> tuple[Header, int, Header] | None:
+    """Return a call of this rank, and the source and header of a message of a different call."""
     for message in _iterate_messages(engine):
         header = message.header
         if header.step != engine.step or not header.context % 2:
@@ -92,7 +97,8 @@ def check_collectives(engine: Engine) -> None:
         for index in range(min(engine.recent_call_count, state.RECENT_CALL_COUNT)):
             own = engine.recent_calls[index]
             if own.tag == tag and own.context == context and not is_same_call(own, header):
-                raise _create_mismatch_error(engine, own, message.peer_rank, header)
+                return own, message.peer_rank, header
+    return None
 
 
 def _iterate_messages(engine: Engine) -> Iterator[Operation]:
@@ -109,14 +115,14 @@ def _get_signature(header: Header) -> bytes:
     return struct.pack("<qq", header.call, header.call_size)
 
 
-def _describe_call(header: Header) -> str:
+def describe_header(header: Header) -> str:
     return describe_call(_get_signature(header))
 
 
 def _describe_message(source: int, header: Header) -> str:
     if not header.context % 2:
         return f"a message ({describe_envelope(source, header.tag)}, bytes={header.size})"
-    return f"the message of a {_describe_call(header)} call by rank {source}"
+    return f"the message of a {describe_header(header)} call by rank {source}"
 
 
 def _create_late_message_error(engine: Engine, source: int, message: Header) -> ProgramError:
@@ -131,6 +137,6 @@ def _create_mismatch_error(
 ) -> ProgramError:
     return ProgramError(
         f"Mismatched collectives in {describe_step(engine.step)}: rank {engine.rank} called "
-        f"{_describe_call(own)}, but rank {source} called {_describe_call(message)} "
+        f"{describe_header(own)}, but rank {source} called {describe_header(message)} "
         f"(collective call {message.tag + 1} of the step on this communicator)."
     )

@@ -141,12 +141,7 @@ class Endpoint:
         first_rank = self.rank - own
         for peer in range(min(self.group_size, self.size - first_rank)):
             ring = Ring(messaging.add_ring(engine, first_rank + peer))
-            ring.outgoing_slots = base + layout.get_ring_offset(peer, own)
-            ring.peer_read_count = Word(base + layout.get_read_count_offset(peer, own))
-            ring.incoming_slots = base + layout.get_ring_offset(own, peer)
-            ring.own_read_count = Word(base + layout.get_read_count_offset(own, peer))
-            ring.peer_cells = base + layout.get_cells_offset(peer)
-            ring.peer_sleep_flag = Word(base + layout.get_sleep_flag_offset(peer))
+            layout.locate_ring(ring, base, own, peer)
             ring.peer_doorbell = channels.get_doorbell(peer)
         engine.pool.memory = base + layout.get_cells_offset(own)
         engine.sleep_flag = Word(base + layout.get_sleep_flag_offset(own))

@@ -137,3 +137,8 @@ def unpack_view(view: memoryview, byte_count: int | None = None) -> None:
     owner: object = view.obj
     if type(owner) is StagingBuffer:
         owner.unpack(byte_count)
+
+
+def allocate_buffer(size: int) -> memoryview:
+    """Return `size` uninitialised bytes."""
+    return np.empty(size, np.uint8).data

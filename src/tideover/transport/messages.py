@@ -5,8 +5,6 @@ import struct
 from enum import IntEnum
 from typing import Any
 
-import numpy as np
-
 from tideover.errors import ProgramError
 
 # The values of MPICH.
@@ -113,8 +111,3 @@ def describe_step(step: int) -> str:
 def describe_envelope(source: int, tag: int) -> str:
     source_text = "ANY_SOURCE" if source == ANY_SOURCE else source
     return f"source={source_text}, tag={'ANY_TAG' if tag == ANY_TAG else tag}"
-
-
-def allocate_buffer(size: int) -> memoryview:
-    """Return `size` uninitialised bytes."""
-    return np.empty(size, np.uint8).data

@@ -10,10 +10,10 @@ import struct
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from tideover.transport.layouts import allocate_buffer
 from tideover.transport.messages import (
     ANY_SOURCE,
     Payload,
-    allocate_buffer,
     create_signature,
     describe_call,
 )

@@ -7,6 +7,7 @@ from tideover.alignment import round_up
 from tideover.system_calls import create_memory_file
 from tideover.transport.engine.bindings import order_memory
 from tideover.transport.engine.rings import CELL_COUNT, CELL_STRIDE, SLOT_COUNT, SLOT_SIZE
+from tideover.transport.engine.state import Ring, Word
 
 fence_memory = order_memory
 
@@ -42,6 +43,15 @@ class ChannelLayout:
 
     def get_cells_offset(self, sender: int) -> int:
         return self._first_cell_offset + sender * CELL_COUNT * CELL_STRIDE
+
+    def locate_ring(self, ring: Ring, base: int, own: int, peer: int) -> None:
+        """Set the addresses of the rank `own`'s view of `peer`, for memory mapped at `base`."""
+        ring.outgoing_slots = base + self.get_ring_offset(peer, own)
+        ring.peer_read_count = Word(base + self.get_read_count_offset(peer, own))
+        ring.incoming_slots = base + self.get_ring_offset(own, peer)
+        ring.own_read_count = Word(base + self.get_read_count_offset(own, peer))
+        ring.peer_cells = base + self.get_cells_offset(peer)
+        ring.peer_sleep_flag = Word(base + self.get_sleep_flag_offset(peer))
 
 
 class GroupChannels:

@@ -61,7 +61,8 @@ typedef struct {
     char *code_address;
     size_t code_size;
     const Import *imports;
-    Engine *(*attach)(char *address, Client *client, int64_t control_descriptor);
+    void *plane;
+    Engine *(*attach)(void *plane, Client *client, int64_t control_descriptor);
 } Attachment;
 
 static int64_t run_call(Call *call);
@@ -124,7 +125,7 @@ static Engine *load_engine(void) {
     close(memory);
     for (const Import *import = reply.imports; import->slot; import++)
         if (!(*import->slot = dlsym(RTLD_NEXT, import->symbol))) abort_attachment(import->symbol);
-    return reply.attach(reply.address, &client, control);
+    return reply.attach(reply.plane, &client, control);
 }
 
 static Engine *attach_engine(void) {

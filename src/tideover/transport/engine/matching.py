@@ -1,7 +1,7 @@
 """Matches messages with receives in MPI's order. A message matches only within its own step."""
 
 from tideover.native.functions import copy_bytes, exported, native
-from tideover.native.libc import allocate
+from tideover.native.heap import allocate
 from tideover.transport.engine.operations import (
     activate_peer,
     append_operation,
@@ -39,10 +39,16 @@ def post_receive(engine: Engine, receive: Operation) -> None:
     message = find_message(engine, source, header.context, header.tag)
     if message:
         _consume_message(engine, message, receive)
-    elif source == ANY_SOURCE:
+    else:
+        queue_receive(engine, receive)
+
+
+@native
+def queue_receive(engine: Engine, receive: Operation) -> None:
+    if receive.peer_rank == ANY_SOURCE:
         append_operation(engine.wildcard_receives, receive)
     else:
-        peer = get_peer(engine, source)
+        peer = get_peer(engine, receive.peer_rank)
         append_operation(peer.posted, receive)
         peer.receive_count += 1
         activate_peer(engine, peer)
@@ -167,8 +173,10 @@ def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Hea
         report_error(engine, MISMATCH_ERROR, peer.rank, message, expected, capacity)
         return False
     if capacity != ANY_SIZE and message.size > capacity:
-        report_error(engine, TRUNCATION_ERROR, peer.rank, message, expected, capacity)
-        return False
+        if receive.parent or not engine.accepts_long_messages:
+            report_error(engine, TRUNCATION_ERROR, peer.rank, message, expected, capacity)
+            return False
+        receive.capacity = ANY_SIZE
     if message.call and not expected.call:  # A synchronous send, whose number is its `call_size`.
         acknowledgement = create_operation(engine, SEND, peer.rank, expected)
         header = acknowledgement.header

@@ -1,7 +1,7 @@
 """Starts sends and receives, and moves bytes on links of either kind. Nothing here blocks."""
 
 from tideover.native.functions import exported, native
-from tideover.native.libc import allocate_zeros, free
+from tideover.native.heap import allocate_zeros, free
 from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine.matching import post_receive
 from tideover.transport.engine.operations import (
@@ -70,6 +70,11 @@ def add_socket(engine: Engine, peer_rank: int, descriptor: int) -> None:
 
 @exported
 def add_ring(engine: Engine, peer_rank: int) -> Ring:
+    return create_ring(engine, peer_rank)
+
+
+@native
+def create_ring(engine: Engine, peer_rank: int) -> Ring:
     """Return the ring of a new link, whose addresses the caller sets."""
     link = Link(allocate_zeros(_LINK_SIZE + _RING_SIZE + 4 * SLOT_COUNT))
     link.peer, link.ring = get_peer(engine, peer_rank), Ring(link + _LINK_SIZE)

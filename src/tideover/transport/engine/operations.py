@@ -1,7 +1,7 @@
 """Creates, queues, completes and releases operations."""
 
 from tideover.native.functions import copy_bytes, exported, native
-from tideover.native.libc import allocate, allocate_zeros, free
+from tideover.native.heap import allocate, allocate_zeros, free
 from tideover.native.structures import get_size
 from tideover.transport.engine.state import (
     ERROR_EVENT,

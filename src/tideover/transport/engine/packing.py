@@ -5,11 +5,17 @@ from tideover.native.structures import Int64Array, Structure
 
 
 class RunTable(Structure):
-    """A `layouts.Layout`. `axes` has a count and a stride for each of at least one axis."""
+    """Runs of bytes at `offsets`, repeated along axes.
+
+    Attributes:
+        sizes: The size of each run, or 0 if all have `run_size`, as a single run does.
+        axes: A count and a stride for each of at least one axis.
+    """
 
     run_size: int
     offset_count: int
     offsets: Int64Array
+    sizes: Int64Array
     axis_count: int
     axes: Int64Array
 
@@ -35,6 +41,7 @@ def copy_runs(table: RunTable, origin: int, packed: int, end: int, is_packing: b
         for index in range(count):
             for position in range(table.offset_count):
                 address = row + index * stride + table.offsets[position]
+                size = table.sizes[position] if table.sizes else size
                 packed = _copy_run(address, packed, min(size, end - packed), is_packing)
 
 

@@ -23,15 +23,15 @@ KERNEL_ITEM_SIZE = 16
 _TILE_SIZE = 2048
 
 
-class _UInt8Array(Array[UInt8]):
+class UInt8Array(Array[UInt8]):
     pass
 
 
-class _Float32Array(Array[Float32]):
+class Float32Array(Array[Float32]):
     pass
 
 
-class _Float64Array(Array[float]):
+class Float64Array(Array[float]):
     pass
 
 
@@ -71,11 +71,11 @@ def _define_kernel(items: Any) -> Callable[[int, int, int, int, int], None]:
     return combine_tile
 
 
-_combine_uint8 = _define_kernel(_UInt8Array)
+_combine_uint8 = _define_kernel(UInt8Array)
 _combine_int32 = _define_kernel(Int32Array)
 _combine_int64 = _define_kernel(Int64Array)
-_combine_float32 = _define_kernel(_Float32Array)
-_combine_float64 = _define_kernel(_Float64Array)
+_combine_float32 = _define_kernel(Float32Array)
+_combine_float64 = _define_kernel(Float64Array)
 
 
 @exported

@@ -5,7 +5,7 @@ several blocks holds them back to back, after their sizes if sizes vary.
 """
 
 from tideover.native.functions import copy_bytes, exported, native
-from tideover.native.libc import allocate, free
+from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
 from tideover.transport.engine.messaging import start_receive, start_send
 from tideover.transport.engine.operations import (
@@ -156,6 +156,17 @@ def _assign_blocks(collective: Collective) -> None:
     first, size = plan.input_count + plan.output_count, blocks[plan.template_index].size
     for index in range(plan.scratch_count):
         set_block(blocks[first + index], collective.scratch + index * size, size, True)
+
+
+@native
+def rewind_collective(engine: Engine, collective: Collective) -> None:
+    """Let a collective that is new or complete run from its start."""
+    while collective.retained.first:
+        release_operation(engine, pop_operation(collective.retained))
+    collective.operation.is_complete, collective.instruction_index = False, 0
+    if collective.segment_offset:
+        collective.segment_offset = 0
+        _assign_blocks(collective)
 
 
 @native

@@ -211,7 +211,7 @@ class Plan(Structure):
     """One rank's part of a collective. A call's blocks are its inputs, outputs, then scratch.
 
     Attributes:
-        indices: The memory of the instructions' lists.
+        indices: The memory of the instructions and their lists.
         template_index: The block whose size every scratch block has, or -1 if sizes vary.
         segment_size: If not 0, the plan is repeated for each segment of one input buffer and one
             output buffer. The blocks are then slices of the segment.
@@ -301,6 +301,8 @@ class Engine(Structure):
         serve_events: Gets the handle of the awaited operation, and handles `events`.
         step_serial: Rises with every step, also a repeated one.
         allows_fast_calls: False while calls are recorded or replayed.
+        accepts_long_messages: A message that its receive's buffer cannot hold is no error, and is
+            received as with `ANY_SIZE`.
         open_count: The receives and collectives that the program has started and not completed.
         finished_sends: Complete sends whose `owner` is not yet released.
         acknowledgements: Sends that matching has created, and that are not yet started.
@@ -322,6 +324,7 @@ class Engine(Structure):
     step_serial: int
     events: int
     allows_fast_calls: bool
+    accepts_long_messages: bool
     peers: Peers
     first_peer: Peer
     first_active_peer: Peer

@@ -146,11 +146,23 @@ def _poll_descriptors(engine: Engine, milliseconds: int) -> bool:
 @native
 def sleep_until_event(engine: Engine, milliseconds: int) -> bool:
     """Wait for one event of any kind, and return whether bytes moved. -1 is no timeout."""
+    has_moved = prepare_sleep(engine)
+    return finish_sleep(engine, 0 if has_moved or engine.events else milliseconds, has_moved)
+
+
+@native
+def prepare_sleep(engine: Engine) -> bool:
+    """Let every later event make the epoll set readable. Return whether bytes moved."""
     engine.sleep_flag.value = AWAITS_SPACE if _watch_full_links(engine) else AWAITS_MESSAGES
     fence_memory()
     has_moved = poll_active_peers(engine)
-    has_moved |= drain_rings(engine)
-    has_moved |= _poll_descriptors(engine, 0 if has_moved or engine.events else milliseconds)
+    return drain_rings(engine) or has_moved
+
+
+@native
+def finish_sleep(engine: Engine, milliseconds: int, has_moved: bool) -> bool:
+    """Wait for the epoll set, and undo `prepare_sleep`. Return whether bytes moved, or had."""
+    has_moved |= _poll_descriptors(engine, milliseconds)
     engine.sleep_flag.value = AWAKE
     link = engine.socket_links
     while link:

@@ -11,9 +11,7 @@ to every rank of the cluster at that distance.
 
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Any
-
-import numpy as np
+from itertools import chain
 
 from tideover.transport.plans.builder import PlanBuilder
 from tideover.transport.plans.topology import Topology, choose_radix
@@ -22,7 +20,7 @@ from tideover.transport.plans.topology import Topology, choose_radix
 _MAX_RADIX = 64
 _MAX_RADIX_PER_RANK = 16
 
-Blocks = np.ndarray[Any, np.dtype[np.int64]]
+Blocks = Sequence[int]
 
 
 def plan_alltoall(topology: Topology, is_direct: bool) -> PlanBuilder:
@@ -47,19 +45,21 @@ class _Router:
     Attributes:
         _holders: By distance, the rank of this cluster that has the matrix. It is None while each
             rank still has its own row among its inputs.
-        _matrices: By distance, the blocks of the matrices that this rank has.
+        _matrices: By distance, the rows of the matrices that this rank has.
     """
 
     def __init__(self, builder: PlanBuilder, topology: Topology) -> None:
         self._builder, self._rank = builder, topology.rank
-        _, indices, sizes = np.unique(topology.groups, return_inverse=True, return_counts=True)
-        clusters = np.split(np.argsort(indices, kind="stable"), np.cumsum(sizes)[:-1])
-        own_index = indices[self._rank]
+        by_group: dict[int, list[int]] = {group: [] for group in sorted(set(topology.groups))}
+        for rank, group in enumerate(topology.groups):
+            by_group[group].append(rank)
+        clusters, min_size = list(by_group.values()), min(map(len, by_group.values()))
+        own_index = list(by_group).index(topology.groups[self._rank])
         self._clusters = clusters[own_index:] + clusters[:own_index]  # By distance.
         self._count = len(clusters)
-        self._radix = choose_radix(self._count, min(_MAX_RADIX, _MAX_RADIX_PER_RANK * sizes.min()))
+        self._radix = choose_radix(self._count, min(_MAX_RADIX, _MAX_RADIX_PER_RANK * min_size))
         self._holders: list[int | None] = [None] * self._count
-        self._matrices: dict[int, Blocks] = {}
+        self._matrices: dict[int, list[Blocks]] = {}
         self._sends: defaultdict[int, list[Blocks]] = defaultdict(list)
         self._receives: defaultdict[int, list[Blocks]] = defaultdict(list)
 
@@ -84,20 +84,19 @@ class _Router:
 
     def _get_gateway(self, distance: int, digit: int) -> int:
         cluster = self._clusters[distance % self._count]
-        return int(cluster[digit % len(cluster)])
+        return cluster[digit % len(cluster)]
 
-    def _create_matrix(self, distance: int, covered_distance: int) -> Blocks:
+    def _create_matrix(self, distance: int, covered_distance: int) -> list[Blocks]:
         row_count = len(self._clusters[-covered_distance])
         column_count = len(self._clusters[distance - covered_distance])
-        blocks = self._builder.add_scratch(row_count * column_count)
-        matrix = np.arange(blocks.start, blocks.stop).reshape(row_count, column_count)
+        matrix: list[Blocks] = [self._builder.add_scratch(column_count) for _ in range(row_count)]
         self._matrices[distance] = matrix
         return matrix
 
     def _move_to_gateway(self, distance: int, gateway: int, stride: int) -> None:
         holder, self._holders[distance] = self._holders[distance], gateway
         if holder is None and len(self._clusters[0]) == 1:
-            self._matrices[distance] = self._clusters[distance][np.newaxis]
+            self._matrices[distance] = [self._clusters[distance]]
         elif holder is None:
             self._sends[gateway].append(self._clusters[distance])
             if self._rank == gateway:
@@ -106,9 +105,9 @@ class _Router:
                 ):
                     self._receives[source].append(row)
         elif self._rank == holder != gateway:
-            self._sends[gateway].append(self._matrices.pop(distance))
+            self._sends[gateway] += self._matrices.pop(distance)
         elif self._rank == gateway != holder:
-            self._receives[holder].append(self._create_matrix(distance, distance % stride))
+            self._receives[holder] += self._create_matrix(distance, distance % stride)
 
     def _move_between_clusters(
         self, distances: Sequence[int], digit: int, complement: int, stride: int
@@ -118,24 +117,26 @@ class _Router:
         for distance in distances:
             if self._rank == sender:
                 target = self._get_gateway(digit * stride, complement)
-                self._sends[target].append(self._matrices.pop(distance))
+                self._sends[target] += self._matrices.pop(distance)
             if self._rank == receiver:
                 matrix = self._create_matrix(distance, distance % (stride * self._radix))
-                self._receives[self._get_gateway(-digit * stride, digit)].append(matrix)
+                self._receives[self._get_gateway(-digit * stride, digit)] += matrix
             self._holders[distance] = receiver
 
     def _deliver_columns(self, distance: int) -> None:
         holder = self._holders[distance]
         assert holder is not None
         if self._rank == holder:
-            for target, column in zip(self._clusters[0], self._matrices[distance].T, strict=True):
+            columns = zip(*self._matrices[distance], strict=True)
+            for target, column in zip(self._clusters[0], columns, strict=True):
                 self._sends[target].append(column)
-        self._receives[holder].append(self._builder.outputs.start + self._clusters[-distance])
+        outputs = self._builder.outputs
+        self._receives[holder].append([outputs[rank] for rank in self._clusters[-distance]])
 
     def _exchange_messages(self) -> None:
         """Send each peer its blocks in one message."""
         sends, receives = (
-            {int(peer): np.concatenate(parts, None).tolist() for peer, parts in messages.items()}
+            {peer: list(chain(*parts)) for peer, parts in messages.items()}
             for messages in (self._sends, self._receives)
         )
         self._sends.clear()

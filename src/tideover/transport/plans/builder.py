@@ -1,11 +1,11 @@
 """Collects the instructions of a plan, and encodes them for the engine."""
 
-from collections.abc import Iterable, Sequence
+import ctypes
+from array import array
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-import numpy as np
-
-from tideover.native.structures import Int32Array
+from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine.schedules import (
     AWAIT_MESSAGES,
     COMBINE_BLOCKS,
@@ -13,13 +13,24 @@ from tideover.transport.engine.schedules import (
     RECEIVE_BLOCKS,
     SEND_BLOCKS,
 )
-from tideover.transport.engine.state import Instructions, Plan
+from tideover.transport.engine.state import Instruction, Instructions, Plan
 
 
 class Step(NamedTuple):
     kind: int
     peers: Sequence[int] = ()
     blocks: Sequence[int] = ()
+
+
+class PlanDescription(NamedTuple):
+    """The fields of `engine.state.Plan`. The peers of `steps` are world ranks."""
+
+    steps: list[Step]
+    input_count: int
+    output_count: int
+    scratch_count: int
+    template_index: int
+    segment_size: int
 
 
 class PlanBuilder:
@@ -65,8 +76,11 @@ class PlanBuilder:
         """Return the block of the result."""
         is_reused = may_reuse_left and left >= self.outputs.stop
         result = left if is_reused else self.add_scratch(1)[0]
-        self.steps.append(Step(COMBINE_BLOCKS, (), [result, left, right]))
+        self.combine_into(result, left, right)
         return result
+
+    def combine_into(self, result: int, left: int, right: int) -> None:
+        self.steps.append(Step(COMBINE_BLOCKS, (), [result, left, right]))
 
     def move(self, target: int, source: int) -> None:
         """Like `copy`, for a `source` that is not used again."""
@@ -76,26 +90,49 @@ class PlanBuilder:
         else:
             self.copy(target, source)
 
-    def build(self, members: Sequence[int], has_equal_sizes: bool) -> Plan:
+    def describe(self, members: Sequence[int], has_equal_sizes: bool) -> PlanDescription:
         self.await_messages()
-        lists = [
-            np.asarray(items, np.int32)
-            for step in self.steps
-            for items in ([members[peer] for peer in step.peers], step.blocks)
-        ]
-        plan, instructions = Plan.create(), Instructions.create(len(self.steps))
-        plan.indices = indices = Int32Array.wrap(np.concatenate([np.zeros(1, np.int32), *lists]))
-        address = indices + 4
-        for index, step in enumerate(self.steps):
-            instruction = instructions[index]
-            instruction.kind = step.kind
-            instruction.peer_count, instruction.peers = len(step.peers), Int32Array(address)
-            address += 4 * len(step.peers)
-            instruction.block_count, instruction.blocks = len(step.blocks), Int32Array(address)
-            address += 4 * len(step.blocks)
-        plan.instruction_count, plan.instructions = len(self.steps), instructions
-        plan.input_count, plan.output_count = self.outputs.start, len(self.outputs)
-        plan.scratch_count = self._block_count - self.outputs.stop
-        plan.template_index = self.template_index if has_equal_sizes else -1
-        plan.segment_size = self.segment_size
+        return PlanDescription(
+            [
+                Step(step.kind, [members[peer] for peer in step.peers], list(step.blocks))
+                for step in self.steps
+            ],
+            self.outputs.start,
+            len(self.outputs),
+            self._block_count - self.outputs.stop,
+            self.template_index if has_equal_sizes else -1,
+            self.segment_size,
+        )
+
+    def build(self, members: Sequence[int], has_equal_sizes: bool) -> Plan:
+        """Return a plan that lasts as long as the returned object."""
+        plan = Plan.create()
+        encode_plan(self.describe(members, has_equal_sizes), plan, _create_indices)
         return plan
+
+
+def _create_indices(size: int) -> Int32Array:
+    return Int32Array.create(size // 4 + 1)
+
+
+def encode_plan(
+    description: PlanDescription, plan: Plan, allocate: Callable[[int], Int32Array]
+) -> None:
+    """Fill `plan`. `allocate` gets a size in bytes, and returns the memory for `plan.indices`."""
+    steps = description.steps
+    indices = array("i", [item for step in steps for item in (*step.peers, *step.blocks)])
+    instructions_size = len(steps) * get_size(Instruction)
+    plan.indices = memory = allocate(instructions_size + 4 * len(indices))
+    plan.instruction_count, plan.instructions = len(steps), Instructions(memory)
+    address = memory + instructions_size
+    ctypes.memmove(address, indices.tobytes(), 4 * len(indices))
+    for index, step in enumerate(steps):
+        instruction = Instructions(memory)[index]
+        instruction.kind = step.kind
+        instruction.peer_count, instruction.peers = len(step.peers), Int32Array(address)
+        address += 4 * len(step.peers)
+        instruction.block_count, instruction.blocks = len(step.blocks), Int32Array(address)
+        address += 4 * len(step.blocks)
+    plan.input_count, plan.output_count = description.input_count, description.output_count
+    plan.scratch_count, plan.template_index = description.scratch_count, description.template_index
+    plan.segment_size = description.segment_size

@@ -5,8 +5,7 @@ of the segment, so that they share the arithmetic and the connections.
 """
 
 from collections.abc import Sequence
-
-import numpy as np
+from itertools import pairwise
 
 from tideover.transport.plans.builder import PlanBuilder
 from tideover.transport.plans.topology import (
@@ -44,7 +43,8 @@ class _Reduction:
         if not topology.is_one_run:
             min_size, max_size = _MIN_REMOTE_SLICE_SIZE, _MAX_REMOTE_SLICE_SIZE
         self.topology = topology
-        self.slice_count = max(1, min(size // min_size, int(np.diff(topology.run_bounds).min())))
+        min_run_size = min(stop - start for start, stop in pairwise(topology.run_bounds))
+        self.slice_count = max(1, min(size // min_size, min_run_size))
         self.slice_index = topology.rank - topology.run.start
         self.is_owner = self.slice_index < self.slice_count
         own_input = self.slice_index if self.is_owner else 0

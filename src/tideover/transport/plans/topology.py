@@ -11,10 +11,6 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-import numpy as np
-
-from tideover.transport.members import convert_to_array
-
 TREE_RADIX = 4
 
 
@@ -119,8 +115,9 @@ class Topology:
     def __init__(self, members: Sequence[int], rank: int, group_size: int) -> None:
         self.rank = rank
         self.size = len(members)
-        self.groups = convert_to_array(members) // group_size
-        self.run_bounds = [0, *(np.flatnonzero(np.diff(self.groups)) + 1).tolist(), self.size]
+        self.groups = [member // group_size for member in members]
+        starts = (end for end, pair in enumerate(pairwise(self.groups), 1) if pair[0] != pair[1])
+        self.run_bounds = [0, *starts, self.size]
         self.run_index = bisect_right(self.run_bounds, rank) - 1
         self.run = range(*self.run_bounds[self.run_index : self.run_index + 2])
         self.is_one_run = len(self.run) == self.size

@@ -1,0 +1,72 @@
+"""The constants of MPICH's interface, and the codes that the engine shares with the supervisor."""
+
+from enum import IntEnum
+
+IN_PLACE, STATUS_IGNORE = -1, 1
+COMM_SELF, REQUEST_NULL, MESSAGE_NULL, MESSAGE_NO_PROC = (
+    0x44000001,
+    0x2C000000,
+    0x2C000000,
+    0x6C000000,
+)
+# The handle of the request, or the matched message, with index 0.
+FIRST_REQUEST = 0xAC000000 - (1 << 32)
+ERR_TRUNCATE = 14
+
+
+class Element(IntEnum):
+    """The type of the values that a predefined operation combines. The numbers are stored."""
+
+    NONE = 0
+    INT8, INT16, INT32, INT64 = 1, 2, 3, 4
+    UINT8, UINT16, UINT32, UINT64 = 5, 6, 7, 8
+    FLOAT32, FLOAT64, LONG_DOUBLE = 9, 10, 11
+    COMPLEX64, COMPLEX128, LONG_DOUBLE_COMPLEX = 12, 13, 14
+    BYTE = 15
+    BOOL = 16
+    LOGICAL = 17  # Fortran's, of 4 bytes.
+    SHORT_INT, INT_INT, LONG_INT, FLOAT_INT, DOUBLE_INT, LONG_DOUBLE_INT = 18, 19, 20, 21, 22, 23
+    FLOAT_FLOAT, DOUBLE_DOUBLE = 24, 25
+
+
+# The values of `Route.kind`. Those below `FIRST_NATIVE_ROUTE` have a handler.
+HANDLER_ROUTE, FINALIZE_ROUTE = range(2)
+GET_COUNT_ROUTE, PACK_ROUTE, UNPACK_ROUTE, REDUCE_LOCAL_ROUTE = range(2, 6)
+SEND_ROUTE, RECEIVE_ROUTE, EXCHANGE_ROUTE, REPLACE_ROUTE, MATCHED_RECEIVE_ROUTE = range(6, 11)
+MOVEMENT_ROUTE, REDUCTION_ROUTE, BROADCAST_ROUTE, BARRIER_ROUTE = range(11, 15)
+START_ROUTE, START_ALL_ROUTE, CANCEL_ROUTE, FREE_ROUTE, MARK_STEP_ROUTE = range(15, 20)
+PROBE_ROUTE, MATCHED_PROBE_ROUTE, GET_STATUS_ROUTE = range(20, 23)
+WAIT_ROUTE, WAIT_ALL_ROUTE, WAIT_ANY_ROUTE, WAIT_SOME_ROUTE = range(23, 27)
+FIRST_NATIVE_ROUTE, FIRST_COMMUNICATING_ROUTE = GET_COUNT_ROUTE, SEND_ROUTE
+FIRST_POLLING_ROUTE = PROBE_ROUTE
+
+# What a transfer request does. The numbers are stored.
+STANDARD_SEND, BUFFERED_SEND, SYNCHRONOUS_SEND, RECEIVE_MODE, MATCHED_MESSAGE = range(1, 6)
+
+# The parameters of one side of a collective call: (buffer, count, datatype) for one block, for a
+# block per peer, and for one block that goes to every peer; (buffer, counts, displacements,
+# datatype); and that with an array of datatypes.
+SINGLE_FORM, EQUAL_FORM, REPEATED_FORM, VECTOR_FORM, TYPED_FORM = range(5)
+
+# The algorithms that continue those of `transport.engine.schedules`.
+NEIGHBOR_EXCHANGE = 10
+# The order of a reduction's operands: the fixed tree of `transport.plans.topology`, or MPICH's for
+# a commutative operation or another one.
+TREE_ORDER, COMMUTATIVE_ORDER, RANK_ORDER = range(3)
+
+# The first word of a cache's key. That of a query is the address of its route.
+ROUTE_KEY, COMMUNICATOR_KEY, DATATYPE_KEY, OPERATION_KEY, PLAN_KEY = range(5)
+
+# The first word of a message to the supervisor. Those from `CONNECTION_REPORT` on have no reply.
+ATTACH_REQUEST, CACHE_REQUEST, CALL_REQUEST, ERROR_REQUEST, SCRATCH_REQUEST = range(5)
+FAILURE_REQUEST, BLOCKED_REQUEST, FINALIZED_REQUEST = range(5, 8)
+CONNECTION_REPORT, LOST_LINK_REPORT, UNBLOCKED_REPORT, BOUNDARY_REPORT = range(8, 12)
+
+# The first word of a notice from the supervisor. All but the last have a descriptor.
+MAPPING_NOTICE, DOORBELL_NOTICE, CONNECTION_NOTICE, DROP_NOTICE = range(4)
+
+# The values of `Plane.error`.
+COMMUNICATOR_ERROR, DATATYPE_ERROR, OPERATION_ERROR, OPERAND_ERROR, COUNT_ERROR = range(1, 6)
+BUFFER_ERROR, RANK_ERROR, ROOT_ERROR, TAG_ERROR, TOPOLOGY_ERROR = range(6, 11)
+REQUEST_ERROR, START_ERROR, MESSAGE_ERROR, POINTER_ERROR, POSITION_ERROR = range(11, 16)
+SIZE_ERROR, TRUNCATED_ERROR, STATUS_ERROR, IN_PLACE_ERROR = range(16, 20)
