@@ -6,7 +6,7 @@ The scratch memory of an outcome has the handler's state, its data, and then any
 import ctypes
 import struct
 import zlib
-from typing import Any, TypeVar, cast
+from typing import TypeVar
 
 from tideover.alignment import round_up
 from tideover.libmpi.calls import Callback, Invoke, Scratch
@@ -46,7 +46,7 @@ class ProcessMemory:
     def read_structure(self, structure_class: type[Remote], address: int) -> Remote:
         """Return a local copy."""
         structure = structure_class.create()
-        size = get_size(cast(Any, structure_class))
+        size = get_size(structure_class)  # type: ignore[arg-type]
         ctypes.memmove(int(structure), self.read(address, size), size)
         return structure
 
