@@ -100,7 +100,7 @@ class SandboxJob:
     def stop_and_resume(self):
         launcher = self.job.launcher
         launcher.process.send_signal(signal.SIGINT)
-        assert launcher.wait() == 75, launcher.stderr
+        assert launcher.wait() == 130, launcher.stderr
         self.stdout += launcher.stdout
         gated.start_gated(self.job, *self._arguments)
 

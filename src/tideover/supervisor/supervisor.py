@@ -194,14 +194,13 @@ class Supervisor:
             self._writer, references = self._trees.freeze()
         except RetryError as error:
             return messages.Frozen(self._get_position(str(error)))
-        position = self._get_position(None)
-        position.unsaved_message_count = self._mpi.get_status().unsaved_message_count
+        position = self._get_position(None, self._mpi.get_status().unsaved_message_count)
         return messages.Frozen(position, self._writer.byte_bounds, tuple(references))
 
-    def _get_position(self, obstacle: str | None) -> messages.Position:
+    def _get_position(self, obstacle: str | None, message_count: int = 0) -> messages.Position:
         steps = self._words.get_steps()
         is_final = len(self._reported_ranks) == len(steps)
-        return messages.Position(min(steps), max(steps), is_final, obstacle, 0)
+        return messages.Position(min(steps), max(steps), is_final, obstacle, message_count)
 
     def _handle_processes(self) -> None:
         root_pids, first_rank = self._trees.root_pids, self._settings.first_rank

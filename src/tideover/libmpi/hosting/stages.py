@@ -46,14 +46,14 @@ class ProcessMemory:
     def read_structure(self, structure_class: type[Remote], address: int) -> Remote:
         """Return a local copy."""
         structure = structure_class.create()
-        size = get_size(structure_class)  # type: ignore[arg-type]
+        size = get_size(structure_class)
         ctypes.memmove(int(structure), self.read(address, size), size)
         return structure
 
     def write_word(
         self, structure_class: type[Remote], address: int, field: str, value: int
     ) -> None:
-        self.write(address + get_fields(structure_class)[field][0], struct.pack("<q", value))
+        self.write(address + get_fields(structure_class)[field][0], struct.pack("<q", value))  # type: ignore[arg-type]
 
 
 class Stage:

@@ -53,7 +53,7 @@ class Incarnation:
             with supervisor_end:
                 self._process = subprocess.Popen(
                     [sys.executable, "-P", "-m", "tideover.supervisor"],
-                    stdin=supervisor_end,
+                    stdin=supervisor_end.fileno(),
                     stdout=subprocess.DEVNULL,
                     env=environment,
                 )
