@@ -57,8 +57,8 @@ class FileIdentities:
             with contextlib.suppress(OSError):  # Such as the old name of an unlinked file.
                 device, inode, _ = read_file_identity(path)
                 if device != root_device:
-                    files.append((path, *self._translate(device, inode)))
-        return SavedIdentities(self._translate(root_device, 0)[0], files)
+                    files.append((path, *self.translate(device, inode)))
+        return SavedIdentities(self.translate(root_device, 0)[0], files)
 
     def restore(self, saved: SavedIdentities) -> None:
         self._devices = {read_file_identity(b"/").device: saved.root_device}
@@ -79,15 +79,16 @@ class FileIdentities:
         if registers.call_number == Call.STATX:
             data = read_memory(tid, address, _STATX_IDENTITY.size)
             head, inode, middle, major, minor = _STATX_IDENTITY.unpack(data)
-            device, inode = self._translate(os.makedev(major, minor), inode)
+            device, inode = self.translate(os.makedev(major, minor), inode)
             data = _STATX_IDENTITY.pack(head, inode, middle, os.major(device), os.minor(device))
         else:
             identity = _STAT_IDENTITY.unpack(read_memory(tid, address, _STAT_IDENTITY.size))
-            data = _STAT_IDENTITY.pack(*self._translate(*identity))
+            data = _STAT_IDENTITY.pack(*self.translate(*identity))
         write_memory(tid, address, data)
         return 0
 
-    def _translate(self, device: int, inode: int) -> Identity:
+    def translate(self, device: int, inode: int) -> Identity:
+        """Return what the program sees for the kernel's `device` and `inode`."""
         if identity := self._files.get((device, inode)):
             return identity
         if device not in self._devices:

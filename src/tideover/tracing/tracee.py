@@ -118,7 +118,12 @@ class Tracee:
         result, substitution, handler = registers.result, self._substitution, self.exit_handler
         self._substitution = self.exit_handler = None
         if handler is not None:
-            result = handler(registers)
+            try:
+                result = handler(registers)
+            except OSError as error:
+                if error.errno != errno.EFAULT:
+                    raise
+                result = -errno.EFAULT  # The program's address is invalid.
         is_interrupted = -result in _INTERRUPTIONS
         if substitution is not None and substitution.byte_count is not None:
             registers = substitution.registers

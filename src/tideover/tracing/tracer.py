@@ -266,6 +266,7 @@ class Tracer:
     def _get_tracee(self, tid: int) -> Tracee:
         if tid not in self._tracees:
             self._tracees[tid] = Tracee(int(procfs.read_status(tid)["Tgid"]), tid)
+            self._root_pids.discard(tid)  # An earlier process with this id may have been one.
         return self._tracees[tid]
 
     def _forget_thread(self, tid: int) -> None:

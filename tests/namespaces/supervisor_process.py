@@ -1,0 +1,125 @@
+"""A supervisor that executes a test's requests. Its argument is the descriptor of the channel."""
+
+import ctypes
+import os
+import pickle
+import select
+import socket
+import sys
+
+from tests.filesystem.channel import receive_object, send_object
+from tests.filesystem.memory_storage import run_memory_server
+from tideover import image
+from tideover.errors import TideoverError
+from tideover.sandbox.sandbox import enter_sandbox
+from tideover.support.address_space import get_first_runtime_descriptor
+from tideover.support.channel import create_socket_pair
+
+FREEZE_TIMEOUT_SECONDS = 200
+PR_SET_DUMPABLE = 4
+
+
+class Requests:
+    """Each public method is a request."""
+
+    def __init__(self, sandbox, streams, server):
+        self.sandbox, self.tracer, self.events = sandbox, sandbox.tracer, []
+        self._streams, self._server, self._processes = streams, server, {}
+        self._context = image.ImageContext(
+            sandbox.tracer,
+            sandbox.confine_process,
+            sandbox.saved_directories,
+            dict(zip(("stdin", "stdout", "stderr"), streams, strict=True)),
+            get_first_runtime_descriptor(),
+            [],
+            has_file_server=server is not None,
+        )
+
+    def start_process(self, command, environment, directory):
+        self._attach_server()
+        pid = self.sandbox.start_process(command, environment, directory, self._streams)
+        self._context.root_pids.append(pid)
+        return pid
+
+    def get_events(self):
+        return self.events
+
+    def evaluate(self, expression):
+        return eval(expression)
+
+    def freeze(self, timeout_seconds=FREEZE_TIMEOUT_SECONDS):
+        """Return each thread's context, by pid and tid. Each runs a call, as in a capture."""
+        self._processes = self.tracer.freeze(timeout_seconds)
+        self.tracer.save_state(self.sandbox.saved_directories)
+        return {
+            pid: {tid: thread.save_context() for tid, thread in process.threads.items()}
+            for pid, process in self._processes.items()
+        }
+
+    def thaw(self):
+        self.tracer.thaw()
+
+    def capture(self):
+        """Return the metadata, page sections and file snapshot of the frozen processes."""
+        capture = image.inspect_trees(self._context, self._processes)
+        capture.flush_mappings()
+        snapshot = self._server and self._call_server("save", capture.file_references)
+        buffers = [memoryview(bytearray(bound)) for bound in capture.page_byte_bounds]
+        sizes = capture.write_pages(buffers)
+        sections = [bytes(buffer[:size]) for buffer, size in zip(buffers, sizes, strict=True)]
+        return capture.encode(), sections, snapshot
+
+    def restore(self, metadata, sections):
+        views = [memoryview(section) for section in sections]
+        self._context.root_pids = image.restore_trees(self._context, metadata, views)
+        self._attach_server()
+        self.tracer.thaw()
+
+    def _attach_server(self):
+        if self._server:
+            self._call_server("attach", (1, 0, 0))
+
+    def _call_server(self, *command):
+        send_object(self._server, command)
+        if isinstance(reply := receive_object(self._server)[0], Exception):
+            raise reply
+        return reply
+
+
+def serve_requests(connection):
+    (settings, server_settings, snapshot, user_id), streams = receive_object(connection)
+    if user_id is not None:
+        os.setgroups([])
+        os.setresgid(user_id, user_id, user_id)
+        os.setresuid(user_id, user_id, user_id)
+        ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 1)  # As after an exec.
+    (commands, server_commands), (events, server_events) = (create_socket_pair() for _ in range(2))
+
+    def run_file_server(descriptor):
+        data = pickle.dumps(snapshot)
+        run_memory_server(server_settings, descriptor, server_commands, server_events, data)
+
+    sandbox = enter_sandbox(
+        settings,
+        server_settings and run_file_server,
+        [connection.fileno(), commands.fileno(), events.fileno(), *streams],
+        [server_commands.fileno(), server_events.fileno()],
+    )
+    requests = Requests(sandbox, tuple(streams), server_settings and commands)
+    while True:
+        is_requested = connection in select.select([connection, sandbox.tracer], [], [])[0]
+        requests.events += sandbox.tracer.handle_events()
+        if is_requested:
+            try:
+                (name, *arguments), _ = receive_object(connection)
+            except EOFError:
+                os._exit(0)
+            try:
+                reply = getattr(requests, name)(*arguments)
+            except (TideoverError, OSError) as error:
+                reply = error
+            send_object(connection, reply)
+
+
+if __name__ == "__main__":
+    serve_requests(socket.socket(fileno=int(sys.argv[1])))

@@ -1,0 +1,119 @@
+"""No stop by the tracer shortens a transfer, fails a wait, or starts a timeout again."""
+
+import signal
+import time
+
+import pytest
+
+from tests.namespaces.harness import wait_until
+
+TRANSFER_NAMES = ("write", "writev", "send", "sendmsg", "sendfile", "recv", "recvmsg")
+WAIT_NAMES = (
+    *("epoll_wait", "poll", "nanosleep", "clock_nanosleep", "futex", "sigtimedwait", "semtimedop"),
+    *("read", "pselect"),
+)
+LONG_TIMEOUT_SECONDS = 10_000
+
+
+def send_ignored_signal(driver):
+    driver.write_line(f"signal {int(signal.SIGWINCH)}")
+    assert driver.read_value() == "done"
+
+
+DISTURBANCES = {
+    "freeze": lambda driver: driver.freeze_and_thaw(),
+    "outside_signal": lambda driver: driver.send_outside_signal(signal.SIGTERM),
+    "outside_continue": lambda driver: driver.send_outside_signal(signal.SIGCONT),
+    "ignored_signal": send_ignored_signal,
+    "restore": lambda driver: driver.restore(),
+}
+
+
+def read_cases(driver, count):
+    return dict(driver.read_value() for _ in range(count))
+
+
+def advance_transfers(driver):
+    driver.write_line("step")
+    assert driver.read_value() == "done"
+    driver.wait_until_blocked(len(TRANSFER_NAMES) + 1)
+
+
+@pytest.mark.parametrize("disturbance", DISTURBANCES)
+def test_blocked_transfer_returns_its_whole_count(driver, disturbance):
+    driver.start_program("blocking_transfers")
+    for _ in range(3):
+        advance_transfers(driver)
+        DISTURBANCES[disturbance](driver)
+    driver.write_line("finish")
+    expected = dict.fromkeys((*TRANSFER_NAMES, "received"), True)
+    assert read_cases(driver, len(expected)) == expected
+
+
+def test_handled_signal_still_shortens_a_continued_transfer(driver):
+    driver.start_program("blocking_transfers", "handler")
+    advance_transfers(driver)
+    driver.freeze_and_thaw()
+    advance_transfers(driver)
+    driver.write_line(f"signal {int(signal.SIGUSR1)}")
+    values = [driver.read_value() for _ in range(len(TRANSFER_NAMES) + 1)]
+    values.remove("done")
+    assert dict(values) == dict.fromkeys(TRANSFER_NAMES, False)
+
+
+@pytest.mark.parametrize("disturbance", ["freeze", "outside_signal"])
+def test_long_copy_returns_its_whole_count(driver, disturbance):
+    driver.start_program("long_copies")
+    for _ in range(4):
+        wait_until(lambda: (DISTURBANCES[disturbance](driver), driver.has_line())[1])
+        assert driver.read_value() == "round"
+    driver.write_line()
+    while (short_names := driver.read_value()) == "round":
+        pass
+    assert short_names == []
+
+
+@pytest.mark.parametrize("disturbance", ["freeze", "outside_signal"])
+def test_timeout_ends_although_stops_keep_coming(driver, disturbance):
+    driver.start_program("timed_waits", 900)
+    values = []
+    while len(values) <= len(WAIT_NAMES):
+        wait_until(lambda: (DISTURBANCES[disturbance](driver), driver.has_line())[1])
+        values.append(driver.read_value())
+    values.remove("started")
+    assert dict(values) == dict.fromkeys(WAIT_NAMES, "timeout")
+
+
+def start_long_waits(driver, names):
+    driver.start_program("timed_waits", LONG_TIMEOUT_SECONDS * 1000, *names)
+    assert driver.read_value() == "started"
+    driver.wait_until_blocked(len(names) + 1)
+
+
+def test_restored_wait_keeps_its_deadline(driver):
+    names = [name for name in WAIT_NAMES if name != "pselect"]  # The kernel updates its timeout.
+    start_long_waits(driver, names)
+    driver.freeze_and_thaw()
+    driver.restore(elapsed_seconds=LONG_TIMEOUT_SECONDS // 2)
+    driver.wait_until_blocked(len(names) + 1)
+    assert not driver.has_line()
+    driver.restore(elapsed_seconds=LONG_TIMEOUT_SECONDS // 2)
+    assert read_cases(driver, len(names)) == dict.fromkeys(names, "timeout")
+
+
+def test_deadline_of_an_observed_wait_counts_from_its_start(driver):
+    names = ["epoll_wait", "sigtimedwait", "semtimedop"]
+    start_long_waits(driver, names)
+    latest_deadline_ns = time.monotonic_ns() + LONG_TIMEOUT_SECONDS * 10**9
+    contexts = driver.freeze_and_thaw()
+    waits = [threads[pid].wait for pid, threads in contexts.items()][1:]
+    assert [wait.deadline_ns <= latest_deadline_ns for wait in waits] == [True] * len(names)
+
+
+@pytest.mark.parametrize("disturbance", ["freeze", "restore"])
+def test_handled_signal_still_interrupts_a_continued_wait(driver, disturbance):
+    start_long_waits(driver, WAIT_NAMES)
+    DISTURBANCES[disturbance](driver)
+    driver.wait_until_blocked(len(WAIT_NAMES) + 1)
+    driver.write_line(int(signal.SIGUSR1))
+    assert read_cases(driver, len(WAIT_NAMES)) == dict.fromkeys(WAIT_NAMES, "result -4")

@@ -1,0 +1,108 @@
+"""After a restore, file identities stay the same and no clock goes back."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tideover.errors import CorruptDataError
+from tideover.support.libc import read_file_identity
+from tideover.tracing.file_identities import FileIdentities
+
+READ_IDENTITIES = """
+    for path in ("file", "/dev/shm/first", "/dev/shm/second", "/run/tideover/file"):
+        open(path, "w").close()
+    os.link("/dev/shm/second", "/dev/shm/link")
+    os.unlink("/dev/shm/first")
+    sockets = socket.socketpair()
+    descriptors = [
+        *os.pipe(), sockets[0].fileno(), os.memfd_create("memory"), os.open("file", os.O_RDONLY),
+        os.open("/dev/shm", os.O_TMPFILE | os.O_RDWR), 0,
+    ]
+    paths = [".", "file", "/dev/shm/second", "/dev/shm/link", "/run/tideover/file", "/usr/bin/env"]
+
+    def read_identities():
+        return [(item.st_dev, item.st_ino) for item in map(os.stat, descriptors + paths)]
+
+    def read_with_statx():
+        return subprocess.getoutput(f"stat -L -c '%d %i' {' '.join(paths)}")
+"""
+READ_CLOCKS = """
+    def use_cpu():
+        while time.thread_time() < 0.3:
+            pass
+
+    use_cpu()
+    if os.fork() == 0:
+        use_cpu()
+        os._exit(0)
+    os.wait()
+    thread = threading.Thread(target=lambda: (use_cpu(), is_used.set(), signal.pause()))
+    is_used = threading.Event()
+    thread.start()
+    is_used.wait()
+
+    def read_clocks():
+        selectors = resource.RUSAGE_SELF, resource.RUSAGE_THREAD, resource.RUSAGE_CHILDREN
+        clocks = (
+            time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME, time.CLOCK_PROCESS_CPUTIME_ID,
+            time.CLOCK_THREAD_CPUTIME_ID, time.pthread_getcpuclockid(thread.ident),
+        )
+        usages = [value for item in selectors for value in resource.getrusage(item)]
+        return [*map(time.clock_gettime, clocks), *os.times(), *usages]
+"""
+
+
+def test_file_identities_survive_restores(file_driver):
+    """Each mount gets another device number, which made HDF5 open one file as two."""
+    file_driver.start_expressions(READ_IDENTITIES)
+    expected = file_driver.evaluate("read_identities(), read_with_statx()")
+    for _ in range(2):
+        root_device = file_driver.call("evaluate", "os.stat('/').st_dev")
+        file_driver.restore()
+        assert file_driver.call("evaluate", "os.stat('/').st_dev") != root_device
+        assert file_driver.evaluate("read_identities(), read_with_statx()") == expected
+    new_identities = file_driver.evaluate(
+        "[os.fstat(os.open(f'/dev/shm/{i}', os.O_CREAT))[2:0:-1] for i in range(10)]"
+    )
+    assert {device for device, _ in new_identities} == {expected[0][-4][0]}
+    assert not [item for item in new_identities if item in expected[0]]
+
+
+def test_library_is_not_loaded_twice_after_a_restore(file_driver):
+    """ld.so recognises a library under another path by its device and inode."""
+    source = next(
+        word for word in Path("/proc/self/maps").read_text().split() if "/libm.so" in word
+    )
+    shutil.copy(source, file_driver.launch_directory / "library.so")
+    file_driver.start_expressions("handle = ctypes.CDLL('./library.so')._handle")
+    file_driver.restore()
+    assert file_driver.evaluate("ctypes.CDLL('././library.so')._handle == handle")
+
+
+def test_file_keeps_its_identity_on_a_machine_with_other_numbers():
+    """On the other machine, a second file has the numbers that the first had."""
+    first, second = (read_file_identity(path)[:2] for path in (b"/dev/null", b"/dev/zero"))
+    identities = FileIdentities()
+    saved = identities.save([], [])
+    identities.restore(msgspec.structs.replace(saved, files=[(b"/dev/null", *second)]))
+    assert identities.translate(*first) == second
+    assert identities.translate(*second) not in (second, first)
+
+
+def test_no_clock_goes_back(driver):
+    """EXEC-62."""
+    driver.start_expressions(READ_CLOCKS)
+    values = driver.evaluate("read_clocks()")
+    for _ in range(2):
+        driver.restore()
+        previous_values, values = values, driver.evaluate("read_clocks()")
+        pairs = enumerate(zip(previous_values, values, strict=True))
+        assert [(index, old, new) for index, (old, new) in pairs if new < old - 1e-9] == []
+
+
+@pytest.mark.parametrize("data", [b"", b"\x81\xa7version\x02"])
+def test_invalid_state_is_reported(driver, data):
+    with pytest.raises(CorruptDataError, match="the tracer's saved state"):
+        driver.call("evaluate", f"self.tracer.restore_state({data!r})")
