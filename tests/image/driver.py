@@ -36,7 +36,7 @@ FREEZE_TIMEOUT_SECONDS = 200
 
 @dataclasses.dataclass
 class Plan:
-    """`commands` has one for each rank. A `restore_share` of the captures is followed by a restore.
+    """`commands` has one for each rank. A restore follows every `restore_interval`th capture.
 
     Attributes:
         edit_image: Gets the plan and the metadata before each restore, and returns the metadata.
@@ -50,7 +50,7 @@ class Plan:
     commands: list[list[str]]
     directory: Path
     captures_per_step: int = 2
-    restore_share: float = 0.5
+    restore_interval: int = 2
     delay_seconds: tuple[float, float] = (0.0001, 0.02)
     seed: int = 0
     has_file_server: bool = False
@@ -137,7 +137,7 @@ class Supervisor:
                 low, high = self._plan.delay_seconds
                 self._handle_events_for(low * (high / low) ** self._random.random())
                 checkpoint = self._capture_ranks(remaining_count)
-                if checkpoint and self._random.random() < self._plan.restore_share:
+                if checkpoint and self._result.capture_count % self._plan.restore_interval == 0:
                     return checkpoint
                 self._tracer.thaw()
             else:

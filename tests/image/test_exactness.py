@@ -43,7 +43,7 @@ def test_several_ranks_are_exact_in_a_user_namespace(tmp_path):
 
 
 def test_ranks_that_have_exited_stay_exited(tmp_path):
-    plan = corpus.create_plan(["processes signals"], tmp_path, restore_share=1)
+    plan = corpus.create_plan(["processes signals"], tmp_path, restore_interval=1)
     plan.commands = [["echo", "first"], *plan.commands, ["sh", "-c", "read line; echo third"]]
     corpus.check_result(run_plan(plan), corpus.run_uninterrupted(plan))
 
@@ -91,7 +91,7 @@ def add_signal_reader(plan, processes):
 
 
 def test_signalfd_keeps_its_mask_and_unread_signal(tmp_path):
-    plan = corpus.create_plan(["descriptors signal_reader"], tmp_path, restore_share=1)
+    plan = corpus.create_plan(["descriptors signal_reader"], tmp_path, restore_interval=1)
     result = run_plan(dataclasses.replace(plan, prepare_capture=add_signal_reader))
     assert result.outputs == [b"b'\\n\\x00\\x00\\x00' {<Signals.SIGUSR2: 12>}\n"]
 
@@ -108,7 +108,7 @@ def test_mapped_file_that_the_host_has_replaced_is_in_the_image(tmp_path):
     (tmp_path / "table").write_bytes(b"first")
     (tmp_path / "update").write_bytes(b"other")
     program = f"files host_mapping {tmp_path / 'table'}"
-    plan = corpus.create_plan([program], tmp_path, restore_share=1, captures_per_step=1)
+    plan = corpus.create_plan([program], tmp_path, restore_interval=1, captures_per_step=1)
     result = run_plan(dataclasses.replace(plan, prepare_capture=replace_mapped_file))
     assert (result.error, result.outputs) == (None, [b"b'first'\n" * 6])
     assert (tmp_path / "table").read_bytes() == b"other"
@@ -116,6 +116,6 @@ def test_mapped_file_that_the_host_has_replaced_is_in_the_image(tmp_path):
 
 def test_equal_pages_are_stored_once(tmp_path):
     plan = corpus.create_plan(["memory repeated_pages"], tmp_path, captures_per_step=1)
-    result = run_plan(dataclasses.replace(plan, restore_share=1))
+    result = run_plan(dataclasses.replace(plan, restore_interval=1))
     corpus.check_result(result, corpus.run_uninterrupted(plan))
     assert result.max_section_bytes < 32 << 20

@@ -28,7 +28,9 @@ def server_port():
 
 @needs_sandbox
 def test_cut_waits_for_a_connection_to_close(tmp_path, server_port):
-    plan = corpus.create_plan([f"descriptors connection {server_port}"], tmp_path, restore_share=1)
+    plan = corpus.create_plan(
+        [f"descriptors connection {server_port}"], tmp_path, restore_interval=1
+    )
     result = run_plan(plan)
     corpus.check_result(result, corpus.run_uninterrupted(plan))
     reason = f"has a TCP connection to 127.0.0.1 port {server_port}"
@@ -39,7 +41,7 @@ def test_cut_waits_for_a_connection_to_close(tmp_path, server_port):
 def test_permitted_connection_is_reset_by_a_restore(tmp_path, server_port):
     program = f"descriptors connection {server_port}"
     result = run_plan(
-        corpus.create_plan([program], tmp_path, restore_share=1, permits_connection_reset=True)
+        corpus.create_plan([program], tmp_path, restore_interval=1, permits_connection_reset=True)
     )
     assert (result.error, result.exit_codes) == (None, [0])
     assert result.outputs[0].split()[0] == b"ConnectionResetError"
@@ -47,7 +49,7 @@ def test_permitted_connection_is_reset_by_a_restore(tmp_path, server_port):
 
 @needs_sandbox
 def test_cut_waits_for_a_descriptor_in_flight(tmp_path):
-    plan = corpus.create_plan(["descriptors descriptor_in_flight"], tmp_path, restore_share=1)
+    plan = corpus.create_plan(["descriptors descriptor_in_flight"], tmp_path, restore_interval=1)
     result = run_plan(plan)
     assert (result.error, result.outputs) == (None, [b"received\n"])
     assert any("unread descriptors" in reason for reason in result.retry_reasons)
@@ -79,7 +81,9 @@ def list_files(metadata):
 def test_restore_names_a_mapped_file_with_other_content(tmp_path):
     (path := tmp_path.resolve() / "table").write_bytes(b"first")
     program = f"files host_mapping {path}"
-    plan = corpus.create_plan([program], tmp_path, restore_share=1, edit_image=change_mapped_file)
+    plan = corpus.create_plan(
+        [program], tmp_path, restore_interval=1, edit_image=change_mapped_file
+    )
     result = run_plan(plan)
     assert result.error.startswith(f"RestoreError: {path}, which the program had mapped")
     assert b"other" not in result.outputs[0]

@@ -27,7 +27,7 @@ DELETED_SUFFIX = b" (deleted)"
 KERNEL_DIRECTORIES = (b"/proc/", b"/sys/")
 _MEMORY_FILE_PREFIX = b"/memfd:"
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
-_F_SEAL_FUTURE_WRITE = 0x10
+_F_ADD_SEALS, _F_GET_SEALS, _F_SEAL_FUTURE_WRITE = 1033, 1034, 0x10  # Not in every Python build.
 _DIGEST_BLOCK_BYTES = 1 << 18
 
 InodeKey = tuple[int, int]  # Device and inode number.
@@ -162,7 +162,7 @@ class FileTable:
             file.name = _get_memory_file_name(path) if file.directory is None else b""
             if path.startswith(_MEMORY_FILE_PREFIX):
                 with open_descriptor(access_path, os.O_RDONLY) as descriptor:
-                    file.seals = fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)
+                    file.seals = fcntl.fcntl(descriptor, _F_GET_SEALS)
         elif file.directory is None:  # A removed directory of the host.
             file.directory = os.fsencode(self._context.saved_directories[0])
         return file
@@ -251,7 +251,7 @@ class RestoredFiles(contextlib.ExitStack):
             is_symbolic_link = stat.S_ISLNK(file.mode)
             if file.seals & _F_SEAL_FUTURE_WRITE:
                 with open_descriptor(path, os.O_RDWR) as descriptor:
-                    fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, file.seals)
+                    fcntl.fcntl(descriptor, _F_ADD_SEALS, file.seals)
             for name, value in file.extended_attributes.items():
                 os.setxattr(path, name, value)
             if not is_symbolic_link:
@@ -279,7 +279,7 @@ class RestoredFiles(contextlib.ExitStack):
             if stat.S_ISREG(file.mode):
                 self._write_content(descriptor, file)
             if file.seals and not file.seals & _F_SEAL_FUTURE_WRITE:
-                fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, file.seals)
+                fcntl.fcntl(descriptor, _F_ADD_SEALS, file.seals)
             # A file that is open for writing could not be a process's executable.
             holder = self.enter_context(open_descriptor(get_descriptor_path(descriptor), os.O_PATH))
         finally:

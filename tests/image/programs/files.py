@@ -3,9 +3,9 @@
 import contextlib
 import ctypes
 import fcntl
-import glob
 import mmap
 import os
+import re
 import shutil
 import sqlite3
 import struct
@@ -106,8 +106,10 @@ def run_paths():
     os.mkdir("before")
     os.chdir("before")
     shutil.copy(shutil.which("cat"), "cat")
+    ctypes.CDLL("libm.so.6")
+    library_path = re.search(r"/\S*/libm[.-]\S*", Path("/proc/self/maps").read_text())[0]
     for name in ("unlinked.so", "library.so"):
-        shutil.copy(glob.glob("/usr/lib*/**/libm.so.6")[0], name)
+        shutil.copy(library_path, name)
     child = subprocess.Popen(["./cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     library, handle = ctypes.CDLL("./unlinked.so"), ctypes.CDLL("./library.so")._handle
     descriptor = os.open("data", os.O_WRONLY | os.O_CREAT)

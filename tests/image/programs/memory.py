@@ -48,8 +48,9 @@ def run_flags():
     sparse = map_memory(1 << 33, mmap.MAP_PRIVATE | MAP_NORESERVE)
     for step in iterate_steps():
         text = Path("/proc/self/smaps").read_text()
+        entries = re.findall(r"^(\w+)-(\w+) .*?^VmFlags:(.*?)$", text, re.MULTILINE | re.DOTALL)
         for address in addresses:
-            flags = re.search(rf"^{address:x}-.*?VmFlags:(.*?)$", text, re.MULTILINE | re.DOTALL)[1]
+            flags = next(flags for _, end, flags in entries if address < int(end, 16))
             record_values(sorted({"hg", "dc", "dd", "wf"}.intersection(flags.split())))
         ctypes.memset(sparse + (step << 30), step + 1, 1)
         record_values([ctypes.string_at(sparse + (index << 30), 1) for index in range(6)])

@@ -224,7 +224,9 @@ def run_attributes():
     ):
         check_result(libc.prctl(option, argument, 0, 0, 0))
     check_result(libc.syscall(membarrier, register_private_expedited, 0, 0))
-    child = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+    child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    child.stdin.write(b"started\n")
+    child.stdout.readline()
     names = ("Name", "Umask", "CapPrm", "CapEff", "CapInh", "CapAmb", "Cpus_allowed", "THP_enabled")
     word = ctypes.c_int()
     for _ in iterate_steps():
