@@ -79,6 +79,17 @@ def test_running_signal_handler_returns_with_converted_registers(tmp_path):
     check_exactness(["handler.c"], tmp_path, edit_image=add_register_component)
 
 
+def check_signal_queue(plan, processes):
+    for process in processes.values():
+        numbers = [info[0] for info in process.leader.read_pending_signals(True)]
+        assert numbers.count(signal.SIGRTMIN) <= 1
+
+
+def test_periodic_timer_has_at_most_one_queued_signal(tmp_path):
+    options = {"restore_interval": 1, "prepare_capture": check_signal_queue}
+    check_exactness(["processes timers"], tmp_path, **options)
+
+
 def add_signal_reader(plan, processes):
     """The sandbox refuses the call in a program, but an image can hold its result."""
     for process in processes.values():

@@ -60,7 +60,13 @@ def run_mappings():
     shared, unlinked = (mmap.mmap(descriptor, 1 << 16) for descriptor in descriptors[:2])
     private = mmap.mmap(descriptors[2], 1 << 16, mmap.MAP_PRIVATE)
     os.unlink("gone")
+    libc.mmap.restype = ctypes.c_void_p
+    with open("closed", "w+b") as file:  # The close of any descriptor would write the dirty pages.
+        file.truncate(4096)
+        address = libc.mmap(None, 4096, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
     for step in iterate_steps():
+        ctypes.memset(address + step, step + 1, 1)
+        record_values(ctypes.string_at(address, 6))
         for mapping in (shared, unlinked):
             mapping[step * 5000] = step
         private[step * 4096 : (step + 1) * 4096] = bytes([step % 2]) * 4096

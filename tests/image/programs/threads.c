@@ -37,6 +37,23 @@ static void *serve_requests(void *unused) {
     return unused;
 }
 
+/* glibc reads the number from the thread's rseq area, which the kernel updates. */
+static int is_cpu_number_current(void) {
+    cpu_set_t allowed_cpus, one_cpu;
+    int is_current = 1;
+    sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus);
+    for (int cpu = 0, tested_count = 0; cpu < CPU_SETSIZE && tested_count < 2; cpu++) {
+        if (!CPU_ISSET(cpu, &allowed_cpus)) continue;
+        CPU_ZERO(&one_cpu);
+        CPU_SET(cpu, &one_cpu);
+        sched_setaffinity(0, sizeof one_cpu, &one_cpu);
+        is_current &= sched_getcpu() == cpu;
+        tested_count++;
+    }
+    sched_setaffinity(0, sizeof allowed_cpus, &allowed_cpus);
+    return is_current;
+}
+
 int main(void) {
     pthread_t worker;
     pthread_mutex_t mutex;
@@ -64,10 +81,8 @@ int main(void) {
             sums[omp_get_thread_num()] = private_sum;
         }
         sem_wait(&reply);
-        cpu_set_t cpus;
-        sched_getaffinity(0, sizeof cpus, &cpus);
         printf("%a %a %a %a", sums[0], sums[1], sums[2], worker_value);
-        printf(" cpu=%d", CPU_ISSET(sched_getcpu(), &cpus) != 0);
+        printf(" cpu=%d", is_cpu_number_current());
         printf(" unlock=%d", pthread_mutex_unlock(&mutex));
         printf(" lock=%d", pthread_mutex_lock(&mutex));
         printf(" kill=%d\n", pthread_kill(worker, SIGURG));
