@@ -7,10 +7,14 @@ import msgspec
 from tests.simulation.invariants import require
 from tests.simulation.links import Link
 from tests.simulation.ranks import Instance
+from tideover.node.cache.store_transfer import MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import Measurements, NodeDescription, Plan, PlanUpdate
 from tideover.protocol.node import Node
 from tideover.protocol.store_probe import MIN_FAILURE_COUNT
+
+# The share of a bundle that `UploadMeter` assumes to be in flight, for 40 GB.
+IN_FLIGHT_SHARE = MAX_IN_FLIGHT_BYTES / 40e9
 
 
 class Host:
@@ -38,6 +42,7 @@ class Host:
         self.inbound = Link(lambda: self._get_link_seconds(self._is_inbound_slow()))
         self.outbound = Link(lambda: self._get_link_seconds(self._is_outbound_slow()))
         self._operations = {}
+        self._upload_flows = {}
         self._store_error_time = -math.inf
         self._deferred_calls = []
         self._is_poll_scheduled = self._is_poll_timer_set = False
@@ -122,11 +127,25 @@ class Host:
         failure_count = MIN_FAILURE_COUNT if is_failing else None
         if any(item.is_alive and item.is_waiting_for_store for item in self.instances.values()):
             failure_count = failure_count or 0
-        self.machine.handle(events.Sampled(progress, self._measurements, failure_count), now)
+        measurements = self._measurements
+        if self._upload_flows:
+            seconds = self._project_upload_seconds()
+            measurements = msgspec.structs.replace(measurements, upload_seconds=seconds)
+        self.machine.handle(events.Sampled(progress, measurements, failure_count), now)
         self._poll()
         if self.world.random.random() < 0.1 and (status := self.machine.get_status(now)):
             self.world.invariants.check_status(status)
         self.call_later(self.world.scenario.poll_seconds, self._tick)
+
+    def _project_upload_seconds(self):
+        self._upload_flows = {
+            key: flow for key, flow in self._upload_flows.items() if flow.is_active()
+        }
+        flows = self._upload_flows.values()
+        if any(flow.moved_share < MIN_MEASURED_SHARE for flow in flows):
+            return 0.0
+        times = (flow.elapsed_seconds / flow.moved_share for flow in flows)
+        return (1 + IN_FLIGHT_SHARE) * max(times, default=0.0)
 
     def _poll(self):
         self._is_poll_scheduled = False
@@ -265,7 +284,9 @@ class Host:
                 del self._operations[kind, key]
 
         if isinstance(delay, tuple):
-            self.world.flows.start_flow(delay, is_active, lambda: self.run(run))
+            flow = self.world.flows.start_flow(delay, is_active, lambda: self.run(run))
+            if kind == "upload":
+                self._upload_flows[key] = flow
         else:
             self.call_later(delay, run)
 

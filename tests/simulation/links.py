@@ -28,6 +28,7 @@ class Flow:
     is_active: Any
     finish: Any
     moved_share: float = 0.0
+    elapsed_seconds: float = 0.0
     rate: float = 0.0
 
 
@@ -59,6 +60,7 @@ class Flows:
         flows, self._flows = self._flows, []
         for flow in flows:
             flow.moved_share += flow.rate * seconds
+            flow.elapsed_seconds += seconds if flow.rate else 0.0
             for link in flow.links:
                 link.moved_bundle_count += flow.rate * seconds
             if flow.is_active() and flow.moved_share < 1 - EPSILON:

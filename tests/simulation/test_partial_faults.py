@@ -344,14 +344,7 @@ def test_notice_to_all_nodes_repeats_no_step_if_the_pieces_grow(growth_factor):
     assert world.store.records[-1].newest_store_commit.step == held_step
 
 
-@pytest.mark.parametrize(
-    ("spread_seconds", "step_seconds"),
-    [
-        (0, 0.4),
-        (0.05, 0.4),
-        pytest.param(0, 0.8, marks=pytest.mark.xfail(reason="CORE-29: a long step", strict=True)),
-    ],
-)
+@pytest.mark.parametrize(("spread_seconds", "step_seconds"), [(0, 0.4), (0.05, 0.4), (0, 0.8)])
 def test_notice_to_all_nodes_starts_no_upload_that_the_hold_replaces(spread_seconds, step_seconds):
     """The requests of a cancelled upload would still take the store's bandwidth."""
     notices = (Fault(12 + i * spread_seconds, "reclaim", f"node-{i}", 10) for i in range(3))
@@ -498,12 +491,7 @@ def run_notice_after_growth(monkeypatch, growth_factor):
     return world
 
 
-_OLDER_UPLOAD = pytest.mark.xfail(
-    reason="CORE-36: the older commit's upload is finished instead", strict=True
-)
-
-
-@pytest.mark.parametrize("growth_factor", [14, pytest.param(18, marks=_OLDER_UPLOAD)])
+@pytest.mark.parametrize("growth_factor", [14, 18])
 def test_hold_that_fits_is_stored_after_the_state_has_grown(monkeypatch, growth_factor):
     world = run_notice_after_growth(monkeypatch, growth_factor)
     held_step = select_entries(world, history.Captured)[-1].step
@@ -514,3 +502,19 @@ def test_started_upload_of_a_grown_commit_is_not_cancelled(monkeypatch):
     world = run_notice_after_growth(monkeypatch, 14)
     uploads = [item for item in select_entries(world, history.UploadStarted) if item.time > 22]
     assert all((uploads[0].checkpoint_id, group) in world.store.bundles for group in range(4))
+
+
+def test_upload_of_a_grown_commit_is_finished_if_the_store_has_slowed(monkeypatch):
+    """CORE-36. By the last flush the hold would fit, but the running upload shows otherwise."""
+    run = World.run_next
+
+    def run_with_slower_store(world):
+        if world.now > 20:
+            world.scenario = replace(world.scenario, store_bundle_seconds=22.5 / 4)
+        run(world)
+
+    monkeypatch.setattr(World, "run_next", run_with_slower_store)
+    world = run_notice_after_growth(monkeypatch, 18)
+    commit = world.store.records[-1].newest_commit
+    assert commit.step < select_entries(world, history.Captured)[-1].step
+    assert all((commit.checkpoint_id, group) in world.store.bundles for group in range(4))

@@ -402,6 +402,7 @@ class Agent:
                 setup_seconds=max((item.setup_seconds for item in instances), default=0.0),
                 capture_seconds=max((item.captures.pause_seconds for item in instances), default=0),
                 transfer_seconds=self._transfers.transfer_seconds,
+                upload_seconds=self._transfers.upload_seconds,
                 free_memory_bytes=self._resources.free_bytes,
                 log_share=self._ranks.log_share,
                 checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,

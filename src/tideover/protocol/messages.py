@@ -324,6 +324,8 @@ class Measurements(Value, frozen=True):
         checkpoint_seconds: The time that a checkpoint adds to the steps; None until it is known.
         flush_share: The share of a flush's duration that the steps lose; likewise.
         longest_step_seconds: Of the recent steps, whose mean is `step_seconds`.
+        upload_seconds: The time in which the running uploads, at their present rate, would end
+            their requests in flight and then send their bundles once more.
     """
 
     step_seconds: float = 0.0
@@ -335,6 +337,7 @@ class Measurements(Value, frozen=True):
     checkpoint_seconds: float | None = None
     flush_share: float | None = None
     longest_step_seconds: float = 0.0
+    upload_seconds: float = 0.0
 
 
 class Refusal(Value, frozen=True):

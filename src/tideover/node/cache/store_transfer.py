@@ -1,6 +1,7 @@
 """Copies bundles between the cache and the store, in threads."""
 
 import asyncio
+import threading
 import time
 from collections.abc import Callable, Sequence
 
@@ -11,13 +12,18 @@ from tideover.node.context import NodeContext
 from tideover.node.tasks import gather_all, run_in_thread
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
-from tideover.store.s3_settings import PART_SIZE
+from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
 from tideover.store.throttle import TokenBucket
 from tideover.store.upload_window import UploadWindow
 
 STREAM_COUNT = 4
 # How soon a waiting upload notices a higher rate or its cancellation.
 PACING_POLL_SECONDS = 0.25
+# The most that an upload has passed to its clients and the store has not confirmed: in each
+# stream the concurrent parts, one that waits for them, and one that is being assembled.
+MAX_IN_FLIGHT_BYTES = STREAM_COUNT * (CONCURRENT_PART_COUNT + 2) * PART_SIZE
+# A rate is reported once this share of the bundle, and `MAX_IN_FLIGHT_BYTES`, have moved at it.
+MIN_MEASURED_SHARE = 0.05
 
 
 class TransferCancelledError(Exception):
@@ -76,6 +82,33 @@ class StoreFetch:
         self._context.inbound.consume(byte_count)
 
 
+class UploadMeter:
+    """Measures the rate at which the store takes a bundle. Thread-safe.
+
+    The clients' buffers fill at once, so the measurement starts after `MAX_IN_FLIGHT_BYTES`.
+    """
+
+    def __init__(self, bundle_bytes: int) -> None:
+        self._bundle_bytes = bundle_bytes
+        self._lock = threading.Lock()
+        self._measured_bytes = -MAX_IN_FLIGHT_BYTES
+        self._started_at = 0.0
+
+    def add_bytes(self, byte_count: int, now: float) -> None:
+        """Count bytes that were passed to a client."""
+        with self._lock:
+            if self._measured_bytes <= 0:
+                self._started_at = now
+            self._measured_bytes += byte_count
+
+    def project_seconds(self, now: float) -> float:
+        """Return the time for the bytes in flight and one more bundle, or 0 if that is unknown."""
+        if self._measured_bytes < max(MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE * self._bundle_bytes):
+            return 0.0
+        byte_count = MAX_IN_FLIGHT_BYTES + self._bundle_bytes
+        return byte_count * (now - self._started_at) / self._measured_bytes
+
+
 class Upload:
     """Uploads one pinned bundle, retrying each piece until the store takes it.
 
@@ -84,6 +117,7 @@ class Upload:
 
     def __init__(self, context: NodeContext, bundle: Bundle, flush_bucket: TokenBucket) -> None:
         self._context = context
+        self.meter = UploadMeter(sum(bundle.byte_counts))
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._bundle = bundle
         self._flush_bucket = flush_bucket
@@ -135,6 +169,7 @@ class Upload:
             self._context.cache.cores.rotate_thread(self._cpus)
             time.sleep(max(start_seconds, self._context.outbound.reserve(byte_count)))
             offset += byte_count
+            self.meter.add_bytes(byte_count, time.monotonic())
 
         self._check_cancellation()
         self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)

@@ -42,6 +42,12 @@ class Transfers:
         groups = self._samples_by_group.keys() & {key[1] for key in self._context.cache.bundles}
         return max((min(self._samples_by_group[group]) for group in groups), default=0.0)
 
+    @property
+    def upload_seconds(self) -> float:
+        """See `Measurements.upload_seconds`. It is 0 while an upload has measured no rate."""
+        times = [item.meter.project_seconds(time.monotonic()) for item in self._uploads.values()]
+        return max(times) if times and all(times) else 0.0
+
     def start_fetch(self, instruction: instructions.StartFetch, *, is_bootstrap: bool) -> None:
         """Fetch in the background."""
         context, key, source = self._context, instruction.key, instruction.source

@@ -14,12 +14,15 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.redundancy import MIN_COPY_COUNT
 from tideover.protocol.messages import EvacuationOrder
+from tideover.protocol.records import Commit
 from tideover.protocol.takeover_policy import NOTICE_MARGIN
 
 # An upload yields only to copies that fit this many times, since its last parts still delay them.
 COPY_MARGIN = 2
 # After this multiple of its measured time an upload is overdue, and delays no copy.
 UPLOAD_MARGIN = 1.25
+# The margin on the rate that the running upload shows.
+OBSERVED_MARGIN = 1.05
 # A final output of at most this share of the state's bytes hardly delays the state's upload.
 SMALL_OUTPUT_SHARE = 0.05
 # The notices of one event, and the messages that agree on its cut, arrive within this time.
@@ -57,7 +60,10 @@ class Evacuation:
         self.must_finish = (
             previous is not None
             and previous.checkpoint_id in shares
-            and (self._is_worth_finishing(previous, seconds) or self._is_grown_commit(previous))
+            and (
+                self._is_worth_finishing(previous, seconds)
+                or self._is_only_chance(previous, seconds)
+            )
         )
         self.defers_uploads = bool(shares) and previous is None and self._may_await_hold(seconds)
         if not shares or self.defers_uploads:
@@ -120,12 +126,31 @@ class Evacuation:
         next_seconds = self._costs.latency_seconds + UPLOAD_MARGIN * self._estimate_next_upload()
         return min(seconds, next_seconds) < order.due_seconds < math.inf
 
-    def _is_grown_commit(self, order: EvacuationOrder) -> bool:
-        """Return whether `order` saves the newest commit, whose size no upload has measured."""
+    def _is_only_chance(self, order: EvacuationOrder, seconds: float) -> bool:
+        """Return whether `order` saves the newest commit, and nothing shows that an attempt fits.
+
+        No earlier upload shows that if none was timed, or if the commit has grown since.
+        """
         newest = self._log.tail.newest_commit
         if newest is None or newest.checkpoint_id != order.checkpoint_id:
             return False
-        return self._compute_growth_factor(sum(newest.group_bytes)) > UPLOAD_MARGIN
+        if not self._log.upload_seconds:
+            return True
+        is_grown = self._compute_growth_factor(sum(newest.group_bytes)) > UPLOAD_MARGIN
+        return is_grown and OBSERVED_MARGIN * self._project_attempt_upload(newest) >= seconds
+
+    def _project_attempt_upload(self, commit: Commit) -> float:
+        """Return the attempt's upload time at the rate of `commit`'s, or infinity if unknown."""
+        attempt = self._checkpoints.attempt
+        times = [
+            member.measurements.upload_seconds or math.inf
+            for member in self._members.ordered
+            for key in member.uploading
+            if key[0] == commit.checkpoint_id
+        ]
+        if attempt is None or not attempt.is_captured or len(times) < len(commit.digests):
+            return math.inf
+        return max(times) * max(1.0, attempt.byte_count / max(1, sum(commit.group_bytes)))
 
     def _estimate_next_upload(self) -> float:
         """Return the seconds for a checkpoint of the newest commit's size."""

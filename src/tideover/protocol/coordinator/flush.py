@@ -103,6 +103,11 @@ class Flush:
                 for key in (*member.uploading, *member.state.stored)
             )
             self._is_first_round = False
+            # An evacuation uploads a commit without a flush, and then only its record is missing.
+            is_begun |= all(
+                self._inventory.is_stored((newest.checkpoint_id, group))
+                for group in self._environment.groups
+            )
             if (is_due or is_begun) and self.is_behind():
                 self._set_commit(newest)
                 self._started_at, self._is_timed = self._environment.now, not is_begun
