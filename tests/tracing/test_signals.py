@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from tests.namespaces.harness import read_status, wait_until
+from tideover.tracing.tracer import Killed
 
 RECORD_SIGNALS = """
     numbers = []
@@ -104,3 +105,42 @@ def test_outside_sigkill_is_reported(driver):
     driver.send_outside_signal(signal.SIGKILL)
     driver.call("thaw")
     assert driver.wait_for_exit(pid) == -signal.SIGKILL
+
+
+def test_outside_sigkill_of_a_child_is_reported(driver):
+    """The program would go on without the child, and a checkpoint would keep that."""
+    driver.start_expressions("child = subprocess.Popen(['sleep', 'infinity'])")
+    pid = driver.evaluate("child.pid")
+    driver.list_ranks()[1].kill()
+    assert driver.evaluate("child.wait()") == -signal.SIGKILL
+    assert driver.call("get_events") == [Killed(pid)]
+
+
+def test_programs_own_sigkill_is_not_reported(driver):
+    driver.start_expressions("""
+        def start(script):
+            return subprocess.Popen(["sh", "-c", script], start_new_session=True, stdout=-1)
+
+        def run_killed(kill):
+            kill((child := start("exec sleep infinity")).pid)
+            return child.wait()
+
+        parent = start("setpriv --pdeathsig KILL sh -c 'echo; exec sleep infinity' & wait")
+        parent.stdout.readline()
+    """)
+    driver.restore()
+    for kill in (
+        "os.kill(pid, 9)",
+        "os.killpg(pid, 9)",
+        "call_kernel(200, pid, 9)",
+        "call_kernel(234, pid, pid, 9)",
+        "call_kernel(424, call_kernel(434, pid), 9)",
+    ):
+        assert driver.evaluate(f"run_killed(lambda pid: {kill})") == -signal.SIGKILL
+    script = (
+        "for i in 1 2 3; do (for j in 1 2 3 4 5; do sleep 9 & done) & done; sleep 0; kill -KILL 0"
+    )
+    assert driver.evaluate(f"start({script!r}).wait()") == -signal.SIGKILL
+    driver.evaluate("parent.terminate(), parent.wait()")
+    wait_until(lambda: len(driver.list_ranks()) == 1)
+    assert driver.call("get_events") == []

@@ -10,6 +10,7 @@ from tideover.support.libc import Call, read_memory
 from tideover.tracing.arch import Registers
 from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_identities import STATUS_CALLS
+from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
 
 _OBSERVE, _REFUSE, _REFUSE_FOREIGN = TRACE, TRACE + 1, TRACE + 2
 
@@ -42,12 +43,12 @@ _ALLOWED_CALLS = _parse_calls(
     """capget capset execve execveat exit exit_group fork get_robust_list getcpu getegid geteuid
     getgid getgroups getpgid getpgrp getpid getppid getpriority getrandom getresgid getresuid
     getrlimit getrusage getsid gettid getuid ioprio_get ioprio_set kcmp pause personality pidfd_open
-    pidfd_send_signal prlimit64 rseq rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend
-    rt_tgsigqueueinfo sched_get_priority_max sched_get_priority_min sched_getaffinity sched_getattr
+    prlimit64 rseq rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend
+    sched_get_priority_max sched_get_priority_min sched_getaffinity sched_getattr
     sched_getparam sched_getscheduler sched_rr_get_interval sched_setaffinity sched_setattr
     sched_setparam sched_setscheduler sched_yield set_robust_list set_tid_address setfsgid setfsuid
     setgid setgroups setpgid setpriority setregid setresgid setresuid setreuid setrlimit setsid
-    setuid sigaltstack sysinfo tgkill tkill uname vfork wait4 waitid """
+    setuid sigaltstack sysinfo uname vfork wait4 waitid """
     # Time.
     """adjtimex alarm clock_adjtime clock_getres clock_gettime clock_nanosleep getitimer
     gettimeofday nanosleep setitimer time timer_create timer_delete timer_getoverrun timer_gettime
@@ -96,11 +97,11 @@ _THREAD_FLAGS = _CLONE_VM | _CLONE_FS | _CLONE_FILES | _CLONE_SIGHAND | _CLONE_T
 _SHARING_FLAGS = _THREAD_FLAGS | _CLONE_VFORK | _CLONE_PARENT | _CLONE_UNTRACED
 _F_SETLEASE, _F_NOTIFY = 1024, 1026
 _PR_SET_SECCOMP, _PR_SET_MM = 22, 35
-# The death signal, dumpable flag, name, timer slack, subreaper flag, no_new_privs, huge page flag,
-# names of mappings and Yama's tracer, and the options that only read.
+# The dumpable flag, name, timer slack, subreaper flag, no_new_privs, huge page flag,
+# names of mappings and Yama's tracer, then the options that only read, or concern capabilities.
 _PROCESS_OPTIONS = (
-    *(1, 2, 3, 4, 15, 16, 29, 30, 36, 37, 38, 39, 41, 42, 0x53564D41, 0x59616D61),
-    *(7, 21, 23, 25, 27, 34, 40, 47, 52, 0x41555856),
+    *(3, 4, 15, 16, 29, 30, 36, 37, 38, 39, 41, 42, 0x53564D41, 0x59616D61),
+    *(2, 7, 8, 21, 23, 24, 25, 27, 28, 34, 40, 47, 52, 0x41555856),
 )
 # ARCH_SET_GS to ARCH_GET_GS, ARCH_GET_CPUID, and ARCH_GET_XCOMP_SUPP to ARCH_REQ_XCOMP_PERM.
 _ARCHITECTURE_OPTIONS = (0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x1023)
@@ -161,6 +162,10 @@ def _create_argument_rules() -> dict[int, Rule]:
     )
     new_namespaces = _CLONE_NAMESPACES | _CLONE_NEWTIME
     return {
+        **{
+            call: Rule(ALLOW, _match_values(SIGNAL_INDICES[call], (signal.SIGKILL,), _OBSERVE))
+            for call in _parse_calls("pidfd_send_signal rt_tgsigqueueinfo tgkill tkill")
+        },
         Call.CLONE: Rule(
             _REFUSE, (Case(0, Comparison.HAS_ANY_BIT, _CLONE_NAMESPACES, forbidden), *sharing_cases)
         ),
@@ -168,12 +173,13 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.FCNTL: Rule(ALLOW, _match_values(1, (_F_SETLEASE, _F_NOTIFY), _REFUSE)),
         Call.PRCTL: Rule(
             FAIL + errno.EINVAL,
-            _match_values(0, _PROCESS_OPTIONS, ALLOW)
+            _match_values(0, (PR_SET_PDEATHSIG,), _OBSERVE)
+            + _match_values(0, _PROCESS_OPTIONS, ALLOW)
             + _match_values(0, (_PR_SET_SECCOMP, _PR_SET_MM), _REFUSE),
         ),
         Call.ARCH_PRCTL: Rule(FAIL + errno.EINVAL, _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)),
         Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
-        Call.KILL: Rule(_OBSERVE, _match_values(1, (0, signal.SIGKILL), ALLOW)),
+        Call.KILL: Rule(_OBSERVE, _match_values(1, (0,), ALLOW)),
         Call.EPOLL_WAIT: long_timeout,
         Call.EPOLL_PWAIT: long_timeout,
     }

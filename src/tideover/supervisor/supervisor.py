@@ -21,7 +21,7 @@ from tideover.supervisor.ranks import RankTrees
 from tideover.supervisor.words import StepWords
 from tideover.support.channel import receive_message, send_message
 from tideover.support.exits import describe_exit
-from tideover.tracing.tracer import Exited
+from tideover.tracing.tracer import Exited, Killed
 
 # An MPI call may run a long reduction operation of the program, or a process may be stopped.
 PARK_TIMEOUT_SECONDS = 5.0
@@ -207,7 +207,8 @@ class Supervisor:
         for event in self._tracer.handle_events():
             if not isinstance(event, Exited):
                 name = self._trees.describe_process(event.pid)
-                raise RankFailedError("error", f"{name} {event.description}")
+                kind: Literal["error", "crash"] = "crash" if isinstance(event, Killed) else "error"
+                raise RankFailedError(kind, f"{name} {event.description}")
             if event.pid in root_pids:
                 index = root_pids.index(event.pid)
                 root_pids[index] = None

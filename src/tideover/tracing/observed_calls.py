@@ -8,7 +8,7 @@ import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
-from tideover.tracing import ptrace, waits
+from tideover.tracing import kills, ptrace, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
 from tideover.tracing.file_identities import STATUS_CALLS, FileIdentities, SavedIdentities
@@ -28,18 +28,29 @@ class _SavedState(msgspec.Struct):
     version: int
     cpu_times: CpuTimes
     identities: SavedIdentities
+    killed_pids: list[int] = []
 
 
 class ObservedCalls:
+    """The state behind the corrections.
+
+    Attributes:
+        killed_pids: The program has sent SIGKILL to these, or they get it at their parent's death.
+    """
+
     def __init__(self, trees: TracedTrees) -> None:
         self._trees = trees
+        self.killed_pids: set[int] = set()
         self._clocks, self._identities = CpuClocks(), FileIdentities()
 
     def save(self, saved_directories: Iterable[str]) -> bytes:
         processes = self._trees.processes
         cpu_times = self._clocks.save(processes.values())
         identities = self._identities.save(processes, saved_directories)
-        return msgspec.msgpack.encode(_SavedState(_STATE_VERSION, cpu_times, identities))
+        killed_pids = sorted(self.killed_pids & processes.keys())
+        return msgspec.msgpack.encode(
+            _SavedState(_STATE_VERSION, cpu_times, identities, killed_pids)
+        )
 
     def restore(self, data: bytes) -> None:
         try:
@@ -52,10 +63,17 @@ class ObservedCalls:
             )
         self._clocks.restore(state.cpu_times)
         self._identities.restore(state.identities)
+        self.killed_pids = set(state.killed_pids)
 
     def forget_thread(self, tid: int) -> None:
         self._clocks.forget_thread(tid)
         self._trees.signals.forget_process(tid)
+        self.killed_pids.discard(tid)
+
+    def record_kill(self, target: int | None) -> None:
+        """`target` is a result of `kills.find_kill_target`."""
+        if target is not None:
+            self.killed_pids.update(kills.list_targets(target))
 
     def begin_call(self, tracee: Tracee, registers: Registers) -> None:
         """Prepare `tracee`, which is in the seccomp stop of the call in `registers`."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from tideover.errors import RetryError
 from tideover.support import procfs
 from tideover.support.libc import Call
-from tideover.tracing import ptrace, safe_points
+from tideover.tracing import kills, ptrace, safe_points
 from tideover.tracing.arch import Registers
 from tideover.tracing.batch import CallBatch
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
@@ -47,6 +47,17 @@ class Refused:
     description: str
 
 
+@dataclass(frozen=True)
+class Killed:
+    """A descendant of a started process has died of a SIGKILL that the program did not send."""
+
+    pid: int
+    description: str = "was killed from outside with SIGKILL, as for lack of memory"
+
+
+TracerEvent = Exited | Refused | Killed
+
+
 class Tracer:
     """Reaps all children of this process, which must call every method from the same thread."""
 
@@ -56,7 +67,7 @@ class Tracer:
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
-        self._events: list[Exited | Refused] = []
+        self._events: list[TracerEvent] = []
         self._root_pids: set[int] = set()
         self._starting_pids: set[int] = set()  # These are still copies of this process.
         self._refusals: dict[int, str] = {}
@@ -68,7 +79,7 @@ class Tracer:
         """Return a descriptor that is readable when `handle_events` has work."""
         return self._statuses.descriptor
 
-    def handle_events(self) -> list[Exited | Refused]:
+    def handle_events(self) -> list[TracerEvent]:
         """Resume the threads that wait for the tracer, and return what has happened."""
         self._handle_statuses()
         events, self._events = self._events, []
@@ -177,6 +188,9 @@ class Tracer:
             self._handle_statuses()
             for description in self._refusals.values():
                 raise RetryError(description)
+            for event in self._events:  # The caller must handle these before any capture.
+                if isinstance(event, Killed):
+                    raise RetryError(f"process {event.pid} has been killed from outside")
             # A thread in vfork cannot stop before its child has called exec.
             running_pids = self._list_running_pids()
             for tracee in list(self._tracees.values()):
@@ -255,13 +269,20 @@ class Tracer:
         while self._statuses.entries:
             tid, status = self._statuses.entries.popleft()
             if not os.WIFSTOPPED(status):
-                if tid in self._root_pids and tid in self._tracees:
-                    self._events.append(Exited(tid, status))
-                self._forget_thread(tid)
+                self._handle_death(tid, status)
                 continue
             # A thread that has been killed during its stop reports its death next.
             with contextlib.suppress(ProcessLookupError, FileNotFoundError):
                 self._handle_stop(self._get_tracee(tid), status)
+
+    def _handle_death(self, tid: int, status: int) -> None:
+        if tid in self._tracees and self._tracees[tid].pid == tid:
+            is_foreign_kill = status == signal.SIGKILL and tid not in self._calls.killed_pids
+            if tid in self._root_pids:
+                self._events.append(Exited(tid, status))
+            elif is_foreign_kill:
+                self._events.append(Killed(tid))
+        self._forget_thread(tid)
 
     def _get_tracee(self, tid: int) -> Tracee:
         if tid not in self._tracees:
@@ -330,10 +351,13 @@ class Tracer:
             self._events.append(Refused(tracee.pid, description))
             return
         self._calls.begin_call(tracee, registers)
+        kill_target = kills.find_kill_target(tracee.pid, registers)
+        self._calls.record_kill(kill_target)
         self._resume(tracee)
         if registers.call_number in SENDING_CALLS:
             # The signal must be recorded before its delivery is handled. The call does not block.
             self._statuses.entries.appendleft((tid, self._statuses.take_status(tid)))
+            self._calls.record_kill(kill_target)  # A process group may have grown meanwhile.
 
     def _handle_signal(self, tracee: Tracee, number: int) -> None:
         tid = tracee.tid
