@@ -12,12 +12,13 @@ class LibraryBuildHook(BuildHookInterface):
         source_directory = Path(self.root, "src")
         sys.path.insert(0, str(source_directory))
         from tideover.compiled.calls.build import build_libraries
-        from tideover.native.build import build_library
+        from tideover.libmpi.interface.build import build_libraries as build_mpi_libraries
+        from tideover.native.build import LIBRARIES, build_library
 
-        engine_path = build_library()
+        engine_paths = [build_library(library) for library in LIBRARIES.values()]
         if version == "editable":  # A checkout compiles the client on first use.
             return
         build_data["pure_python"] = False
         build_data["tag"] = f"py3-none-linux_{platform.machine()}"
-        for path in (engine_path, build_libraries()):
+        for path in (*engine_paths, build_libraries(), build_mpi_libraries()):
             build_data["force_include"][str(path)] = str(path.relative_to(source_directory))
