@@ -78,7 +78,7 @@ def test_open_mpi_handles_are_those_of_its_headers(library, tmp_path):
 
 def get_expected_pattern(routine, parameter):
     """Return a pattern for the parameter's type in MPICH's header."""
-    wide = "MPI_(Count|Aint)"
+    wide = "MPI_(Count|Aint|Offset)"
     patterns = {"count": wide if routine.is_large else "int", "aint": wide, "oldaint": wide}
     patterns |= {"type": "MPI_Datatype", "string": "char", "weights": "int"}
     patterns |= dict.fromkeys(("int", "rank", "index"), "int")

@@ -19,6 +19,12 @@ class Binding(IntFlag):
     FORTRAN = 2
 
 
+class FileOperation(IntEnum):
+    """What the client's `run_file_operation` does. The numbers are stored."""
+
+    OPEN, CLOSE, UNLINK, SYNC, GET_SIZE, SET_SIZE, READ, WRITE = 0, 1, 2, 3, 4, 5, 6, 7
+
+
 # Per kind of handle: the name, MPICH's handle, Open MPI's Fortran handle, and the name of Open
 # MPI's C object unless it is the name in lower case. "-" marks a handle that Open MPI lacks.
 # The order of the kinds is stored.
@@ -127,7 +133,8 @@ class ErrorClass(IntEnum):
 
     BUFFER, COUNT, TYPE, TAG, COMM, RANK = 1, 2, 3, 4, 5, 6
     GROUP, OP, TOPOLOGY, DIMS, ARG, UNKNOWN, TRUNCATE, OTHER = 8, 9, 10, 11, 12, 13, 14, 15
-    INFO, INFO_KEY, INFO_VALUE, INFO_NOKEY, NO_MEM, KEYVAL, ERRHANDLER = 28, 29, 30, 31, 34, 48, 80
+    FILE, INFO, INFO_KEY, INFO_VALUE, INFO_NOKEY = 27, 28, 29, 30, 31
+    NO_MEM, KEYVAL, ERRHANDLER = 34, 48, 80
 
 
 class Abi(NamedTuple):

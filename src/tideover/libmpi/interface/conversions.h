@@ -89,12 +89,14 @@ HELPER void free_temporary(Temporary *temporary) {
 /* In C, a handle that is not predefined is this tag and the engine's handle. No handle is
    dereferenced, since an argument that a rank does not need may hold anything. */
 #define HANDLE_TAG (INT64_C(0x7469) << 32)
+/* An invalid handle, or an output that the routine has not written. */
+#define UNSET INT_MIN
 
 static int import_handle(int is_fortran, int kind, int64_t handle) {
     if (is_fortran ? handle < 0 : handle >> 32 << 32 == HANDLE_TAG) return handle;
     for (const Predefined *item = predefined_handles[kind]; item->object; item++)
         if (handle == (is_fortran ? item->fortran_handle : (int64_t)item->object)) return item->handle;
-    return 0;
+    return UNSET;
 }
 
 static int64_t export_handle(int is_fortran, int kind, int handle) {
@@ -103,25 +105,21 @@ static int64_t export_handle(int is_fortran, int kind, int handle) {
     return is_fortran ? handle : HANDLE_TAG | (unsigned)handle;
 }
 
-/* An output starts as zeros, which `export_handles` skips. */
 static void *import_handles(Temporary *temporary, int is_fortran, int kind, const void *array, int64_t count, int is_input) {
     if (!array) return NULL;
     int *handles = allocate_temporary(temporary, 4 * count);
     for (int64_t index = 0; index < count; index++)
-        handles[index] = is_input ? import_handle(is_fortran, kind, is_fortran ? ((int *)array)[index] : ((Handle *)array)[index]) : 0;
+        handles[index] = is_input ? import_handle(is_fortran, kind, is_fortran ? ((int *)array)[index] : ((Handle *)array)[index]) : UNSET;
     return handles;
 }
 
 static void export_handles(const int *handles, int is_fortran, int kind, void *array, int64_t count) {
     for (int64_t index = 0; handles && index < count; index++) {
-        if (!handles[index]) continue;
+        if (handles[index] == UNSET) continue;
         if (is_fortran) ((int *)array)[index] = export_handle(1, kind, handles[index]);
         else ((Handle *)array)[index] = export_handle(0, kind, handles[index]);
     }
 }
-
-/* Marks a field that the routine has not written. */
-#define UNSET INT_MIN
 
 static void *import_statuses(Temporary *temporary, const void *array, int64_t count, int is_input) {
     if (IS_IGNORED(array)) return STATUS_IGNORE;

@@ -39,7 +39,10 @@ class _Language(Enum):
 
 
 def generate_source(abi: Abi) -> str:
-    lines = [*_define_tables(abi), '#include "conversions.h"', '#include "local_routines.h"']
+    lines = ["#define _GNU_SOURCE", *_define_tables(abi)]
+    lines += [
+        f'#include "{name}.h"' for name in ("conversions", "local_routines", "file_operations")
+    ]
     if abi is MPICH:
         lines.append('#include "sections.h"')
     lines += define_procedures(abi)
@@ -61,6 +64,8 @@ def _define_tables(abi: Abi) -> Iterator[str]:
         "WEIGHTS_EMPTY": constants.WEIGHTS_EMPTY,
         "ATTRIBUTE_SLOT_COUNT": constants.ATTRIBUTE_SLOT_COUNT,
         **{name: MPICH.integers[name] for name in ("ERR_ARG", "ERR_NO_MEM")},
+        "COMM_SELF": constants.HANDLES["COMM_SELF"],
+        **{f"FILE_{item.name}": item.value for item in constants.FileOperation},
         **{f"KIND_{kind.upper()}": index for index, kind in enumerate(HANDLE_KINDS)},
     }
     yield from (f"#define {name} {value}" for name, value in values.items())

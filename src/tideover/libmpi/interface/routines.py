@@ -239,6 +239,38 @@ _DATATYPES = {
     "Type_get_contents": "type int int int >int[] >aint[] >type[3]",
     "Type_get_contents_c": "type aint aint aint aint >int[] >aint[] >aint[] >type[4]",
 }
+_FILE_STEPS = {
+    "open": "comm string int info? >file",
+    "close": "&file",
+    "delete": "string info?",
+    "sync": "file",
+    "get_size": "file >aint",
+    "set_size": "file aint",
+    "seek": "file aint int",
+    **{
+        f"{name}{position}{suffix}": f"file {offset} {buffer} count type >status"
+        for name, buffer in (("read", ">buffer"), ("write", "buffer"))
+        for position, offset in (("", ""), ("_at", "aint"))
+        for suffix in ("", "_all")
+    },
+}
+_FILES = {
+    **{f"File_{name}": f"{kinds} @file_adapter" for name, kinds in _FILE_STEPS.items()},
+    "File_set_view": "file aint type type string info?",
+    "File_get_view": "file >aint >type >type >string",
+    "File_get_position": "file >aint",
+    "File_get_byte_offset": "file aint >aint",
+    **dict.fromkeys(("File_get_type_extent", "File_get_type_extent_c"), "file type >aint"),
+    **dict.fromkeys(("File_get_amode", "File_get_atomicity"), "file >int"),
+    "File_get_group": "file >group",
+    "File_set_info": "file info?",
+    "File_get_info": "file >info",
+    "File_set_atomicity": "file int",
+    "File_create_errhandler": "pointer >errhandler @callback_adapter",
+    "File_set_errhandler": "file? errhandler",
+    "File_get_errhandler": "file? >errhandler",
+    "File_call_errhandler": "file? int",
+}
 # Only the client calls these. They have no entry point.
 _INTERNAL = {
     "Count_neighbors": "pointer >int >int >int",
@@ -297,20 +329,17 @@ def _parse_routines(signatures: dict[str, str]) -> dict[str, Routine]:
 
 
 ROUTINES = _parse_routines(
-    _COMMUNICATION | _ENVIRONMENT | _ATTRIBUTES | _COMMUNICATORS | _DATATYPES | _INTERNAL
+    _COMMUNICATION | _ENVIRONMENT | _ATTRIBUTES | _COMMUNICATORS | _DATATYPES | _FILES | _INTERNAL
 )
 
 # The other routines of the libraries' headers. The client defines them, so that a program that
 # imports one still loads. "." is an empty suffix, and "*" adds the form with "_c".
 _REFUSED_SUFFIXES = {
-    "File_": """call_errhandler close create_errhandler delete get_amode get_atomicity
-        get_byte_offset get_errhandler get_group get_info get_position get_position_shared get_size
-        get_type_extent* get_view open preallocate seek seek_shared set_atomicity set_errhandler
-        set_info set_size set_view sync""",
+    "File_": "get_position_shared preallocate seek_shared",
     **dict.fromkeys(
         ("File_read", "File_write"),
-        """.* _all* _all_begin* _all_end _at* _at_all* _at_all_begin* _at_all_end _ordered*
-        _ordered_begin* _ordered_end _shared*""",
+        """_all_begin* _all_end _at_all_begin* _at_all_end _ordered* _ordered_begin*
+        _ordered_end _shared*""",
     ),
     **dict.fromkeys(("File_iread", "File_iwrite"), ".* _all* _at* _at_all* _shared*"),
     "Win_": """allocate* allocate_shared* attach call_errhandler complete create* create_dynamic
@@ -341,9 +370,8 @@ _REFUSED_SUFFIXES = {
         Pready_list Pready_range Precv_init Psend_init""",
 }
 REFUSED_NAMES = [
-    name
+    prefix + suffix.strip(".*") + form
     for prefix, suffixes in _REFUSED_SUFFIXES.items()
     for suffix in suffixes.split()
     for form in (("", "_c") if suffix.endswith("*") else ("",))
-    if (name := prefix + suffix.strip(".*") + form) not in ROUTINES
 ]

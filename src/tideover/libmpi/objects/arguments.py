@@ -22,6 +22,7 @@ _OBJECT_KINDS = {
     "type": ("datatypes", "datatype", ErrorClass.TYPE),
     "op": ("operations", "operation", ErrorClass.OP),
     "info": ("infos", "info object", ErrorClass.INFO),
+    "file": ("files", "file", ErrorClass.FILE),
     "errhandler": ("error_handlers", "error handler", ErrorClass.ERRHANDLER),
 }
 _NULL_HANDLES = {item.kind: item.handle for item in PREDEFINED_HANDLES if "_NULL" in item.name}
@@ -54,6 +55,7 @@ def get_object(context: Context, kind: str, handle: int) -> Any:
 def _get_format(context: Context, routine: Routine, kind: str) -> str:
     """Return the `struct` code of one item."""
     is_wide = kind in ("aint", "address") or (kind == "count" and routine.is_large)
+    is_wide = is_wide or (kind == "file" and not context.call.binding)  # It is a pointer there.
     return "q" if is_wide or (kind == "oldaint" and not context.is_fortran) else "i"
 
 
@@ -61,7 +63,7 @@ def decode_inputs(context: Context, routine: Routine) -> list[Any]:
     return [
         _decode_input(context, routine, parameter, argument)
         for parameter, argument in zip(routine.parameters, context.call.arguments, strict=True)
-        if parameter.direction != ">" and not parameter.is_c_only
+        if (parameter.direction != ">" or parameter.kind == "buffer") and not parameter.is_c_only
     ]
 
 
@@ -72,7 +74,7 @@ def _decode_input(context: Context, routine: Routine, parameter: Parameter, argu
     if kind == "status":
         check_argument(argument != _STATUS_IGNORE, "The status is MPI_STATUS_IGNORE.")
         return context.read_integers(argument, _STATUS_WORD_COUNT)
-    if parameter.length is None and not parameter.direction:
+    if kind == "buffer" or (parameter.length is None and not parameter.direction):
         values: Sequence[Any] = (argument,)
     else:
         length = 1 if parameter.length is None else context.call.arguments[int(parameter.length)]
@@ -91,7 +93,9 @@ def _decode_input(context: Context, routine: Routine, parameter: Parameter, argu
 
 
 def _list_output_indices(routine: Routine) -> list[int]:
-    return [index for index, parameter in enumerate(routine.parameters) if parameter.direction]
+    """A handler gets a buffer's address as an input."""
+    parameters = enumerate(routine.parameters)
+    return [index for index, item in parameters if item.direction and item.kind != "buffer"]
 
 
 def check_output_addresses(context: Context, routine: Routine) -> None:

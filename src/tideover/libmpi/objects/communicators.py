@@ -56,7 +56,7 @@ def create_communicator(
     return handle
 
 
-def _remove_communicator(context: Context, communicator: Communicator) -> None:
+def remove_communicator(context: Context, communicator: Communicator) -> None:
     attributes.discard_attributes(context, communicator)
     errors.release_error_handler(context.tables, communicator.error_handler)
     del context.tables.communicators[communicator.handle]
@@ -110,7 +110,7 @@ def duplicate_communicator(
     try:
         return attributes.copy_attributes(context, original, duplicate) or handle
     except MpiError:
-        _remove_communicator(context, duplicate)
+        remove_communicator(context, duplicate)
         raise
 
 
@@ -180,7 +180,7 @@ def free_communicator(context: Context, communicator: Communicator) -> int | Cal
     check_argument(not is_predefined, "A predefined communicator cannot be freed.", ErrorClass.COMM)
     if callback := attributes.delete_attributes(context, communicator):
         return callback
-    _remove_communicator(context, communicator)
+    remove_communicator(context, communicator)
     return HANDLES["COMM_NULL"]
 
 

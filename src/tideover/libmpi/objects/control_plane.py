@@ -1,5 +1,7 @@
 """Runs the handlers of one rank, and describes its objects to the engine."""
 
+import contextlib
+
 from tideover.libmpi.calls import (
     Cached,
     Call,
@@ -22,6 +24,7 @@ from tideover.libmpi.objects import (  # noqa: F401
     datatypes,
     environment,
     errors,
+    files,
     groups,
     infos,
     request_statuses,
@@ -67,7 +70,7 @@ class RankControlPlane:
             error = raised
         except OSError:
             error = MpiError(ErrorClass.ARG, "An argument is not a valid address.")
-        return errors.apply_error_handler(context, error, _find_communicator(call, routine))
+        return errors.apply_error_handler(context, error, _find_owner(call, routine))
 
     def handle_error(
         self, call: Call, error_class: int, communicator: int, message: str
@@ -118,14 +121,12 @@ def _run_handler(context: Context, routine: Routine, handler: Handler) -> Outcom
     return Cached(sum(not (item.direction or item.is_hidden) for item in routine.parameters))
 
 
-def _find_communicator(call: Call, routine: Routine) -> int:
-    """Return the handle of the call's first communicator, or 0."""
+def _find_owner(call: Call, routine: Routine) -> int:
+    """Return the handle of the call's file or first communicator, or 0."""
     for parameter, argument in zip(routine.parameters, call.arguments, strict=True):
-        if parameter.kind == "comm" and not parameter.direction:
-            return argument
-        if parameter.kind == "comm" and parameter.direction == "&":
-            try:
+        if parameter.kind in ("comm", "file") and parameter.direction != ">":
+            if not parameter.direction:
+                return argument
+            with contextlib.suppress(OSError):
                 return int.from_bytes(call.memory.read(argument, 4), "little", signed=True)
-            except OSError:
-                break
     return 0

@@ -15,15 +15,16 @@ from tideover.libmpi.objects.context import (
     encode_state,
     register_handler,
 )
-from tideover.libmpi.objects.tables import Communicator, ErrorHandler, Tables, UserError
+from tideover.libmpi.objects.tables import Communicator, ErrorHandler, File, Tables, UserError
 
+Owner = Communicator | File | None  # Of an error handler. None is MPI_FILE_NULL.
 _HANDLED = "error handled"  # The state while the program's error handler runs.
 # As in MPICH, a code has its class in the low bits. The others select one of the latest messages.
 _CLASS_BIT_COUNT, _MESSAGE_COUNT = 7, 64
 
 
 def apply_error_handler(context: Context, error: MpiError, handle: int) -> Outcome:
-    """`handle` is the call's communicator. Without a valid one, the default handler applies."""
+    """`handle` is the call's communicator or file. An invalid one selects the default."""
     tables, code = context.tables, error.code
     if code is None:
         code = convert_error_class(error.error_class, context.abi)
@@ -31,8 +32,14 @@ def apply_error_handler(context: Context, error: MpiError, handle: int) -> Outco
             tables.error_count += 1
             code |= (1 + tables.error_count % _MESSAGE_COUNT) << _CLASS_BIT_COUNT
             tables.error_messages[code >> _CLASS_BIT_COUNT] = f"MPI_{context.call.name}: {error}"
-    communicator = tables.communicators.get(handle) or _get_default_communicator(tables)
-    return _call_error_handler(context, communicator, code, str(error), code)
+    owner: Owner = tables.communicators.get(handle) or _get_default_communicator(tables)
+    if context.call.name.startswith("File_"):
+        owner = tables.files.get(handle)
+    return _call_error_handler(context, owner, code, str(error), code)
+
+
+def _get_handler_handle(tables: Tables, owner: Owner) -> int:
+    return owner.error_handler if owner else tables.file_error_handler
 
 
 def _get_default_communicator(tables: Tables) -> Communicator:
@@ -42,9 +49,9 @@ def _get_default_communicator(tables: Tables) -> Communicator:
 
 
 def _call_error_handler(
-    context: Context, communicator: Communicator, code: int, message: str, result: int
+    context: Context, owner: Owner, code: int, message: str, result: int
 ) -> int | Callback | Fatal:
-    handler = context.tables.error_handlers[communicator.error_handler]
+    handler = context.tables.error_handlers[_get_handler_handle(context.tables, owner)]
     if handler.handle == HANDLES["ERRORS_RETURN"]:
         return result
     if not handler.function:
@@ -56,7 +63,7 @@ def _call_error_handler(
         handler.adapter,
         handler.function,
         handler.binding,
-        ("comm", communicator.handle),
+        ("comm" if isinstance(owner, Communicator) else "file", owner.handle if owner else 0),
         [(code, True), (0, False)],
         encode_state(_HANDLED, result),
         is_owner_reference=True,
@@ -82,13 +89,13 @@ def raise_error(context: Context, error_class: int, message: bytes) -> None:
     raise MpiError(error_class, message.decode())
 
 
-@register_handler("Comm_call_errhandler")
-def call_error_handler(context: Context, communicator: Communicator, code: int) -> object:
+@register_handler("Comm_call_errhandler", "File_call_errhandler")
+def call_error_handler(context: Context, owner: Owner, code: int) -> object:
     message = _describe_code(context, code).decode(errors="replace")
-    return _call_error_handler(context, communicator, code, message, 0) or None
+    return _call_error_handler(context, owner, code, message, 0) or None
 
 
-@register_handler("Comm_create_errhandler", "Errhandler_create")
+@register_handler("Comm_create_errhandler", "File_create_errhandler", "Errhandler_create")
 def create_error_handler(context: Context, function: int, adapter: int) -> int:
     check_argument(function, "The function is a null pointer.")
     handle = context.tables.allocate_handle("errhandler")
@@ -110,22 +117,27 @@ def release_error_handler(tables: Tables, handle: int) -> None:
         tables.release_handle("errhandler", handle)
 
 
-@register_handler("Comm_set_errhandler", "Errhandler_set")
-def set_error_handler(context: Context, communicator: Communicator, handler: ErrorHandler) -> None:
-    previous_handle = communicator.error_handler
-    communicator.error_handler = retain_error_handler(context.tables, handler.handle)
+@register_handler("Comm_set_errhandler", "File_set_errhandler", "Errhandler_set")
+def set_error_handler(context: Context, owner: Owner, handler: ErrorHandler) -> None:
+    previous_handle = _get_handler_handle(context.tables, owner)
+    if owner:
+        owner.error_handler = handler.handle
+    else:
+        context.tables.file_error_handler = handler.handle
+    retain_error_handler(context.tables, handler.handle)
     release_error_handler(context.tables, previous_handle)
 
 
-@register_handler("Comm_get_errhandler", "Errhandler_get")
-def get_error_handler(context: Context, communicator: Communicator) -> int:
-    return retain_error_handler(context.tables, communicator.error_handler)
+@register_handler("Comm_get_errhandler", "File_get_errhandler", "Errhandler_get")
+def get_error_handler(context: Context, owner: Owner) -> int:
+    return retain_error_handler(context.tables, _get_handler_handle(context.tables, owner))
 
 
 @register_handler("Errhandler_free", needs_init=False)
 def free_error_handler(context: Context, handler: ErrorHandler) -> int:
-    communicators = context.tables.communicators.values()
-    user_count = sum(item.error_handler == handler.handle for item in communicators)
+    tables = context.tables
+    owners: list[Owner] = [None, *tables.communicators.values(), *tables.files.values()]
+    user_count = sum(_get_handler_handle(tables, item) == handler.handle for item in owners)
     is_owned = not handler.function or handler.reference_count > user_count
     check_argument(is_owned, "The error handler has been freed.", ErrorClass.ERRHANDLER)
     release_error_handler(context.tables, handler.handle)

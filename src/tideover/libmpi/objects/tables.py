@@ -15,6 +15,7 @@ _FIRST_HANDLES = {
     "comm": 0x84000000,
     "group": 0x88000000,
     "type": 0x8C000005,
+    "file": 0x90000000,
     "errhandler": 0x94000000,
     "op": 0x98000000,
     "info": 0x9C000000,
@@ -130,6 +131,29 @@ class Keyval(Struct):
     reference_count: int = 1
 
 
+class FileView(Struct, frozen=True):
+    displacement: int
+    etype: TypeMap
+    filetype: TypeMap
+
+
+class File(Struct):
+    """Attributes:
+    descriptor: In the rank.
+    communicator: The handle of its own duplicate.
+    position: The rank's file pointer, in etypes.
+    """
+
+    handle: int
+    path: bytes
+    mode: int
+    descriptor: int
+    communicator: int
+    error_handler: int
+    view: FileView
+    position: int
+
+
 class UserError(Struct):
     """An error class or code that the program has added."""
 
@@ -142,6 +166,7 @@ class Tables(Struct, omit_defaults=True):
     thread_level: None before MPI_Init.
     main_thread: The `pthread_self` of the caller of MPI_Init.
     datatypes: A predefined one is added at its first use.
+    file_error_handler: That of MPI_FILE_NULL, which a new file inherits.
     error_messages: Those of the latest error codes.
     """
 
@@ -157,6 +182,8 @@ class Tables(Struct, omit_defaults=True):
     infos: dict[int, Info] = {}
     error_handlers: dict[int, ErrorHandler] = {}
     keyvals: dict[int, Keyval] = {}
+    files: dict[int, File] = {}
+    file_error_handler: int = HANDLES["ERRORS_RETURN"]
     user_errors: dict[int, UserError] = {}
     error_messages: dict[int, str] = {}
     error_count: int = 0

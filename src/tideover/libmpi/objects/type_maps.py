@@ -242,6 +242,11 @@ def describe_map(type_map: TypeMap) -> DatatypeDescriptor:
     return DatatypeDescriptor(type_map.extent, runs, axes, type_map.element)
 
 
+def list_runs(type_map: TypeMap) -> Pairs:
+    """Return the offset and the size of each contiguous part, in the order of a message."""
+    return _concatenate_layouts([(0, _compute_layout(type_map))])
+
+
 def _compute_layout(type_map: TypeMap) -> tuple[Pairs, Pairs]:
     """Return the runs and the axes, as `DatatypeDescriptor` has them."""
     if not type_map.size:
