@@ -1,0 +1,208 @@
+"""A changed, removed or new input gives the launch's result, or stops the job by name."""
+
+import asyncio
+import os
+import random
+import shutil
+import stat
+
+import pytest
+from msgspec.structs import replace
+
+from tests.file_storage.harness import MIB, on_all_stores, wait_until
+from tideover.filesystem.inputs import scanner, view
+from tideover.filesystem.inputs.records import SPAN_BYTES
+
+LARGE_DATA = random.Random(0).randbytes(SPAN_BYTES + 2 * MIB)
+
+
+@pytest.fixture
+def large_input(job, monkeypatch):
+    """A file that is neither stored nor hashed at the launch."""
+    monkeypatch.setattr(scanner, "MAX_HASHED_BYTES", MIB)
+    (path := job.launch_directory / "forcing.bin").write_bytes(LARGE_DATA)
+    os.utime(path, ns=(0, 1_700_000_000_123_456_789))
+    return path
+
+
+def overwrite_keeping_mtime(path, offset):
+    before = path.stat()
+    while path.stat().st_ctime_ns == before.st_ctime_ns:
+        with open(path, "r+b") as file:
+            file.seek(offset)
+            file.write(b"changed")
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def replace_with_copy(path, mtime_ns):
+    copy = shutil.copyfile(path, path.with_suffix(".copy"))
+    os.utime(copy, ns=(0, mtime_ns))
+    copy.replace(path)
+
+
+def list_problems(job):
+    return "\n".join(entry.message for entry in job.entries)
+
+
+@on_all_stores
+@pytest.mark.parametrize("change", ["edit", "remove", "fifo"])
+async def test_small_input_that_was_read_survives_a_change(job, change):
+    (path := job.launch_directory / "data.nml").write_bytes(b"dt = 1")
+    group = await job.start(group_count=2)
+    bundles = await job.take_checkpoint()
+    assert await group.host.read(bytes(path), 0, 100) == b"dt = 1"
+    path.unlink()
+    {"edit": lambda: path.write_bytes(b"dt = 22"), "fifo": lambda: os.mkfifo(path)}.get(
+        change, int
+    )()
+    await job.restore(bundles)
+    for group in job.groups:
+        assert (await group.host.get_status(bytes(path))).size == 6
+        assert await group.host.read(bytes(path), 2, 100) == b" = 1"
+    await wait_until(lambda: "read the job's copy" in list_problems(job))
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+async def test_small_input_that_changes_before_its_first_read_stops_the_job(job, is_removed):
+    (path := job.launch_directory / "data.nml").write_bytes(b"dt = 100")
+    group = await job.start()
+    bundles = await job.take_checkpoint()
+    path.unlink() if is_removed else overwrite_keeping_mtime(path, 0)
+    assert str(path) in await job.expect_failure(group.host.read(bytes(path), 0, 100))
+    path.write_bytes(b"dt = 100")
+    group = await job.restore(bundles)
+    assert await group.host.read(bytes(path), 0, 100) == b"dt = 100"
+
+
+async def test_large_input_is_read_in_place(job, large_input):
+    group = await job.start()
+    assert await group.host.read(bytes(large_input), 0, 1 << 40) == LARGE_DATA
+    assert job.store.list_keys("chunks") == []
+    assert (await job.take_checkpoint())[0].byte_counts[0] < 100_000
+
+
+@pytest.mark.parametrize("offset", [5 * MIB, SPAN_BYTES + 5], ids=["read_span", "unread_span"])
+async def test_change_of_a_large_input_stops_another_group(job, large_input, offset):
+    group = await job.start(group_count=2)
+    await group.host.read(bytes(large_input), 0, 1)
+    overwrite_keeping_mtime(large_input, offset)
+    read = job.groups[1].host.read(bytes(large_input), offset, 10)
+    assert str(large_input) in await job.expect_failure(read)
+
+
+@pytest.mark.parametrize(
+    ("mtime_ns", "is_accepted"),
+    [
+        (1_700_000_000_123_456_789, True),
+        (1_700_000_000 * 10**9, True),
+        (1_700_000_000_200_000_000, False),
+    ],
+)
+async def test_copy_of_a_large_input_needs_its_mtime(job, large_input, mtime_ns, is_accepted):
+    group = await job.start()
+    replace_with_copy(large_input, mtime_ns)
+    read = group.host.read(bytes(large_input), SPAN_BYTES, 10)
+    if is_accepted:
+        assert await read == LARGE_DATA[SPAN_BYTES:][:10]
+    else:
+        assert "touch -d @1700000000.123456789" in await job.expect_failure(read)
+
+
+async def test_many_small_inputs_are_stored_only_up_to_a_total(job, monkeypatch):
+    monkeypatch.setattr(view, "MAX_STORED_BYTES", 3 * MIB)
+    for index in range(8):
+        (job.launch_directory / f"{index}.nc").write_bytes(bytes([index]) * MIB)
+    group = await job.start()
+    for index in range(8):
+        assert await group.host.read(bytes(job.launch_directory / f"{index}.nc"), 9, 1) == bytes(
+            [index]
+        )
+        group = await job.restore(await job.take_checkpoint())
+    assert len(job.store.list_keys("chunks")) == 3
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+async def test_names_are_those_of_the_launch(job, is_linked):
+    directory = (job.directory if is_linked else job.launch_directory) / "forcing" / "1990"
+    directory.mkdir(parents=True)
+    (directory / "january").write_text("1")
+    if is_linked:
+        (job.launch_directory / "link").symlink_to("../forcing")
+    await job.start(group_count=2)
+    (directory / "january").rename(directory / "february")
+    await job.restore(await job.take_checkpoint())
+    for group in job.groups:
+        assert [name for name, _ in await group.host.list_directory(bytes(directory))] == [
+            b"january"
+        ]
+        assert await group.host.get_status(bytes(directory / "february")) is None
+    if not is_linked:
+        await wait_until(lambda: "february' was created after" in list_problems(job))
+
+
+async def test_outside_directory_is_recorded_at_its_first_use(job):
+    group = await job.start()
+    bundles, path = await job.take_checkpoint(), job.directory / "late"
+    assert await group.host.get_status(bytes(path)) is None
+    path.write_text("new")
+    group = await job.restore(bundles)
+    assert await group.host.get_status(bytes(path)) is None
+
+
+async def test_new_run_without_a_checkpoint_sees_the_host_anew(job):
+    group, path = await job.start(), job.launch_directory / "forgotten"
+    path.write_text("new")
+    group = await job.restore([None])
+    assert await group.host.get_status(bytes(path)) is None
+    job.log.append(replace(job.log.read_tail(), index=1, kind="leader", job=None, run_index=1))
+    group = await job.restore([None])
+    assert await group.host.read(bytes(path), 0, 9) == b"new"
+
+
+async def test_hidden_paths_are_absent(job):
+    group = await job.start()
+    assert await group.host.list_directory(bytes(job.launch_directory)) == []
+    for path in (job.launch_directory / "store" / "job.json", job.directory / "work"):
+        assert await group.host.get_status(bytes(path)) is None
+    assert not job.entries
+
+
+async def test_restore_reads_known_inputs_without_the_store(job, large_input):
+    group = await job.start()
+    await group.host.read(bytes(large_input), 0, 1)
+    bundles = await job.take_checkpoint()
+    job.observed_store.is_reachable = False
+    group = await job.restore(bundles)
+    assert await group.host.read(bytes(large_input), MIB, 10) == LARGE_DATA[MIB:][:10]
+
+
+async def test_directory_that_cannot_be_listed_has_records_by_name(job, monkeypatch):
+    (directory := job.launch_directory / "closed").mkdir()
+    (directory / "known").write_text("1")
+    list_names = os.listdir
+
+    def refuse_listing(path):
+        if path == bytes(directory):
+            raise PermissionError
+        return list_names(path)
+
+    monkeypatch.setattr(os, "listdir", refuse_listing)
+    group = await job.start()
+    assert await group.host.read(bytes(directory / "known"), 0, 9) == b"1"
+    with pytest.raises(PermissionError):
+        await group.host.list_directory(bytes(directory))
+
+
+@on_all_stores
+@pytest.mark.parametrize("data", [b"", LARGE_DATA[: MIB + 1]], ids=["empty", "two_blocks"])
+async def test_file_in_the_inbox_appears_until_it_is_removed(job, data):
+    group, path = await job.start(), bytes(job.launch_directory / "STOP")
+    assert await group.host.get_status(path) is None
+    job.store.put("inbox/STOP", data)
+    while await group.host.get_status(path) is None:
+        await asyncio.sleep(0.05)
+    assert await group.host.list_directory(bytes(job.launch_directory)) == [(b"STOP", stat.S_IFREG)]
+    job.store.delete("inbox/STOP")
+    group = await job.restore(await job.take_checkpoint())
+    assert await group.host.get_status(path) is None
+    assert await group.host.read(path, 0, 2 * MIB) == data, "an open descriptor still reads it"
