@@ -32,8 +32,8 @@ class Server(Protocol):
     def load_metadata(self, segments: list[bytes] | None) -> None:
         """Start from a result of `save_metadata`, or from nothing. May raise `CorruptDataError`."""
 
-    def save_metadata(self, references: list[FileReference]) -> list[bytes]:
-        """Return immutable segments. Raise `ProgramError` after a failure."""
+    def save_metadata(self, references: list[FileReference], is_evidence: bool) -> list[bytes]:
+        """Return immutable segments. Raise `ProgramError` after a failure, unless `is_evidence`."""
 
     def attach(self, generation: Epoch) -> None: ...
 
@@ -139,7 +139,7 @@ class AgentLink:
                         message.is_outgoing,
                     )
                 case messages.TakeSnapshot():
-                    self._take_snapshot(message.references)
+                    self._take_snapshot(message)
                 case messages.WritePiece():
                     await self._write_piece(message)
 
@@ -163,9 +163,9 @@ class AgentLink:
         else:
             self._send(messages.Loaded())
 
-    def _take_snapshot(self, references: list[FileReference]) -> None:
+    def _take_snapshot(self, message: messages.TakeSnapshot) -> None:
         try:
-            metadata = self._server.save_metadata(references)
+            metadata = self._server.save_metadata(message.references, message.is_evidence)
         except ProgramError as error:
             self._send(messages.SnapshotRefused(_escape_surrogates(str(error))))
             return

@@ -45,6 +45,7 @@ class TakeSnapshot(Message, frozen=True):
     """Answered by `SnapshotTaken` or `SnapshotRefused`. It replaces an unwritten snapshot."""
 
     references: list[FileReference]
+    is_evidence: bool = False  # It is for no checkpoint, so a failure does not prevent it.
 
 
 class WritePiece(Message, frozen=True):

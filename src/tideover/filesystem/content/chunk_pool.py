@@ -62,8 +62,6 @@ class ChunkPool:
         self._snapshot_due_time = 0.0  # No chunk of the last snapshot is due later.
         self._memory_cache: dict[bytes, bytes] = {}
         self._fetches: SharedCalls[bytes, bytes] = SharedCalls()
-        self._lost_digests: set[bytes] = set()
-        self._disk_errors: asyncio.Queue[CorruptDataError] = asyncio.Queue()
         self._has_room, self._has_work = asyncio.Event(), asyncio.Event()
 
     def add(self, data: bytes) -> bytes:
@@ -110,12 +108,10 @@ class ChunkPool:
             return holder and holder[offset : offset + size]
         try:
             return holder.read(offset, size)
-        except CorruptDataError as error:
+        except CorruptDataError:
             if chunk:
-                self._lost_digests.add(digest)
-                self._disk_errors.put_nowait(error)
-            else:
-                self._disk.remove(digest)
+                raise  # It ends the server, and the job rolls back.
+            self._disk.remove(digest)
             return None
 
     async def fetch(self, digest: bytes) -> bytes:
@@ -124,17 +120,9 @@ class ChunkPool:
 
     async def upload_chunks(self) -> None:
         """Run until cancelled. Raise `CorruptDataError` if the disk has lost a pending chunk."""
-
-        async def raise_disk_error() -> None:
-            raise await self._disk_errors.get()
-
-        await asyncio.gather(
-            raise_disk_error(), *(self._run_uploader() for _ in range(UPLOAD_COUNT))
-        )
+        await asyncio.gather(*(self._run_uploader() for _ in range(UPLOAD_COUNT)))
 
     async def _fetch(self, digest: bytes) -> bytes:
-        if digest in self._lost_digests:
-            await asyncio.Future()  # `upload_chunks` ends the server. The program is not to blame.
         data = await self._call_agent(FetchChunk(digest))
         if not self._disk.add(digest, data, is_pinned=False):
             self._memory_cache[digest] = data

@@ -21,6 +21,7 @@ class InputEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
         identity: A digest of the machine's boot, the device and the inode.
         span_digests: If not empty, the digest of each span's block digests.
         inbox_digests: For a file from the inbox, the chunks of its blocks.
+        link_paths: For a file with several names in the shared directories, all of them, sorted.
     """
 
     mode: int
@@ -32,6 +33,7 @@ class InputEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     identity: int = 0
     span_digests: tuple[bytes, ...] = ()
     inbox_digests: tuple[bytes, ...] = ()
+    link_paths: tuple[bytes, ...] = ()
 
 
 class InputDirectory(msgspec.Struct, array_like=True):

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import os
 import stat
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
@@ -80,6 +80,7 @@ def scan_trees(
     pending = deque(roots)
     while pending:
         add_directory(pending.popleft(), pending)
+    _record_hard_links(directories)
     entry_count = 0
     while targets and entry_count < MAX_LINKED_ENTRY_COUNT:
         path = os.path.realpath(targets.popleft())
@@ -156,6 +157,19 @@ def _describe_change(entry: InputEntry, status: os.stat_result) -> str | None:
             "`cp -p`)"
         )
     return None
+
+
+def _record_hard_links(directories: dict[bytes, InputDirectory]) -> None:
+    paths_by_identity = defaultdict(list)
+    for path, directory in directories.items():
+        for name, entry in directory.entries.items():
+            if stat.S_ISREG(entry.mode):
+                paths_by_identity[entry.identity].append(os.path.join(path, name))
+    for paths in paths_by_identity.values():
+        link_paths = tuple(sorted(paths))
+        for path, name in map(os.path.split, paths if len(paths) > 1 else ()):
+            entries = directories[path].entries
+            entries[name] = replace(entries[name], link_paths=link_paths)
 
 
 def _hash_smallest_files(directories: dict[bytes, InputDirectory]) -> None:

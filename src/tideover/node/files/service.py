@@ -24,6 +24,8 @@ from tideover.protocol import events, history
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import Failure, LinkFailure, Plan, Route
 
+EVIDENCE_ID = "evidence"  # In place of a checkpoint id.
+
 
 class FileService:
     """Runs on the agent's event loop, which it never blocks. It has one server at a time."""
@@ -122,7 +124,9 @@ class FileService:
         async with self._snapshot_lock:
             if (link := self._link) is None:
                 self._raise_ended()
-            snapshot = await link.call(messages.TakeSnapshot(references))
+            snapshot = await link.call(
+                messages.TakeSnapshot(references, label.checkpoint_id == EVIDENCE_ID)
+            )
             if isinstance(snapshot, messages.SnapshotRefused):
                 self._fail(Failure("error", snapshot.message))
             if not isinstance(snapshot, messages.SnapshotTaken):
@@ -150,7 +154,7 @@ class FileService:
         is_loaded = self._load_result is not None and self._load_result.done()
         if not is_loaded or (route is not None and route.instance_id != self._instance_id):
             return
-        label = self._create_label("evidence")
+        label = self._create_label(EVIDENCE_ID)
         buffer, byte_count = await self.take_snapshot(label, 0, [])
         try:
             piece = read_piece(buffer.view[:byte_count], label)

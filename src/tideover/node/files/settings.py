@@ -1,10 +1,10 @@
 """Derives a file server's settings from the node's."""
 
 import os
-import sys
 
 from tideover.filesystem.settings import FileServerSettings
 from tideover.node.context import NodeContext
+from tideover.sandbox.settings import list_read_only_directories
 
 OUTPUT_DIRECTORY = "/tideover/output"
 # The rest is for the piece cache, and for the server of a standby.
@@ -24,7 +24,7 @@ def create_server_settings(context: NodeContext, group: int) -> FileServerSettin
         output_directory=OUTPUT_DIRECTORY,
         work_directory=os.path.realpath(settings.work_directory),
         private_directories=tuple(sorted(set(map(os.path.realpath, temporary_directories)))),
-        read_only_directories=("/dev", "/proc", "/sys", "/usr", os.path.realpath(sys.prefix)),
+        read_only_directories=list_read_only_directories(),
         hidden_paths=settings.hidden_paths,
         home_directory=os.path.realpath(os.path.expanduser("~")),
         disk_share=DISK_SHARE * settings.memory_share,
