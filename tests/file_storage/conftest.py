@@ -1,13 +1,16 @@
 import asyncio
 import inspect
+import uuid
 
 import pytest
 
 from tests.file_storage.harness import Job
-from tests.store.conftest import file_server, isolate_environment, mock_s3, open_bucket
+from tests.store.conftest import file_server, isolate_environment, minio, shared_minio
+from tests.store.minio import BUCKET
 from tideover.store.directory import DirectoryStore
+from tideover.store.location import open_store
 
-__all__ = ["file_server", "isolate_environment", "mock_s3", "open_bucket"]
+__all__ = ["file_server", "isolate_environment", "minio", "shared_minio"]
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -39,7 +42,8 @@ def store(request, tmp_path):
         case "file_server":
             return request.getfixturevalue("file_server").open_store()
         case "s3":
-            return request.getfixturevalue("open_bucket")(request.getfixturevalue("mock_s3"))
+            request.getfixturevalue("minio")
+            return open_store(f"s3://{BUCKET}", uuid.uuid4().hex)
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """A file's bytes, through checkpoints, evictions, a full disk and an unreachable store."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import random
@@ -26,9 +27,9 @@ async def wait_for_uploads(job):
 def measure_cache_files(job):
     sizes = []
     for name in os.listdir("/proc/self/fd"):
-        path = f"/proc/self/fd/{name}"
-        if os.path.exists(path) and os.readlink(path).startswith(str(job.directory / "work")):
-            sizes.append(os.stat(path).st_size)
+        with contextlib.suppress(FileNotFoundError):  # Another thread has closed it.
+            if os.readlink(path := f"/proc/self/fd/{name}").startswith(str(job.directory / "work")):
+                sizes.append(os.stat(path).st_size)
     return sum(sizes)
 
 
@@ -95,9 +96,10 @@ async def test_job_writes_and_reads_ten_times_its_disk(job):
         await group.contents.write(1, index * MIB, create_data(MIB, index))
         peak_bytes = max(peak_bytes, measure_cache_files(job))
     group = await job.restore(await job.take_checkpoint())
+    previous_bytes = measure_cache_files(job)  # Until a garbage collection.
     for index in range(60):
         assert await group.contents.read(1, index * MIB, MIB) == create_data(MIB, index)
-        peak_bytes = max(peak_bytes, measure_cache_files(job))
+        peak_bytes = max(peak_bytes, measure_cache_files(job) - previous_bytes)
     assert 0 < peak_bytes < 6 * MIB
 
 
@@ -176,15 +178,11 @@ async def test_disk_that_loses_a_chunk_never_gives_a_short_read(job, is_stored):
     await group.contents.write(1, 0, b"bytes")
     await (wait_for_uploads(job) if is_stored else job.take_checkpoint())
     os.ftruncate(group.link._pool._disk.find(compute_digest(b"bytes")).file.descriptor, 0)
-    read = asyncio.create_task(group.contents.read(1, 0, 5))
     if is_stored:
-        assert await read == b"bytes"
+        assert await group.contents.read(1, 0, 5) == b"bytes"
     else:
-        with pytest.raises(CorruptDataError):
-            await job.groups.pop().task
-        assert not read.done()
-        assert not job.failures
-        group.service.close()
+        with pytest.raises(CorruptDataError, match="read 0 bytes"):
+            await group.contents.read(1, 0, 5)
 
 
 async def test_piece_of_another_checkpoint_is_refused(job):

@@ -206,3 +206,13 @@ async def test_file_in_the_inbox_appears_until_it_is_removed(job, data):
     group = await job.restore(await job.take_checkpoint())
     assert await group.host.get_status(path) is None
     assert await group.host.read(path, 0, 2 * MIB) == data, "an open descriptor still reads it"
+
+
+async def test_hard_links_of_an_input_know_each_other(job):
+    first, second, single = (job.launch_directory / name for name in ("a", "b", "single"))
+    first.write_text("1")
+    single.write_text("1")
+    second.hardlink_to(first)
+    group = await job.start()
+    assert (await group.host.get_status(bytes(second))).link_paths == (bytes(first), bytes(second))
+    assert (await group.host.get_status(bytes(single))).link_paths == ()

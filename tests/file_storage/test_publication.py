@@ -82,7 +82,7 @@ async def test_every_file_gets_a_path(job):
 
 async def test_two_files_with_one_path_stop_the_job(job):
     group = await job.start()
-    for name in ("a\n", "a%0A"):
+    for name in ("/tideover/output/by-path", str(job.directory / "extra" / "a")):
         await group.create_file(name, b"")
     with pytest.raises(ProgramError, match="same path in output/"):
         await job.commit()
