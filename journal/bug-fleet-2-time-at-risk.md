@@ -37,6 +37,8 @@ Measured on real processes, in the tester's case: the job paused, evicted the no
 - That a pause stops the ranks where they are. Each cut moves them to its limit, and they took another step or two when a hold ended.
   Three takeovers during a slow store put 15.4 s at risk with a bound of 15 s (seed 40001112). The limit now precedes the resume. The cut's own
   steps remain, and the simulator allows two for each further cut. To remove them, a cut would have to keep the pause's limit.
+- That a pause does not affect the measured steps, which the simulator takes as given. On real processes some ranks wait inside a step, so one
+  pause of 19 s raised the estimated commit latency to 5 s, and would have counted as the longest step for six hours. Such a step is no longer timed.
 - That `store_outage` would expose a capture that counts as a commit. An append can land during that fault, so the mutation uses a read-only store.
 - Ranks that pass a cut without a capture are not paused until the cut is restarted. The simulator allows two failure timeouts for that fault.
 

@@ -65,3 +65,14 @@ def test_notice_after_last_step_does_not_relaunch_all_ranks(monkeypatch):
     prolong_steps(monkeypatch, [5], 30.0)
     [world] = run_seeds(Fault(10, "reclaim", "follower", 12), step_count=5, seed_count=1)
     assert "relaunch" not in [item.kind for item in select_entries(world, history.RecoveryFinished)]
+
+
+def test_step_that_has_waited_for_a_pause_is_not_timed(monkeypatch):
+    words = memoryview(bytearray(256)).cast("q")
+    monkeypatch.setattr(shared_words.time, "monotonic_ns", lambda: 10**15)
+    words[shared_words.PAUSE_END_NANOSECONDS] = 10**15 - 50
+    for duration in (40, 40, 9000):
+        shared_words.record_step_time(words, 10**15 - duration)
+    assert (
+        words[shared_words.STEP_NANOSECONDS] == words[shared_words.LONGEST_STEP_NANOSECONDS] == 40
+    )

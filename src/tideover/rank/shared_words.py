@@ -13,7 +13,7 @@ from tideover.transport.messages import SETUP_STEP
 
 NO_LIMIT = 1 << 62
 
-# Indices in one rank's words. Each rank has its own cache line; the limit has line 0.
+# Indices in one rank's words. Each rank has its own cache lines; the limit has line 0.
 STEP = 0
 IS_WAITING = 1
 IN_FLIGHT_BALANCE = 2
@@ -30,11 +30,12 @@ LONG_STEP_END_NANOSECONDS = 12  # When the last step of at least half that durat
 EXIT_BALANCE = 13  # The messages that the rank has sent, minus those that it has received.
 HAS_EXIT_BALANCE = 14  # Stays 0 if the rank ends with `os._exit`.
 STACK_DUMP_COUNT = 15  # One more than the dumps by `stack_dumps`, or 0 for a compiled model.
+PAUSE_END_NANOSECONDS = 16  # Written by the agent: when it last lifted a limit with all ranks idle.
 
 # The longest step is forgotten if no similar one has followed for this long.
 LONG_STEP_MEMORY_NANOSECONDS = 6 * 3600 * 10**9
 
-_WORDS_PER_LINE = 16
+_WORDS_PER_LINE = 32
 LIMIT_OFFSET = 0
 
 
@@ -77,6 +78,8 @@ def record_step_time(words: memoryview, start_ns: int) -> None:
     """Add a step that began at the monotonic time `start_ns` to a rank's moving average."""
     words[STEP_END_NANOSECONDS] = end_ns = time.monotonic_ns()
     words[TIMED_STEP] = words[STEP]
+    if start_ns < words[PAUSE_END_NANOSECONDS]:  # The step has waited for a paused rank.
+        return
     mean, duration = words[STEP_NANOSECONDS], end_ns - start_ns
     words[STEP_NANOSECONDS] = mean + (duration - mean) // 8 if mean else duration
     is_outdated = end_ns - words[LONG_STEP_END_NANOSECONDS] > LONG_STEP_MEMORY_NANOSECONDS

@@ -48,6 +48,7 @@ from tideover.rank.shared_words import (
     LOG_BYTES,
     LONGEST_STEP_NANOSECONDS,
     NO_LIMIT,
+    PAUSE_END_NANOSECONDS,
     STEP,
     STEP_NANOSECONDS,
     STEP_STRIDE,
@@ -147,6 +148,9 @@ class Instance:
                 self.captures.start(instruction)
                 self._context.tasks.start(self._check_searches())
             case instructions.CancelCut():
+                if not any(rank.is_busy for rank in self.ranks):
+                    for words in self._words.ranks:
+                        words[PAUSE_END_NANOSECONDS] = time.monotonic_ns()
                 self.captures.cancel()
             case instructions.Load():
                 self._load(instruction.checkpoint_id)

@@ -106,6 +106,8 @@ class SandboxInstance:
             case instructions.Capture():
                 self._start_cut(instruction)
             case instructions.CancelCut():
+                if not self.sample().busy_ranks:  # A pause for a commit is no step's duration.
+                    self._timer.pause()
                 self.captures.cancel()
             case instructions.Load():
                 bundle = self._context.cache.pin((instruction.checkpoint_id, self.group))
