@@ -5,7 +5,7 @@ import os
 import socket
 import time
 
-_indices = itertools.count()
+indices = itertools.count()
 
 
 def is_open(index):
@@ -16,11 +16,12 @@ def is_open(index):
         return connection.recv(1) == b"\1"
 
 
-def pass_gate(comm=None):
+def pass_gate(comm=None, poll=lambda: None):
     """All ranks of `comm` call this. Without `comm`, the wait has no step boundary."""
-    index = next(_indices)
+    index = next(indices)
     while True:
         may_pass = (comm is None or comm.rank == 0) and is_open(index)
         if comm.allreduce(int(may_pass)) if comm else may_pass:
             return
+        poll()
         time.sleep(0.05)
