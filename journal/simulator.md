@@ -179,3 +179,11 @@ Six failed, after 200,000 earlier ones had been mended.
 | 410261 | The checker blamed a reclaim for a slow store that no surviving log showed. That is now "not verifiable". |
 
 Seeds 500,000 to 599,999 then ran on the mended code with no failure.
+
+## Shared links and the time at risk
+
+[FLEET-1](bug-fleet-1-notice-to-both-holders.md) and [FLEET-2](bug-fleet-2-time-at-risk.md) added two invariants, and changed the timing of every seed with shared links.
+
+| Seed | Cause |
+|---|---|
+| 55605 | A copy of the commit arrived between the decision to cancel its fetch and the driver's execution of that, and was released. It is now kept. |

@@ -26,6 +26,7 @@ class CacheState:
         self._output = output
         self._retry_seconds = retry_seconds
         self._fetching: dict[BundleKey, Source | None] = {}
+        self._cancelled_sources: dict[BundleKey, Source | None] = {}
         self._failed_at: dict[tuple[BundleKey, Source | None], float] = {}
         self.uploading: set[BundleKey] = set()
         self._spilled: set[BundleKey] = set()
@@ -53,6 +54,7 @@ class CacheState:
         """Drop the bundle, and any transfer of it."""
         self._cancel_fetch(key)
         self._cancel_upload(key)
+        self._cancelled_sources.pop(key, None)
         self._spilled.discard(key)
         self.copy_ids.pop(key, None)
         self._refusals.pop(key, None)
@@ -71,6 +73,7 @@ class CacheState:
         checkpoint_id, group = key
         match event:
             case events.BundleReady(digest=digest):
+                self._revert_cancellation(key)
                 self._add_bundle(key, digest)
             case events.BundleCorrupt(is_released=True):
                 self.publishing.pop(key, None)
@@ -115,6 +118,8 @@ class CacheState:
         for keys in (self.stored, self.corrupt_in_store, self.published, self._published_early):
             keys -= {key for key in keys if key[0] not in retained}
         self._refusals = {key: item for key, item in self._refusals.items() if key[0] in retained}
+        sources = self._cancelled_sources.items()
+        self._cancelled_sources = {key: source for key, source in sources if key[0] in retained}
         self._failed_at = {
             attempt: time for attempt, time in self._failed_at.items() if attempt[0][0] in retained
         }
@@ -165,6 +170,18 @@ class CacheState:
         if self.list_refusals() and not had_refusals:
             self._report_problem(f"no room for {_describe(key)}: {message}")
 
+    def _revert_cancellation(self, key: BundleKey) -> None:
+        """Keep a copy that has arrived before the driver got the instruction to cancel it."""
+        if key not in self._cancelled_sources or instructions.CancelFetch(key) not in self._output:
+            return
+        self._fetching[key] = self._cancelled_sources.pop(key)
+        self._output[:] = [
+            item
+            for item in self._output
+            if not isinstance(item, instructions.CancelFetch | instructions.StartFetch)
+            or item.key != key
+        ]
+
     def _add_bundle(self, key: BundleKey, digest: str) -> None:
         self._refusals.pop(key, None)
         if key in self._fetching:
@@ -208,7 +225,9 @@ class CacheState:
 
     def _cancel_fetch(self, key: BundleKey) -> None:
         if key in self._fetching:
-            del self._fetching[key]
+            source = self._fetching.pop(key)
+            if instructions.CancelFetch(key) not in self._output:  # Else it has not even started.
+                self._cancelled_sources[key] = source
             self._output.append(instructions.CancelFetch(key))
 
     def _cancel_upload(self, key: BundleKey) -> None:
