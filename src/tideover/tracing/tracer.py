@@ -377,7 +377,16 @@ class Tracer:
         if tracee.continue_call(registers) and own_info is not None and has_handler(tid, number):
             tracee.restore_registers()
             tracee.wait = None
+        if ptrace.read_queued_signals(tid, is_shared=True):
+            self._interrupt_other_threads(tracee)
         self._resume(tracee, 0 if own_info is None else number)
+
+    def _interrupt_other_threads(self, tracee: Tracee) -> None:
+        """`tracee` may take a signal that has woken another thread, which then has no stop."""
+        for other in self._tracees.values():
+            if other.pid == tracee.pid and not (other is tracee or other.is_held):
+                with contextlib.suppress(ProcessLookupError):
+                    other.interrupt()
 
     def _release(self, tracee: Tracee) -> None:
         tracee.is_held = tracee.is_interrupted = False
