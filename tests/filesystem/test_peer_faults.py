@@ -113,19 +113,19 @@ def test_group_can_be_killed_while_it_waits_for_a_silent_peer(job):
 
     An invalidation also waits for the page that the rank has locked.
     """
-    job[1].run("os.pwrite(files['f'], b'x', 1 << 24)")
+    job[1].run("os.pwrite(files['f'], b'x', 1 << 24); os.pwrite(files['f'], b'y', 2 << 24)")
     job[2].run("files['f'] = os.open('f', os.O_RDONLY)")
     checkpoint = job.take_checkpoint()
     job[2].run("mapping = mmap.mmap(files['f'], 0, prot=mmap.PROT_READ); mapping[0]")
-    job[2].run("os.pread(files['f'], 1, 1 << 24)")
+    assert job[2].run("os.pread(files['f'], 1, 1 << 24)") == b"x"
     with stop_server(job.groups[1]):
-        job[2].start("mapping[1 << 24]")
+        job[2].start("mapping[2 << 24]")
         wait_until(lambda: job.count_unread_bytes(2, 1))
-        job[0].start("os.ftruncate(files['f'], (1 << 24) + 2)")
+        job[0].start("os.ftruncate(files['f'], (2 << 24) + 2)")
         tasks = Path(f"/proc/{job.groups[2].server_pid}/task")
         wait_until(
             lambda: "D" in [(task / "stat").read_text().split()[2] for task in tasks.iterdir()]
         )
         job.groups[2].kill()
     job.roll_back(checkpoint)
-    assert job[2].run("os.pread(files['f'], 9, 1 << 24)") == b"x"
+    assert job[2].run("os.pread(files['f'], 9, 2 << 24)") == b"y"
