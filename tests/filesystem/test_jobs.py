@@ -1,0 +1,32 @@
+"""The run directory under `tideover run`, with real images and the real store."""
+
+import contextlib
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.end_to_end.harness import JobDriver
+from tests.supervisor.harness import SandboxJob
+
+
+@pytest.fixture
+def sandbox_job(kernel_support, tmp_path, tmp_path_factory):
+    with contextlib.closing(JobDriver(tmp_path)) as driver:
+        instance = SandboxJob(driver, tmp_path_factory.mktemp("reference"))
+        with contextlib.closing(instance.gates):
+            yield instance
+        driver.print_status()
+
+
+def test_files_of_all_kinds_equal_mpiexec_through_faults(sandbox_job):
+    program = Path(__file__).with_name("programs") / "file_habits.py"
+    sandbox_job.add_programs()
+    sandbox_job.add_input(program.name, program.read_bytes())
+    sandbox_job.add_input("physics.py", b"advance = lambda a, b: (31 * a + b) % 1000003\n")
+    sandbox_job.add_input("history.txt", b"an earlier run\n")
+    sandbox_job.start(2, 2, program.name)
+    sandbox_job.run_through_faults()
+    sandbox_job.finish()
+    sandbox_job.assert_equal_to_mpiexec(sys.executable, program.name)
+    assert (sandbox_job.job.directory / "history.txt").read_bytes() == b"an earlier run\n"
