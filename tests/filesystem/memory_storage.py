@@ -6,6 +6,7 @@ import pickle
 import stat
 import time
 import types
+from pathlib import Path
 
 from tests.filesystem.channel import receive_object, send_object
 from tideover.errors import ProgramError
@@ -58,11 +59,18 @@ class MemoryContents:
 
 
 class PlainHost:
-    def __init__(self, hidden_paths):
+    def __init__(self, launch_directory, hidden_paths):
+        self._launch_directory = Path(launch_directory)
         self._hidden_paths = [os.fsencode(path) + b"/" for path in hidden_paths]
 
     def _is_hidden(self, path):
         return any((path + b"/").startswith(hidden) for hidden in self._hidden_paths)
+
+    def _list_links(self, status):
+        if not stat.S_ISREG(status.st_mode) or status.st_nlink == 1:
+            return ()
+        paths = sorted(self._launch_directory.rglob("*"))
+        return tuple(bytes(path) for path in paths if path.lstat().st_ino == status.st_ino)
 
     async def get_status(self, path):
         await asyncio.sleep(0)
@@ -76,6 +84,7 @@ class PlainHost:
             mtime_ns=status.st_mtime_ns,
             link_target=target,
             is_readable=True,
+            link_paths=self._list_links(status),
         )
 
     async def list_directory(self, path):
@@ -94,7 +103,10 @@ class MemoryStorage:
     def __init__(self, settings, fuse_descriptor, commands, events, snapshot):
         self._commands, self._events, self._segments = commands, events, []
         segments, blocks = snapshot or (None, {})
-        self.contents, self.host = MemoryContents(blocks), PlainHost(settings.hidden_paths)
+        self.contents, self.host = (
+            MemoryContents(blocks),
+            PlainHost(settings.shared_directories[0], settings.hidden_paths),
+        )
         self._file_system = FileSystem(settings, fuse_descriptor)
         self._file_system.connect_storage(self)
         self._file_system.load_metadata(segments)

@@ -42,6 +42,20 @@ def test_identities_are_equal_on_all_groups_and_after_a_restore(job):
     assert run_on_all(job, source) == [expected] * 3
 
 
+def test_hard_links_among_inputs_stay_one_file(job):
+    (job.launch_directory / "a" / "b").mkdir(parents=True)
+    for name in ("a/b/link", "inputs/link"):
+        os.link(job.launch_directory / "input", job.launch_directory / name)
+    job[0].run("open('input', 'r+b').write(b'edit'); os.rename('inputs', 'moved')")
+    checkpoint = job.take_over(1)
+    files = list_published_files(saved.segments for saved in checkpoint)
+    paths = {os.path.relpath(os.fsdecode(file.path), job.launch_directory) for file in files}
+    assert paths == {"input", "a/b/link", "moved", "moved/link"}
+    job[2].run("os.unlink('a/b/link')")
+    source = "Path('moved/link').read_bytes()[:8], os.stat('moved/link').st_nlink"
+    assert job[1].run(source) == (b"edithost", 2)
+
+
 def test_each_change_of_a_directory_changes_its_mtime(job):
     job[0].run("os.mkdir('d')")
     times = [job[1].run("os.stat('d').st_mtime_ns")]

@@ -137,11 +137,15 @@ class Directories:
         path = os.path.join(parent.host_path, name)
         if (status := await self._context.host.get_status(path)) is None:
             return None
+        if not is_private(parent.inode) and status.link_paths:
+            trace_path = self._context.layout.trace_shared_path
+            paths = tuple(filter(trace_path, status.link_paths))
+            return Entry(await self._inodes.add_linked_input(paths), stat.S_IFMT(status.mode))
         inode = compute_host_inode(parent.inode, name, is_private(parent.inode))
         is_read_only = parent.is_read_only and not self._context.layout.is_private_name(
             parent.host_path, name
         )
-        self._inodes.add_host_record(inode, (parent.inode, name), path, status, is_read_only)
+        self._inodes.add_host_record(inode, ((parent.inode, name),), path, status, is_read_only)
         return Entry(inode, stat.S_IFMT(status.mode))
 
     async def _acquire_lease(self, directory: int) -> bool:

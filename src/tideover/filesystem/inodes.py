@@ -5,6 +5,7 @@ import errno
 import stat
 import time
 
+from tideover.filesystem.concurrency import KeyedMutexes
 from tideover.filesystem.context import HostStatus, ServerContext
 from tideover.filesystem.layout import Zone
 from tideover.filesystem.manifest import open_inode_table
@@ -22,6 +23,7 @@ class Inodes:
         self.orphans = {inode for inode, record in self.records.items() if not record.names}
         self.has_new_orphan = asyncio.Event()
         self.counters: Table[str, int] = context.tables.open_table("counters", str, int)
+        self._linking_mutexes = KeyedMutexes()
         context.peers.register_service(self)
 
     def get_record(self, inode: int) -> Inode:
@@ -61,7 +63,12 @@ class Inodes:
         return record.get_attributes(inode)
 
     def add_host_record(
-        self, inode: int, name: Name, path: bytes, status: HostStatus, is_read_only: bool
+        self,
+        inode: int,
+        names: tuple[Name, ...],
+        path: bytes,
+        status: HostStatus,
+        is_read_only: bool,
     ) -> None:
         if inode not in self.records:
             # The job's user owns every file, so the owner's bit must show whether it can be read.
@@ -71,11 +78,36 @@ class Inodes:
                 status.mtime_ns,
                 status.mtime_ns,
                 status.mtime_ns,
-                (name,),
+                names,
                 status.link_target,
                 path,
                 input_size=status.size,
                 is_read_only=is_read_only,
+            )
+
+    async def add_linked_input(self, link_paths: tuple[bytes, ...]) -> int:
+        """Return the one inode of an input with several names, which is that of the first."""
+        inode = self._context.layout.trace_shared_path(link_paths[0])[-1][0]
+        home = self._context.placement.get_home(inode)
+        await self._context.peers.call(home, self.add_host_path, link_paths)
+        return inode
+
+    @remote
+    async def add_host_path(self, paths: tuple[bytes, ...]) -> None:
+        """Add the record of the host's file with these names, and those of their directories."""
+        traces = [self._context.layout.trace_shared_path(path) for path in paths]
+        inode = traces[0][-1][0]
+        async with self._linking_mutexes.hold(inode):
+            if inode in self.records or not (
+                status := await self._context.host.get_status(paths[0])
+            ):
+                return
+            # The manifest needs the directory of each name, even if no program has looked it up.
+            for trace in traces:
+                if len(trace) > 1:
+                    await self.add_linked_input((trace[-2][2],))
+            self.add_host_record(
+                inode, tuple(trace[-1][1] for trace in traces), paths[0], status, False
             )
 
     async def add_anchor_records(self) -> None:

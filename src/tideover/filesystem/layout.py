@@ -59,6 +59,21 @@ class Layout:
         """Return the anchors directly below `parent`, by name."""
         return self._children.get(parent, {})
 
+    def trace_shared_path(self, path: bytes) -> list[tuple[int, Name, bytes]]:
+        """Return the host inode, the name and the path of each component below the anchors.
+
+        The list is empty unless `path` is in the shared tree.
+        """
+        anchor, names = self.root, path.split(b"/")[1:]
+        while names and names[0] in self.get_anchors(anchor.inode):
+            anchor = self.get_anchors(anchor.inode)[names.pop(0)]
+        components, parent, path = [], anchor.inode, anchor.path
+        for name in names if anchor.zone is Zone.SHARED else ():
+            inode, path = compute_host_inode(parent, name, False), os.path.join(path, name)
+            components.append((inode, (parent, name), path))
+            parent = inode
+        return components
+
     def is_private_name(self, parent_path: bytes | None, name: bytes) -> bool:
         """Return whether `name` in a read-only directory is writable and private to the group."""
         return name == b"__pycache__" or (parent_path == self._home and name.startswith(b"."))
