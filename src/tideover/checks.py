@@ -13,6 +13,7 @@ class Check(enum.StrEnum):
     MARKERS = "markers"
     RESTART = "restart"
     SEARCHES = "searches"
+    SOFTWARE = "software"
     UPGRADE = "upgrade"
     VARIABLES = "variables"
 

@@ -5,12 +5,12 @@ import uuid
 import pytest
 
 from tests.file_storage.harness import Job
-from tests.store.conftest import file_server, isolate_environment, minio, shared_minio
+from tests.store.conftest import file_server, minio, shared_minio
 from tests.store.minio import BUCKET
 from tideover.store.directory import DirectoryStore
 from tideover.store.location import open_store
 
-__all__ = ["file_server", "isolate_environment", "minio", "shared_minio"]
+__all__ = ["file_server", "minio", "shared_minio"]
 
 
 @pytest.hookimpl(tryfirst=True)

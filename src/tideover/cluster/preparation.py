@@ -9,12 +9,13 @@ from tideover.cluster.settings import ClusterSettings
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.node.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
 from tideover.node.admin.operations import ABANDONED_RUN_OUTCOME
+from tideover.node.files.finished_output import check_copied_output
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.registration import describe_job, register_job
 from tideover.node.startup.restart import add_origin, import_origin
 from tideover.node.startup.runs import is_run_id_used
 from tideover.node.startup.upgrade import upgrade_job
-from tideover.output.copied_store import check_finished_copy, record_store_copy
+from tideover.output.copied_store import check_finished_copy, is_new_copy, record_store_copy
 from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.store.base import Store
@@ -71,6 +72,9 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     if tail.kind != "finish":
         upgrade_job(store, node.token)
         record_store_copy(store, job)
+    elif tail.output and node.program.sandbox:
+        if is_new_copy(store, job):
+            check_copied_output(store, node, job.job_id, tail.output.checkpoint_id)
     elif tail.output:
         check_finished_copy(store, job, tail.output.checkpoint_id)
     return store, tail

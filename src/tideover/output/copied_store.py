@@ -59,11 +59,16 @@ def record_store_copy(store: Store, job: JobDescription) -> None:
         store.create(f"{prefix}/{name}", b"")
 
 
+def is_new_copy(store: Store, job: JobDescription) -> bool:
+    """Return whether the job has run in another directory, and never in this one."""
+    prefix, name = _read_identity(store, get_key_scope(job))
+    return bool(keys := store.list_keys(prefix)) and f"{prefix}/{name}" not in keys
+
+
 def check_finished_copy(store: Store, job: JobDescription, output_id: str) -> None:
     """Raise `ConfigurationError` if a copy of a finished job lacks one of its output files."""
     scope = get_key_scope(job)
-    prefix, name = _read_identity(store, scope)
-    if (keys := store.list_keys(prefix)) and f"{prefix}/{name}" not in keys:
+    if is_new_copy(store, job):
         listing = read_job_listing(store, get_listing_prefix(scope, output_id), job.group_count)
         if listing and (paths := listing.published_paths - list_output_paths(store)):
             raise ConfigurationError(

@@ -52,7 +52,7 @@ class FilePublications:
         self._final_bucket: TokenBucket | None = None
         self._may_transfer = threading.Event()
         self._may_transfer.set()
-        self._settings = create_server_settings(context, 0)
+        self._settings = create_server_settings(context.settings, context.job_id, 0)
         self._running_prefix = f"{get_record_prefix(context.job_id)}/commits"
         self._running_publisher = RunningPublisher(context.store, context.job_id)
         self._segments: dict[bytes, bytes] = {}

@@ -43,7 +43,7 @@ class FileService:
         self._group = group
         self._plan = plan
         self._fail = fail
-        self._settings = create_server_settings(context, group)
+        self._settings = create_server_settings(context.settings, context.job_id, group)
         self._requests = StoreRequests(context, self._settings)
         self._link: ServerLink | None = None
         self._load_result: asyncio.Future[Result | None] | None = None

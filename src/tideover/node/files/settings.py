@@ -3,7 +3,7 @@
 import os
 
 from tideover.filesystem.settings import FileServerSettings
-from tideover.node.context import NodeContext
+from tideover.node.settings import NodeSettings
 from tideover.sandbox.settings import list_read_only_directories
 
 OUTPUT_DIRECTORY = "/tideover/output"
@@ -11,13 +11,12 @@ OUTPUT_DIRECTORY = "/tideover/output"
 DISK_SHARE = 0.25
 
 
-def create_server_settings(context: NodeContext, group: int) -> FileServerSettings:
-    settings = context.settings
+def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
     options = settings.program.sandbox
     assert options is not None
     temporary_directories = ("/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp")
     return FileServerSettings(
-        job_id=context.job_id,
+        job_id=job_id,
         group=group,
         group_count=settings.parameters.group_count,
         shared_directories=(options.launch_directory, *options.job_directories),

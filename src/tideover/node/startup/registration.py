@@ -9,7 +9,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tideover.checks import Check
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.node.files.software import check_software, list_packages
 from tideover.node.settings import NodeSettings
 from tideover.node.startup.cpu_features import LEVEL_KEY, RECIPROCAL_KEY
 from tideover.node.startup.input_comparison import compare_identities, list_log_names
@@ -126,6 +128,8 @@ def register_job(
             + ("" if IMAGE_KEY in identity else f" {advice}")
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
+    if settings and settings.program.sandbox and Check.SOFTWARE not in settings.ignored_checks:
+        check_software(store, job.job_id, list_packages())
     if tail and is_correctable:  # A correction need not change the identity.
         store.delete_prefix(get_digest_prefix(job.job_id))
         store.delete_prefix(get_search_prefix(job.job_id))

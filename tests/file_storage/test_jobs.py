@@ -1,0 +1,127 @@
+"""The run directory's bytes in real jobs, through a kill, a reclaim and a resume."""
+
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.end_to_end import harness
+from tests.end_to_end.harness import read_files, wait_until
+from tests.supervisor.conftest import sandbox_job
+from tideover.store.commit_log import CommitLog
+
+__all__ = ["sandbox_job"]
+
+STOP_PROGRAM = b"""
+import os, time
+from mpi4py import MPI
+from gate import pass_gate
+pass_gate(MPI.COMM_WORLD)
+text = open("forcing.bin").read()
+while not MPI.COMM_WORLD.allreduce(int(os.path.exists("STOP"))):
+    time.sleep(0.05)
+open(f"result_{MPI.COMM_WORLD.rank}", "w").write(text)
+"""
+
+
+@pytest.fixture
+def job(tmp_path):
+    """The fixture of all end-to-end tests, which this directory's `job` hides."""
+    driver = harness.JobDriver(tmp_path)
+    yield driver
+    driver.close()
+    driver.print_errors()
+
+
+@pytest.fixture
+def model_job(sandbox_job):
+    sandbox_job.add_programs()
+    sandbox_job.add_input("model.py", Path(__file__).with_name("model.py").read_bytes())
+    sandbox_job.add_input("scale.txt", b"2.5")
+    sandbox_job.add_input("series.txt", b"an earlier line\n")
+    sandbox_job._input_names.remove("series.txt")  # FILE-5: it is an input and an output.
+    return sandbox_job
+
+
+def limit_work_directory(job, monkeypatch, size):
+    """Give each `tideover run` a private tmpfs of `size` for the files of all its nodes."""
+    script = job.directory / "tmp" / "python"
+    mount = f'mount -t tmpfs -o size={size} none "$TMPDIR" && exec {sys.executable} "$@"'
+    script.write_text(f"#!/bin/sh\nexec unshare --map-root-user --mount sh -c '{mount}' - \"$@\"\n")
+    script.chmod(0o755)
+    start = job.start
+
+    def start_with_small_disk(*arguments):
+        with monkeypatch.context() as patch:
+            patch.setattr(sys, "executable", str(script))
+            return start(*arguments)
+
+    monkeypatch.setattr(job, "start", start_with_small_disk)
+
+
+def test_output_of_ten_disks_moves_with_no_piece(model_job, monkeypatch):
+    """FILE-1 to FILE-3, and FILE-5. The host's inputs change after their first read."""
+    job, frame_count = model_job.job, 80
+    limit_work_directory(job, monkeypatch, "16m")
+    model_job.start(2, 1, "model.py", frame_count)
+    model_job.advance_to_gate(0)
+    (job.directory / "scale.txt").write_text("edited")
+    (job.directory / "series.txt").unlink()
+    (job.directory / "late.txt").touch()
+    model_job.run_through_faults()
+    model_job.advance_to_gate(3)
+    model_job.commit()
+    commit = CommitLog(job.store).read_tail().newest_commit
+    assert commit.largest_group_bytes < frame_count * 1_000_000
+    model_job.finish()
+    model_job.assert_equal_to_mpiexec(sys.executable, "model.py", str(frame_count))
+    chunk_bytes = sum(path.stat().st_size for path in (job.output_path.parent / "chunks").iterdir())
+    assert chunk_bytes < 1.01 * sum(map(len, read_files(job.output_path).values()))
+
+
+def test_backup_of_a_running_job_gives_the_exact_output(model_job):
+    """STORE-23: the backup's `output/` is newer than the rest, and is restored in place."""
+    job, directory = model_job.job, model_job.job.output_path.parent
+    model_job.start(2, 1, "model.py", 2)
+    model_job.advance_to_gate(0)
+    model_job.commit()
+    wait_until((job.output_path / "scratch_1").exists, "a publication")
+    (job.output_path / "frame_0.bin").write_bytes(bytes(2_000_000))
+    (job.output_path / "of_a_later_commit").write_text("unknown")
+    model_job.stop_and_resume()
+    model_job.finish()
+    model_job.assert_equal_to_mpiexec(sys.executable, "model.py", "2")
+    assert read_files(directory / "unknown-output") == {"of_a_later_commit": b"unknown"}
+
+    shutil.copytree(directory.rename(directory.with_name("original")), directory)
+    assert job.start(*list_arguments(model_job)).wait() == 0
+    (job.output_path / "small_0_0").write_text("0 0")
+    assert job.start(*list_arguments(model_job)).wait() == 1
+    assert "'small_0_0'" in job.launcher.stderr
+
+
+def list_arguments(sandbox_job):
+    node_count, ranks_per_node, *arguments = sandbox_job._arguments
+    return ["--nodes", node_count, "--ranks-per-node", ranks_per_node, *arguments]
+
+
+def test_changed_input_stops_the_job_until_it_is_restored(sandbox_job):
+    """K9. The job then runs until the user hands it a file."""
+    job = sandbox_job.job
+    sandbox_job.add_programs()
+    sandbox_job.add_input("model.py", STOP_PROGRAM)
+    sandbox_job.add_input("forcing.bin", b"wind")
+    sandbox_job.start(2, 1, "model.py")
+    sandbox_job.advance_to_gate(0)
+    sandbox_job.commit()
+    (job.directory / "forcing.bin").write_bytes(b"rain")
+    sandbox_job.gates.open_count = 1
+    assert job.launcher.wait() == 1
+    assert "forcing.bin' is not as the job first saw it" in job.launcher.stderr
+    (job.directory / "forcing.bin").write_bytes(b"wind")
+    sandbox_job.start(2, 1, "model.py")
+    job.wait_for_status(lambda status: status.state == "running")
+    job.store.put("inbox/STOP", b"")
+    sandbox_job.finish()
+    assert read_files(job.output_path) == {"result_0": b"wind", "result_1": b"wind"}
