@@ -16,6 +16,7 @@ from tideover.image.descriptors import event_counters
 from tideover.image.descriptors.base import OpenDescription
 from tideover.image.descriptors.kinds import KINDS, classify_description
 from tideover.support import procfs
+from tideover.support.address_space import get_first_runtime_descriptor
 
 needs_sandbox = pytest.mark.usefixtures("kernel_support")
 
@@ -61,6 +62,14 @@ def test_capture_names_the_rank_and_the_refused_object(tmp_path):
     error = run_plan(plan).error
     assert error.startswith("ProgramError: rank 1 (process ")
     assert "has a pipe in packet mode" in error
+
+
+@needs_sandbox
+@pytest.mark.parametrize("offset", [-1, 5])
+def test_descriptor_among_those_of_the_runtime_is_refused(tmp_path, offset):
+    number = get_first_runtime_descriptor() + offset
+    error = run_plan(corpus.create_plan([f"descriptors duplicate {number}"], tmp_path)).error
+    assert f"has descriptor {number}, at or above the runtime's limit" in error
 
 
 def change_mapped_file(plan, metadata):

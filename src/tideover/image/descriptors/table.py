@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import stat
 import struct
 from collections import defaultdict
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from tideover.image.descriptors import epoll, timer_readers
 from tideover.image.descriptors.base import DescriptorInspection, OpenDescription, get_field
 from tideover.image.descriptors.kinds import KINDS, classify_description
 from tideover.image.descriptors.locks import add_lock_call, save_locks
+from tideover.image.errors import refuse_object
 from tideover.image.files import InodeKey
 from tideover.image.records import Description, Descriptor, Epoll, TimerReader
 from tideover.image.state import InspectedProcess, Inspection, Restoration
@@ -33,8 +35,7 @@ def save_descriptors(
         tables = {
             process.pid: [
                 _scan_descriptor(process, number, scan, indices_by_inode)
-                for number in procfs.list_descriptors(process.pid)
-                if number < inspection.context.first_runtime_descriptor
+                for number in _list_own_descriptors(process, inspection)
             ]
             for process in processes
         }
@@ -53,6 +54,24 @@ def save_descriptors(
     finally:
         for item in scan.descriptions:
             os.close(item.descriptor)
+
+
+def _list_own_descriptors(process: InspectedProcess, inspection: Inspection) -> list[int]:
+    """Return the descriptors below the runtime's, which has no pipe and no file of the mount."""
+    numbers, limit = (
+        procfs.list_descriptors(process.pid),
+        inspection.context.first_runtime_descriptor,
+    )
+    for number in numbers:
+        if number >= limit - 1:
+            status = os.stat(f"/proc/{process.pid}/fd/{number}")
+            is_foreign = stat.S_ISFIFO(status.st_mode) or inspection.files.is_on_mount(
+                status.st_dev
+            )
+            if number < limit or is_foreign:  # After the last free number come the runtime's.
+                kind = f"descriptor {number}, at or above the runtime's limit of {limit - 1}"
+                refuse_object(process.label, kind)
+    return [number for number in numbers if number < limit]
 
 
 def _scan_descriptor(
