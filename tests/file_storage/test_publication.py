@@ -80,6 +80,20 @@ async def test_every_file_gets_a_path(job):
     }
 
 
+async def test_link_to_an_input_is_copied_or_named(job):
+    (job.directory / "grid").write_bytes(b"grid")
+    (job.launch_directory / "hosts_link").symlink_to("../grid")
+    with open(job.launch_directory / "forcing", "wb") as file:
+        file.truncate(1 << 40)
+    group = await job.start()
+    targets = {"small": b"hosts_link", "large": b"forcing", "hidden": b"store/job.json"}
+    for name, target in targets.items():
+        group.add_file(name, 0, stat.S_IFLNK, link_target=target)
+    await job.commit(is_final=True)
+    assert job.read_files() == {"small": b"grid"}
+    assert job.entries[-1].message.endswith(f"/hidden', '{job.launch_directory}/large'")
+
+
 async def test_two_files_with_one_path_stop_the_job(job):
     group = await job.start()
     for name in ("/tideover/output/by-path", str(job.directory / "extra" / "a")):

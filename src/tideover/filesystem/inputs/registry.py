@@ -65,6 +65,7 @@ class InputRegistry:
         self._hidden_paths = frozenset(map(os.fsencode, settings.hidden_paths))
         self._index: dict[bytes, msgspec.Raw] | None = None
         self._index_lock = threading.Lock()
+        self._find_directory = functools.lru_cache(64)(self._read_directory)
         self._find_entry = functools.lru_cache(1024)(self._read_entry)
         self._find_span = functools.lru_cache(64)(self._read_span)
 
@@ -134,7 +135,7 @@ class InputRegistry:
             return msgspec.msgpack.encode(None)
 
     def read(self, path: bytes, offset: int, size: int) -> bytes:
-        """Return a verified range of a file in a shared directory, or raise `ProgramError`."""
+        """Return a verified range of a file, or raise `ProgramError`."""
         entry, parts = self._find_entry(path), []
         for index, start, end in split_range(offset, size):
             if entry.inbox_digests:
@@ -147,14 +148,25 @@ class InputRegistry:
             parts.append(block[start:end])
         return b"".join(parts)
 
-    def _read_entry(self, path: bytes) -> InputEntry:
+    def find_status(self, path: bytes) -> InputEntry | None:
+        """Return the record of `path`, or None if it is absent, hidden or in a read-only mount."""
         parent, name = os.path.split(path)
-        directory = msgspec.msgpack.decode(self.get_directory(parent, b""), type=InputDirectory)
+        if not name or os.fsdecode(path) in self._settings.read_only_directories:
+            return None
+        if parent != b"/" and parent not in self.create_index():
+            entry = self.find_status(parent)
+            if entry is None or not stat.S_ISDIR(entry.mode):
+                return None
+        directory = self._find_directory(parent, b"")
         if not directory.is_listable:
-            directory = msgspec.msgpack.decode(
-                self.get_directory(parent, name), type=InputDirectory
-            )
-        entry = directory.entries.get(name) or _entry_decoder.decode(self.get_inbox_entry(path))
+            directory = self._find_directory(parent, name)
+        return directory.entries.get(name)
+
+    def _read_directory(self, path: bytes, name: bytes) -> InputDirectory:
+        return msgspec.msgpack.decode(self.get_directory(path, name), type=InputDirectory)
+
+    def _read_entry(self, path: bytes) -> InputEntry:
+        entry = self.find_status(path) or _entry_decoder.decode(self.get_inbox_entry(path))
         if entry is None:
             raise create_input_error(path, "has no record in the store")
         return entry

@@ -1,8 +1,6 @@
 """The output files of one checkpoint, put together from all groups' manifests."""
 
 import functools
-import os
-import stat
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -21,6 +19,7 @@ from tideover.filesystem.content.extents import (
 from tideover.filesystem.content.piece import GroupManifest
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.manifest import STRIPE_BYTES, PublishedFile, list_published_files
+from tideover.filesystem.publication.links import resolve_links
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.paths import assign_output_paths
 from tideover.filesystem.settings import FileServerSettings
@@ -28,7 +27,6 @@ from tideover.filesystem.tables import TableSet
 from tideover.store.base import Bytes, Store
 
 CACHED_CHUNK_COUNT = 16
-MAX_LINK_COUNT = 40  # As in Linux.
 
 
 class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -53,6 +51,7 @@ class OutputTree:
 
     Attributes:
         files: By their path below `output/`.
+        omitted_links: The absolute paths of the symbolic links that `files` lacks.
         segments: The tables' segments by digest. A later tree takes them as `known_segments`.
     """
 
@@ -84,7 +83,9 @@ class OutputTree:
         self._blocks = list(map(open_block_table, tables))
         self._bases = list(map(open_base_table, tables))
         metadata = ([self.segments[digest] for digest in item.metadata] for item in manifests)
-        sources = _select_regular_files(list_published_files(metadata))
+        sources, self.omitted_links = resolve_links(
+            list_published_files(metadata), self._inputs.find_status
+        )
         self.files = {
             name: self._describe_file(sources[path])
             for name, path in assign_output_paths(sources, settings).items()
@@ -137,26 +138,3 @@ class OutputTree:
                 if size < extent.size:
                     parts.append(Part(extent.size - size))
         return OutputFile(file.size, parts, compute_digest(msgspec.msgpack.encode(parts)))
-
-
-def _select_regular_files(files: Iterator[PublishedFile]) -> dict[bytes, PublishedFile]:
-    """A store has no links. One that leads to an output file becomes a copy of that file."""
-    by_path = {file.path: file for file in files if b"/__pycache__/" not in file.path}
-
-    def follow_links(path: bytes) -> PublishedFile | None:
-        resolved, names, link_count = b"/", path.split(b"/")[::-1], 0
-        while names and link_count <= MAX_LINK_COUNT:
-            next_path = os.path.normpath(os.path.join(resolved, names.pop()))
-            if (link := by_path.get(next_path)) and stat.S_ISLNK(link.mode):
-                names += link.link_target.split(b"/")[::-1]
-                resolved = b"/" if link.link_target.startswith(b"/") else resolved
-                link_count += 1
-            else:
-                resolved = next_path
-        return None if names else by_path.get(resolved)
-
-    targets = (
-        (path, follow_links(path) if stat.S_ISLNK(file.mode) else file)
-        for path, file in by_path.items()
-    )
-    return {path: file for path, file in targets if file and stat.S_ISREG(file.mode)}

@@ -5,6 +5,7 @@ publishes all files. At the finish, each group waits for all manifests and publi
 """
 
 import contextlib
+import os
 import threading
 import time
 from collections import Counter
@@ -25,7 +26,7 @@ from tideover.node.cache.bundles import Bundle
 from tideover.node.context import NodeContext
 from tideover.node.files.settings import create_server_settings
 from tideover.node.files.store_requests import PollDelay
-from tideover.protocol import events
+from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition
 from tideover.store.commit_log import CommitLog
@@ -33,6 +34,7 @@ from tideover.store.throttle import TokenBucket
 
 # A running job's manifests are decoded for at most this share of the time.
 MAX_CPU_SHARE = 0.05
+MAX_LISTED_COUNT = 10
 
 
 class FilePublications:
@@ -117,6 +119,12 @@ class FilePublications:
             if not await context.call_store(is_current):
                 return
             await delay.sleep()
+        if group == 0 and (links := tree.omitted_links):
+            message = (
+                f"output/ lacks {len(links)} symbolic links that lead to no output file or small "
+                f"input: {', '.join(ascii(os.fsdecode(path)) for path in links[:MAX_LISTED_COUNT])}"
+            )
+            context.record(history.Problem(message=message))
         publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
         await context.call_store(publisher.publish, group, self._settings.group_count)
 

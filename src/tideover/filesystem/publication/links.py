@@ -1,0 +1,50 @@
+"""A store has no symbolic links, so a link is published as a copy of its target."""
+
+import os
+import stat
+from collections.abc import Callable, Iterable
+
+from tideover.filesystem.inputs.records import SPAN_BYTES, InputEntry
+from tideover.filesystem.manifest import PublishedFile
+
+MAX_LINK_COUNT = 40  # As in Linux.
+# Run scripts link whole data sets, so only small inputs are copied, up to this total.
+MAX_LINKED_INPUT_BYTES = 256 << 20
+
+
+def resolve_links(
+    files: Iterable[PublishedFile], find_input: Callable[[bytes], InputEntry | None]
+) -> tuple[dict[bytes, PublishedFile], list[bytes]]:
+    """Return the regular file for each path, and the links that have none."""
+    by_path = {file.path: file for file in files if b"/__pycache__/" not in file.path}
+
+    def follow_links(path: bytes) -> bytes | None:
+        resolved, names, link_count = b"/", path.split(b"/")[::-1], 0
+        while names and link_count <= MAX_LINK_COUNT:
+            next_path = os.path.normpath(os.path.join(resolved, names.pop()))
+            link = by_path.get(next_path) or find_input(next_path)
+            if link and stat.S_ISLNK(link.mode):
+                names += link.link_target.split(b"/")[::-1]
+                resolved = b"/" if link.link_target.startswith(b"/") else resolved
+                link_count += 1
+            else:
+                resolved = next_path
+        return None if names else resolved
+
+    sources = {path: file for path, file in by_path.items() if stat.S_ISREG(file.mode)}
+    omitted_links, input_bytes = [], 0
+    for path in sorted(path for path, file in by_path.items() if stat.S_ISLNK(file.mode)):
+        target = follow_links(path)
+        entry = find_input(target) if target and target not in by_path else None
+        if target in sources:
+            sources[path] = sources[target]
+        elif (
+            entry
+            and entry.is_readable
+            and entry.size <= min(SPAN_BYTES, MAX_LINKED_INPUT_BYTES - input_bytes)
+        ):
+            input_bytes += entry.size
+            sources[path] = PublishedFile(path, 0, entry.mode, entry.size, 0, b"", 0, {}, target)
+        else:
+            omitted_links.append(path)
+    return sources, omitted_links
