@@ -6,11 +6,16 @@ import pytest
 
 from tests.compiled.slow_models import build_gated_model, start_gated_job
 from tests.sandbox.compiled_models import run_job
-from tests.sandbox.harness import list_process_tree, send_signal, wait_until
-from tests.sandbox.jobs import list_store_steps, read_messages, require_step
+from tests.sandbox.harness import list_process_tree, require_precondition, send_signal, wait_until
+from tests.sandbox.jobs import list_store_steps, read_messages
 from tests.store.gates import WAIT_FOR_GATE, open_gate, run_reference
 
 OPTIONS = ("--checkpoint-interval", "5m")
+
+
+def wait_for_step(sandbox, step):
+    status = sandbox.wait_for_step(step, get_status=sandbox.query_coordinator)
+    return require_precondition(status, f"the job reaches step {step}")["step"]
 
 
 def write_gated_program(sandbox):
@@ -25,7 +30,7 @@ def write_gated_program(sandbox):
 def test_launcher_saves_and_stops(sandbox, signal_number, reaches_all):
     expected = write_gated_program(sandbox)
     launcher = sandbox.start_launcher(*OPTIONS, "--store-bandwidth", "1GB/s")
-    step = require_step(sandbox, 31)["step"]
+    step = wait_for_step(sandbox, 31)
 
     send_signal(list_process_tree(launcher.process)[: None if reaches_all else 1], signal_number)
 
@@ -38,7 +43,7 @@ def test_launcher_saves_and_stops(sandbox, signal_number, reaches_all):
 def test_launcher_saves_a_compiled_model_after_a_signal_to_all_processes(sandbox):
     expected = build_gated_model(sandbox)
     launcher = start_gated_job(sandbox, *OPTIONS)
-    step = require_step(sandbox, 20)["step"]
+    step = wait_for_step(sandbox, 20)
 
     send_signal(list_process_tree(launcher.process), signal.SIGUSR1)
 
@@ -52,7 +57,7 @@ def test_launcher_saves_a_compiled_model_after_a_signal_to_all_processes(sandbox
 def test_agents_save_to_the_store(sandbox, signal_number):
     write_gated_program(sandbox)
     agents = [sandbox.start_agent(*OPTIONS, "--notice", "60s") for _ in range(2)]
-    step = require_step(sandbox, 31)["step"]
+    step = wait_for_step(sandbox, 31)
 
     for agent in agents:
         send_signal(list_process_tree(agent.process), signal_number)

@@ -33,7 +33,7 @@ from tideover.node.files.publications import FilePublications
 from tideover.node.local_faults import DISK_ERRNOS
 from tideover.node.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.node.output_files import Publications
-from tideover.node.progress import ProgressClock
+from tideover.node.progress import STORE_REJECTION, ProgressClock
 from tideover.node.ranks.fork_server import ForkServer
 from tideover.node.ranks.rank_supervisor import RankSupervisor
 from tideover.node.resources import NodeResources
@@ -167,7 +167,7 @@ class Agent:
             status, reported_at=time.time(), resume_command=self._settings.resume_command
         )
         if (rejection := self._context.store_rejection) and not status.has_ended:
-            note = f"the store rejects the requests of {self._settings.node_id}: {rejection}"
+            note = f"{STORE_REJECTION} {self._settings.node_id}: {rejection}"
             status = replace(status, message="; ".join(filter(None, (status.message, note))))
         if problem is None:
             return status

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from tideover.console import print_message
 from tideover.errors import StoreError
-from tideover.node.progress import describe_stall
+from tideover.node.progress import STORE_REJECTION, describe_stall
 from tideover.node.settings import NodeSettings
 from tideover.node.tasks import run_in_thread
 from tideover.node.user_commands import run_user_command
@@ -99,6 +99,8 @@ class Notifier:
             # The commits of repeated steps do not end a stall.
             is_repeating = status.step < status.highest_step
             name = f"stalled-{status.highest_step if is_repeating else status.committed_step}"
+            if STORE_REJECTION in status.message:  # Only the user can end it, so it is a new event.
+                name += "-rejected"
             self._deliver_despite_outage(Event("stalled", name, message))
 
     def notify_outcome(self, outcome: Outcome) -> None:

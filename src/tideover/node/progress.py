@@ -7,6 +7,7 @@ from tideover.units import format_duration
 
 # A step may take this many times the usual time before the job counts as not advancing.
 _SLOW_STEP_FACTOR = 3
+STORE_REJECTION = "the store rejects the requests of"
 _REASONS = {
     "starting": "the ranks are starting, or run the program's set-up and step 0",
     "recovering": "the ranks are being restored from a checkpoint",
