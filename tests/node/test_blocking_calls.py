@@ -3,6 +3,8 @@
 import signal
 from pathlib import Path
 
+import pytest
+
 from tests.sandbox.compiled_models import build_model
 from tests.sandbox.harness import PYTHON, TIDEOVER, require_precondition, send_signal, wait_until
 from tests.sandbox.jobs import read_messages, require_step
@@ -67,6 +69,18 @@ def test_failure_of_a_compiled_model(sandbox):
     abort = 'if (step == 15) fputs("NaN", fopen("dump", "w")), MPI_Abort(MPI_COMM_WORLD, 3);'
     build_model(sandbox, "c", step=abort)
     agents = [start_agent(sandbox, "--exec", sandbox.root / "model") for _ in range(2)]
+
+    assert [agent.wait_for_exit() for agent in agents] == [1, 1], read_messages(agents)
+    assert "failures/1" in read_messages(agents)
+    assert_no_blocking_call(sandbox)
+
+
+@pytest.mark.usefixtures("kernel_support")
+def test_start_and_failure_of_a_sandbox(sandbox):
+    abort = 'if (step == 15) fputs("NaN", fopen("dump", "w")), MPI_Abort(MPI_COMM_WORLD, 3);'
+    build_model(sandbox, "c", step=abort)
+    model = (sandbox.root / "model").rename(sandbox.current_directory / "model")
+    agents = [start_agent(sandbox, "--sandbox", "--exec", model) for _ in range(2)]
 
     assert [agent.wait_for_exit() for agent in agents] == [1, 1], read_messages(agents)
     assert "failures/1" in read_messages(agents)

@@ -22,9 +22,10 @@ def list_checkpoints(
     from tideover.stored.reader import StoredJob
 
     job_name = find_only_job(store) if job is None else job
+    stored_job = StoredJob(store, job_name, load_token(token_file))
     byte_counts = {
         commit.step: sum(commit.group_bytes) or commit.largest_group_bytes * len(commit.digests)
-        for commit in StoredJob(store, job_name, load_token(token_file)).list_existing_commits()
+        for commit in stored_job.list_existing_commits()
     }
     if is_json:
         items = [{"step": step, "byte_count": count} for step, count in byte_counts.items()]
@@ -34,6 +35,7 @@ def list_checkpoints(
             (str(step), format_size(count), f"--restart-from {job_name}@{step}")
             for step, count in byte_counts.items()
         ]
-        print(format_table([("STEP", "SIZE", "START A NEW JOB WITH"), *rows]))
+        rows.insert(0, ("STEP", "SIZE", "START A NEW JOB WITH"))
+        print(format_table([row if stored_job.is_readable else row[:2] for row in rows]))
     else:
         print(f"the job {job_name!r} has no checkpoint in the store")

@@ -44,7 +44,7 @@ def clean_job(
     token_file: TokenFileOption = None,
 ) -> None:
     """Delete what a finished job no longer needs. Its output, final state and logs stay."""
-    from tideover.node.startup.program import SANDBOX_KEY
+    from tideover.protocol.records import SANDBOX_KEY
     from tideover.store.rank_logs import list_expired_directories
     from tideover.store.retention import list_final_checkpoints, list_obsolete_directories
 

@@ -13,6 +13,7 @@ from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import JobOptions, add_job_options, create_count_option
 from tideover.console import print_message
+from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from tideover.cluster.settings import ClusterSettings
@@ -63,6 +64,11 @@ def verify_program(
     from tideover.cluster.verification.verdict import Verifier
     from tideover.node.startup.preflight import check_verification_kernel
 
+    if options.uses_sandbox:
+        raise ConfigurationError(
+            "verify does not support --sandbox; compare the output of `tideover run --sandbox` "
+            "with and without --faults"
+        )
     with tempfile.TemporaryDirectory(prefix="tideover-verify-") as name:
         ignored_names = IgnoredNames(ignore or ())
         verifier: Verifier | ModelVerifier

@@ -1,6 +1,7 @@
 """What all parts of the agent's driver share."""
 
 import asyncio
+import functools
 import math
 import random
 import time
@@ -9,8 +10,10 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from tideover.errors import ProgramError, StoreError
+from tideover.filesystem.settings import FileServerSettings
 from tideover.node.cache.bundles import BundleCache
 from tideover.node.connections.network import Network
+from tideover.node.files.settings import create_server_settings
 from tideover.node.settings import NodeSettings
 from tideover.node.tasks import Tasks, run_in_thread
 from tideover.protocol import events, history
@@ -57,6 +60,11 @@ class NodeContext:
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
     store_rejection: str = field(default="", init=False)
     _store_problem_at: float = field(default=-math.inf, init=False)
+
+    @functools.cached_property
+    def server_settings(self) -> FileServerSettings:
+        """Those of group 0's file server. The first access blocks, and is at the agent's start."""
+        return create_server_settings(self.settings, self.job_id, 0)
 
     async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call a blocking function until it raises no `StoreError`. Nodes retry at random times."""

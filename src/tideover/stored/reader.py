@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
-from tideover.protocol.records import Commit, EarlierCommit, JobDescription
+from tideover.protocol.records import SANDBOX_KEY, Commit, EarlierCommit, JobDescription
 from tideover.rank.compiled.settings import EXECUTABLE_KEY
 from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.store.base import RejectedRequestError, Store
@@ -42,6 +42,7 @@ class StoredJob:
         if description is None:
             raise ConfigurationError(f"the store {location} holds no job named {name!r}")
         self.is_executable = EXECUTABLE_KEY in description.identity
+        self.is_readable = SANDBOX_KEY not in description.identity
         self.description: JobDescription = description
         self.rank_count = description.group_count * description.group_size
 
@@ -72,6 +73,11 @@ class StoredJob:
 
     def open_checkpoint(self, step: int | None = None) -> "CheckpointReader":
         """Return the store checkpoint of `step`, or else the newest."""
+        if not self.is_readable:
+            raise ConfigurationError(
+                f"the job {self.name!r} ran with --sandbox, so its checkpoints can only resume it: "
+                "they cannot be exported, loaded or passed to --restart-from"
+            )
         commits = self.list_retained_commits()
         if not commits:
             raise ConfigurationError(

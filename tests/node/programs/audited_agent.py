@@ -37,6 +37,7 @@ EXEMPT_CALLERS = {
     ("agent.py", "_finish_writes"),  # The agent has left the job.
     ("reporting.py", "flush"),  # Likewise.
     ("instance.py", "_spawn_ranks"),  # One unnamed file for each rank, at a launch.
+    ("incarnation.py", "__init__"),  # It waits for the `exec` of a sandbox's supervisor.
 }
 # The verdict is a few bytes, on a connection whose earlier data the peer has read.
 EXEMPT_CALL = ("sendall", "_fetch")

@@ -24,7 +24,6 @@ from tideover.filesystem.publication.publishers import (
 )
 from tideover.node.cache.bundles import Bundle
 from tideover.node.context import NodeContext
-from tideover.node.files.settings import create_server_settings
 from tideover.node.files.store_requests import PollDelay
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
@@ -54,7 +53,7 @@ class FilePublications:
         self._final_bucket: TokenBucket | None = None
         self._may_transfer = threading.Event()
         self._may_transfer.set()
-        self._settings = create_server_settings(context.settings, context.job_id, 0)
+        self._settings = context.server_settings
         self._running_prefix = f"{get_record_prefix(context.job_id)}/commits"
         self._running_publisher = RunningPublisher(context.store, context.job_id)
         self._segments: dict[bytes, bytes] = {}

@@ -6,6 +6,8 @@ import socket
 from collections.abc import Callable, Container
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import CorruptDataError
 from tideover.filesystem import agent_messages as messages
@@ -17,7 +19,6 @@ from tideover.node.connections.requests import FileRequest
 from tideover.node.context import NodeContext
 from tideover.node.files.evidence import upload_evidence
 from tideover.node.files.server_link import Result, ServerLink
-from tideover.node.files.settings import create_server_settings
 from tideover.node.files.store_requests import StoreRequests
 from tideover.node.tasks import run_in_thread
 from tideover.protocol import events, history
@@ -43,7 +44,7 @@ class FileService:
         self._group = group
         self._plan = plan
         self._fail = fail
-        self._settings = create_server_settings(context.settings, context.job_id, group)
+        self._settings = replace(context.server_settings, group=group)
         self._requests = StoreRequests(context, self._settings)
         self._link: ServerLink | None = None
         self._load_result: asyncio.Future[Result | None] | None = None

@@ -19,6 +19,7 @@ from tideover.errors import ConfigurationError
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
 from tideover.node.startup.executable import describe_settings, is_python_command, list_libraries
 from tideover.output.comparison import compute_file_digest
+from tideover.protocol.records import SANDBOX_KEY
 from tideover.rank.compiled.inputs import iterate_inputs
 from tideover.rank.compiled.settings import EXECUTABLE_KEY, ModelSettings
 
@@ -28,8 +29,6 @@ ADAPTER_PACKAGE = "tideover.veros"
 SCANNED_PACKAGES = ("tideover.examples", ADAPTER_PACKAGE)
 # A rank gets the runtime's implementation under this name, whatever is installed.
 REPLACED_PACKAGE = "mpi4py"
-# The identity of a job has this key if and only if the job runs in sandboxes.
-SANDBOX_KEY = "directories of the sandbox"
 INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
 
 
