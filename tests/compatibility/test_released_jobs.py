@@ -71,10 +71,11 @@ def test_model_with_restart_files_resumes(job, sandbox, release, has_client):
     assert_reference_result(job, builds.C_MODEL, 4, 3)
 
 
-def test_process_images_resume(job, sandbox):
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_process_images_resume(job, sandbox, release):
     executable = builds.build_unmodified(job.directory, "process_state.c")
     arguments = [*IGNORED_TRACES, *builds.write_inputs(job, FORCING), "--exec", executable, 0, 5000]
-    stop_and_resume_model(job, sandbox, "6543837", arguments)
+    stop_and_resume_model(job, sandbox, release, arguments)
     files = read_files(job.output_path)
     command = [executable, len(files["records.0"]) // 8]
     assert files == builds.run_reference(job, builds.WHEEL_PROGRAMS, 4, command, FORCING)[0]

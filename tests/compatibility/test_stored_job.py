@@ -76,6 +76,20 @@ def test_export_check_and_report_leave_the_job_unchanged():
     assert read_files(JOB_PATH) == files
 
 
+def test_version_2_job_is_loaded_exported_and_checked():
+    path, options = STORE_PATH / "version-2", ["--store", STORE_PATH, "--job", "version-2"]
+    files = read_files(path)
+    checkpoint = load_checkpoint(STORE_PATH, "version-2")
+    run_command("export", *options, "--output", "export")
+
+    for rank in range(RANK_COUNT):
+        expected = json.loads(files[f"output/final_{STORED_STEP_COUNT}_{rank}.txt"])
+        assert checkpoint.states[rank]["new"].tolist() == expected
+        assert xarray.load_dataset(f"export/rank-{rank}.nc")["new"].values.tolist() == expected
+    assert "Verdict: all promises kept" in run_command("check", *options)
+    assert read_files(path) == files
+
+
 def test_reader_in_the_documentation():
     page = (Path(__file__).parents[2] / "docs" / "format.md").read_text()
     (code,) = re.findall(r"```python\n(.*?)```", page, re.DOTALL)

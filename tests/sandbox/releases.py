@@ -8,9 +8,9 @@ import sys
 import sysconfig
 from pathlib import Path
 
-RELEASES = ("bf84b0a", "6543837")
+RELEASES = ("bf84b0a", "6543837", "c9594b4c")
 # The first release saved only the state of a Python program.
-RESUME_OPTIONS = {"bf84b0a": ("--ignore-check", "upgrade"), "6543837": ()}
+RESUME_OPTIONS = {"bf84b0a": ("--ignore-check", "upgrade"), "6543837": (), "c9594b4c": ()}
 ROOT = Path(__file__).parents[2]
 SCRIPT = "#!{python}\nimport sys\nfrom tideover.__main__ import main\nsys.exit(main())\n"
 

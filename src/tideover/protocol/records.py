@@ -15,7 +15,7 @@ from tideover.protocol.identifiers import NO_BALLOT, Ballot, parse_epoch
 
 # The identity of a job has this key if and only if the job runs in sandboxes.
 SANDBOX_KEY = "directories of the sandbox"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 STORE_COMMIT_COUNT = 2
 
 Level = Literal["memory", "store"]

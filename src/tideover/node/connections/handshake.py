@@ -14,7 +14,7 @@ from tideover.errors import ConfigurationError
 from tideover.node.connections.framing import receive_exactly
 
 # Nodes connect only within one version. The requests of commands are the same in all versions.
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 _NONCE_BYTES = 16
 _DIGEST_BYTES = 32
 
