@@ -3,6 +3,7 @@
 They use those parts' private references to each other, and override some private methods.
 """
 
+import math
 import os
 
 import numpy as np
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from benchmarks.designs import DESIGN_VARIABLE
 from benchmarks.scaled_lab import SECONDS_PER_RECLAIM, SNAPSHOT_SECONDS
 from tideover.examples import kernels
+from tideover.protocol import agent
 from tideover.protocol.coordinator import coordinator
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.cut_schedule import CutSchedule
@@ -258,6 +260,8 @@ def install_design():
         if getattr(coordinator, base.__name__) is not base:
             raise RuntimeError(f"{coordinator.__name__} does not use {base}")
         setattr(coordinator, base.__name__, component)
+    if issubclass(coordinator.Checkpoints, BlockingCheckpoints):
+        agent.compute_max_risk = lambda *arguments: math.inf  # `--max-loss` is no bound.
     # Numba initialises on its first call, in a time that does not shrink with the time scale.
     # Ranks that are forked after this call skip that, so a relaunch costs only the scaled set-up.
     kernels.mix_bits(np.uint64(0))
