@@ -30,6 +30,8 @@ That costs at most 4 KiB per append, and nothing for appends of 4 KiB or more pe
 - The server's upload and the publication of the same piece start together, so each chunk would be sent twice. They share a lock per digest.
 - A lost connection was first reported only if the server had seen the newest plan, as for ranks. But a lost call never returns, so
   a dropped report would hang the job. It is always reported.
+- On a disk that another program had filled, the cache created a file, failed to write it, evicted it as progress, and looped forever.
+  The test of a full disk had refused the creation and not the write. A case of an independent tester (a language model) found it.
 - The tests first used the S3 mock, which is not a complete service, and hung. They use MinIO.
 
 ## Open

@@ -10,7 +10,7 @@ import pytest
 
 from tests.file_storage.harness import MIB, on_all_stores, wait_until
 from tideover.errors import CorruptDataError
-from tideover.filesystem.content import chunk_pool, disk_cache
+from tideover.filesystem.content import chunk_pool
 from tideover.filesystem.content import store as content_store
 from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 
@@ -128,7 +128,7 @@ async def test_writer_waits_for_the_store_and_gets_no_error(job, monkeypatch, is
 
     monkeypatch.setattr(chunk_pool, "MAX_PENDING_BYTES", 12 * MIB)
     if is_disk_full:
-        monkeypatch.setattr(disk_cache, "CacheFile", refuse_write)
+        monkeypatch.setattr(os, "pwrite", refuse_write)
     group, data = await job.start(), create_data(40 * MIB)
     job.observed_store.is_reachable = False
     write = asyncio.create_task(group.contents.write(1, 0, data))

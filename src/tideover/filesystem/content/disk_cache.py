@@ -79,13 +79,14 @@ class DiskCache:
         if sum(file.size for file in self._files) + len(data) > self._budget_bytes:
             return False
         try:
-            if not self._files or self._files[-1].size >= self._file_bytes:
-                self._files.append(CacheFile(self._directory))
-            file = self._files[-1]
+            has_room = self._files and self._files[-1].size < self._file_bytes
+            file = self._files[-1] if has_room else CacheFile(self._directory)
             if os.pwrite(file.descriptor, data, file.size) != len(data):
                 return False
         except OSError:
             return False
+        if not has_room:  # Only now: the eviction of an empty file would free nothing.
+            self._files.append(file)
         self._locations[digest] = Location(file, file.size, len(data))
         file.digests.add(digest)
         file.size += len(data)
