@@ -187,3 +187,4 @@ Seeds 500,000 to 599,999 then ran on the mended code with no failure.
 | Seed | Cause |
 |---|---|
 | 55605 | A copy of the commit arrived between the decision to cancel its fetch and the driver's execution of that, and was released. It is now kept. |
+| 76629 | A false alarm of the checker. A rehearsal's spare failed to replay the set-up just before a notice, and the relaunch that followed was charged to the reclaim. |

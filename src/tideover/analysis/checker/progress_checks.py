@@ -26,6 +26,7 @@ from tideover.protocol.history import (
     NoticeReceived,
     Problem,
     Resumed,
+    SetupFinished,
 )
 from tideover.rank.compiled.settings import EXECUTABLE_KEY, IMAGE_KEY
 
@@ -141,6 +142,7 @@ def check_takeovers(
     first_commit_time = min((time for time, _ in commit_times), default=math.inf)
     final_time = min((time for time, is_final in commit_times if is_final), default=math.inf)
     starts = evidence.select(InstanceStarted)
+    replay_failures = _list_replay_failures(evidence)
     single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
     for reclaim in single_reclaims:
         start, end = reclaim.start_time, reclaim.end_time
@@ -153,6 +155,8 @@ def check_takeovers(
             entry.is_corrupt and entry.checkpoint_id == launch_id and entry.time < end
             for entry in evidence.select(BundleReleased)
         )
+        # And after a replacement, or the spare of a rehearsal, has failed to replay the set-up.
+        can_restore &= not any(item == launch_id and time < end for item, time in replay_failures)
         is_relaunched = not all(entry.is_replay for entry in _select_between(starts, start, end))
         has_survivor = any(
             entry.node_id != reclaim.node_id
@@ -205,6 +209,21 @@ def check_survival(evidence: Evidence, findings: GroupFindings) -> Verdict:
         f"{outcome.state if outcome else 'has not ended'}"
     )
     return verdict
+
+
+def _list_replay_failures(evidence: Evidence) -> list[tuple[str, float]]:
+    """Return the launch id and the time of each replay of a set-up that failed."""
+    finished_ids = {entry.instance_id for entry in evidence.select(SetupFinished)}
+    launch_ids = {
+        entry.instance_id: entry.launch_id
+        for entry in evidence.select(InstanceStarted)
+        if entry.is_replay and entry.instance_id not in finished_ids
+    }
+    return [
+        (launch_ids[entry.instance_id], entry.time)
+        for entry in evidence.select(InstanceEnded)
+        if entry.is_failure and entry.instance_id in launch_ids
+    ]
 
 
 def _select_between(entries: list[EntryType], start: float, end: float) -> list[EntryType]:
