@@ -123,8 +123,10 @@ async def test_piece_has_only_the_chunks_that_the_store_lacks(job):
 
 @pytest.mark.parametrize("is_disk_full", [False, True])
 async def test_writer_waits_for_the_store_and_gets_no_error(job, monkeypatch, is_disk_full):
-    def refuse_write(*_):
-        raise OSError(errno.ENOSPC, "No space left on device")
+    def refuse_write(descriptor, data, offset, write=os.pwrite):
+        if os.readlink(f"/proc/self/fd/{descriptor}").startswith(str(job.directory / "work")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write(descriptor, data, offset)
 
     monkeypatch.setattr(chunk_pool, "MAX_PENDING_BYTES", 12 * MIB)
     if is_disk_full:
