@@ -51,6 +51,20 @@ shared 3 cores, on a machine with a load of 7 to 25.
 Projected: with a core for each server, the busiest one bounds the 3,072 creations at about 0.3 s, plus the
 agent's time for about 100 new connections on each node. Nothing is tuned.
 
+## Through the real command
+
+MITgcm's gyre with `globalFiles`, 4 ranks on 2 nodes, 40 steps with a dump at each, went through two reclaims, two
+kills and a resume. Of its 720 files, 716 equal those of `mpiexec`. The four `STDOUT` files differ; in the two that
+I compared, only in timers and the host's name.
+
+It is slow: 461 s against 7 s, measured once with a checkpoint each second, on 3 cores that a machine with a load
+of 100 shared. Without faults, 10 steps took 62 s, and at least 25 s of CPU time in each server. This mode writes
+every row of a tile separately, and a write to another group's file is three calls. One call would do for the first
+stripe. That is the first thing to tune.
+
+Under Linux 6.1 in QEMU, 83 of 85 tests passed at once. One had been copied before its code, and one assumed that a
+read bypasses the cache. Both passed afterwards. 5.14 is untested.
+
 ## What failed
 
 - **ESTALE from `rename`.** Random operations found it at seed 0. Another group had moved a directory, and the
