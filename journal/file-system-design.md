@@ -62,6 +62,9 @@ of 100 shared. Without faults, 10 steps took 62 s, and at least 25 s of CPU time
 every row of a tile separately, and a write to another group's file is three calls. One call would do for the first
 stripe. That is the first thing to tune.
 
+`tests/filesystem/programs/file_habits.py`, with 400 steps on 3 nodes and a checkpoint each 0.3 s, gave the files
+and the standard output of `mpiexec` through two reclaims, a kill, a partition and a pause, in one run.
+
 Under Linux 6.1 in QEMU, 83 of 85 tests passed at once. One had been copied before its code, and one assumed that a
 read bypasses the cache. Both passed afterwards. 5.14 is untested.
 

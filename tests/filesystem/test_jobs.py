@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.harness import JobDriver
+from tests.end_to_end.harness import JobDriver, read_files
 from tests.supervisor.harness import SandboxJob
 
 
@@ -30,3 +30,13 @@ def test_files_of_all_kinds_equal_mpiexec_through_faults(sandbox_job):
     sandbox_job.finish()
     sandbox_job.assert_equal_to_mpiexec(sys.executable, program.name)
     assert (sandbox_job.job.directory / "history.txt").read_bytes() == b"an earlier run\n"
+
+
+def test_ignored_write_outside_the_job_stops_it_and_keeps_its_files(sandbox_job):
+    job = sandbox_job.job
+    (job.directory / "model.sh").write_text("echo kept > log; echo lost > /results; exit 0")
+    layout = ["--nodes", 1, "--spares", 0, "--failure-timeout", "100s"]
+    launcher = job.start("--sandbox", *layout, "--exec", "sh", "model.sh")
+    assert launcher.wait() == 1
+    assert "the program writes '/results'" in launcher.stderr
+    assert b"kept\n" in read_files(job.output_path.with_name("failures")).values()
