@@ -25,6 +25,14 @@ That costs at most 4 KiB per append, and nothing for appends of 4 KiB or more pe
 - After 20 MiB of stored output and 30 KB of new bytes, the piece has under 60 KB, and loads while the store is unreachable.
 - A job writes 166 MB with a 16 MiB tmpfs for all nodes, through a kill, a reclaim and a resume, and equals `mpiexec`.
 
+With the real command, on three cores of a machine at a load of 130 to 250, one job each, with three warned takeovers of the writer:
+
+| Earlier output | Seconds lost per takeover | Writing it |
+|---|---|---|
+| None | 0.69, 0.56, 0.55 | |
+| One file of 4 GiB | 0.50, 0.59, 0.51 | 25.5 s, or 168 MB/s, with the store on the same disk. The target is 1 GB/s. |
+| 15,000 small files | 1.02, 1.01, 0.72 | 12.2 s |
+
 ## Wrong guesses
 
 - The server's upload and the publication of the same piece start together, so each chunk would be sent twice. They share a lock per digest.

@@ -221,7 +221,7 @@ class Job:
         return bundles
 
     async def publish(self, bundles, is_final):
-        self.publications._next_running_time = 0
+        self.publications._next_running_time = 0  # Tests do not wait for the pacing.
         pinned = [self.context.cache.pin(bundle.key) for bundle in bundles]
         await asyncio.gather(
             *(self.publications.publish(item, is_final, (1, 0)) for item in pinned)

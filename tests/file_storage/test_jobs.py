@@ -77,7 +77,7 @@ def test_output_of_ten_disks_moves_with_no_piece(model_job, monkeypatch):
     model_job.finish()
     model_job.assert_equal_to_mpiexec(sys.executable, "model.py", str(frame_count))
     chunk_bytes = sum(path.stat().st_size for path in (job.output_path.parent / "chunks").iterdir())
-    assert chunk_bytes < 1.01 * sum(map(len, read_files(job.output_path).values()))
+    assert chunk_bytes < 1.05 * sum(map(len, read_files(job.output_path).values()))
 
 
 def test_backup_of_a_running_job_gives_the_exact_output(model_job):

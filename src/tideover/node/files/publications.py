@@ -79,7 +79,7 @@ class FilePublications:
         with contextlib.suppress(SupersededError):
             if is_final:
                 await self._publish_final(f"{directory}/{checkpoint_id}", checkpoint_id, group)
-            elif group == 0 and time.monotonic() >= self._next_running_time:
+            elif group == 0:
                 await self._publish_running(checkpoint_id, ballot)
         context.submit(events.PublishDone(bundle.key))
 
@@ -143,6 +143,10 @@ class FilePublications:
             return commit is not None and commit.checkpoint_id == checkpoint_id and is_current()
 
         context, delay = self._context, PollDelay(self._context)
+        while time.monotonic() < self._next_running_time:
+            if not await context.call_store(is_newest):
+                return
+            await delay.sleep()
         while checkpoint_id not in (
             complete_ids := await context.call_store(self._list_complete_ids)
         ):
