@@ -33,6 +33,10 @@ from tideover.libmpi.objects.control_plane import create_control_plane
             "MPI_Send(&value, 1, MPI_INT, 2, 0, world)",
             "MPI_Send failed on rank 1 with MPI_ERR_RANK",
         ),
+        (
+            "for (MPI_Datatype type = MPI_INT;;) MPI_Type_contiguous(1, type, &type)",
+            "MPI_Type_contiguous failed on rank 1 with MPI_ERR_TYPE. The datatype nests",
+        ),
         ("MPI_Init(0, 0)", "MPI_Init failed on rank 1 with MPI_ERR_OTHER"),
         (
             "MPI_Comm comm, copy; MPI_Comm_dup(MPI_COMM_SELF, &comm);"
@@ -44,7 +48,7 @@ from tideover.libmpi.objects.control_plane import create_control_plane
             "Rank 1 called MPI_Barrier after MPI_Finalize",
         ),
     ],
-    ids=["refused", "null", "output", "address", "native", "init", "freed", "finalized"],
+    ids=["refused", "null", "output", "address", "native", "depth", "init", "freed", "finalized"],
 )
 @use_libraries(MPICH_5, OPEN_MPI_5)
 def test_call_stops_the_job(library, statement, message, tmp_path):

@@ -104,14 +104,14 @@ def test_signatures_are_those_of_the_header(library, tmp_path):
 
 
 @use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5)
-def test_client_defines_every_standard_symbol(library):
+def test_client_defines_every_public_symbol(library):
     paths = [library.prefix / "lib" / soname for soname in library.abi.sonames]
     symbols = list_symbols(*filter(lambda path: path.exists(), paths))
-    pattern = re.compile(r"P?MPI_[A-Z][a-z_]\w*|p?mpi_\w+[a-z0-9]_|__mpi_\w+_MOD_o?mpi_\w+")
+    pattern = re.compile(r"P?MPIX?_[A-Z][a-z_]\w*|p?mpi_\w+[a-z0-9]_|__mpi_\w+_MOD_o?mpi_\w+")
     expected = {name for name in symbols if pattern.fullmatch(name)}
     # The libraries' internal names, which no header or module gives to a program.
     internal_pattern = re.compile(
-        r"^P?MPI_(F_[AES][RY]|.*_f(08)?$)|^pmpi_(sizeof|ineighbor_alltoallv_init)|_f90_$"
+        r"^P?MPIX?_(F_[AES][RY]|.*_f(08)?$)|^pmpi_(sizeof|ineighbor_alltoallv_init)|_f90_$"
         r"|_MOD_.*(c2f|f2c|f082c|assign|fn_null_c)"
     )
     expected = {name for name in expected if not internal_pattern.search(name)}

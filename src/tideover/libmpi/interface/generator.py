@@ -15,6 +15,7 @@ from tideover.libmpi.interface.procedures import (
 )
 from tideover.libmpi.interface.routines import (
     LOCAL_NAMES,
+    REFUSED_EXTENSION_NAMES,
     REFUSED_NAMES,
     ROUTINES,
     Parameter,
@@ -54,6 +55,9 @@ def generate_source(abi: Abi) -> str:
         symbols += [*list_f08_symbols(name, "f08"), *list_f08_symbols(name, "f08ts")]
         body = f'return tideover_call("{name}", C_BINDING, NULL, 0);'
         lines += define_function("int", symbols, [], body)
+    for name in REFUSED_EXTENSION_NAMES:
+        body = f'return CALL("Refuse_call", C_BINDING, (int64_t)"MPIX_{name}");'
+        lines += define_function("int", list_c_symbols(name, "MPIX"), [], body)
     return "\n".join(lines) + "\n"
 
 

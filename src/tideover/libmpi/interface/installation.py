@@ -6,6 +6,12 @@ from pathlib import Path
 
 from tideover.libmpi.interface.build import DIRECTORY_VARIABLE, SELECTOR_NAME, build_libraries
 
+# A library that the loader cannot replace, such as a static one, would run each rank as a job of
+# its own. MPI_Init of MPICH and of Open MPI fails on these invalid settings instead.
+_FOREIGN_LIBRARY_VARIABLES = dict.fromkeys(
+    ("MPIR_CVAR_BARRIER_INTRA_ALGORITHM", "OMPI_MCA_pml"), "tideover_needs_libmpi.so.12_or_40"
+)
+
 
 def install_client(command: Sequence[str], directory: Path | str) -> dict[str, str]:
     """Copy the libraries below `directory`, and return the variables that select them.
@@ -15,4 +21,5 @@ def install_client(command: Sequence[str], directory: Path | str) -> dict[str, s
     """
     target = Path(directory, "libmpi").absolute()
     shutil.copytree(build_libraries(), target, dirs_exist_ok=True)
-    return {"LD_AUDIT": str(target / SELECTOR_NAME), DIRECTORY_VARIABLE: str(target)}
+    variables = {"LD_AUDIT": str(target / SELECTOR_NAME), DIRECTORY_VARIABLE: str(target)}
+    return variables | _FOREIGN_LIBRARY_VARIABLES

@@ -76,7 +76,8 @@ def _define_functions() -> Iterator[str]:
     symbols += [*_list_all_fortran_symbols("F_sync_reg"), *list_f08_symbols("F_sync_reg", "f08ts")]
     symbols += [*list_fortran_symbols("conversion_fn_null"), f"{_CALLBACKS}_conversion_fn_null"]
     # A program that asks for support of a GPU gets the answer "no".
-    symbols += [f"MPIX_Query_{name}_support" for name in ("cuda", "rocm", "hip", "ze")]
+    for name in ("cuda", "rocm", "hip", "ze"):
+        symbols += list_c_symbols(f"Query_{name}_support", "MPIX")
     yield from define_function("int", symbols, [], "return 0;")
     body = 'return tideover_call("Mark_step", C_BINDING, NULL, 0);'
     yield from define_function("int", list_c_symbols("Mark_step", "MPIX"), [], body)

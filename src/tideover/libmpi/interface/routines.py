@@ -369,9 +369,29 @@ _REFUSED_SUFFIXES = {
         Pack_external* Pack_external_size* Unpack_external* Register_datarep* Parrived Pready
         Pready_list Pready_range Precv_init Psend_init""",
 }
-REFUSED_NAMES = [
-    prefix + suffix.strip(".*") + form
-    for prefix, suffixes in _REFUSED_SUFFIXES.items()
-    for suffix in suffixes.split()
-    for form in (("", "_c") if suffix.endswith("*") else ("",))
-]
+# The same for the extensions, after "MPIX_". PETSc imports some.
+_REFUSED_EXTENSION_SUFFIXES = {
+    "Comm_": """ack_failed agree create_errhandler_x failure_ack failure_get_acked get_failed
+        get_stream iagree is_revoked revoke shrink test_threadcomm""",
+    "Stream_": "comm_create comm_create_multiplex create free irecv* isend* progress recv* send*",
+    "Threadcomm_": "finish free init start",
+    "Async_": "get_state spawn start",
+    "Grequest_": "class_allocate class_create start",
+    "": """Allreduce_enqueue* Irecv_enqueue* Isend_enqueue* Recv_enqueue* Send_enqueue* Wait_enqueue
+        Waitall_enqueue File_create_errhandler_x Session_create_errhandler_x Win_create_errhandler_x
+        GPU_query_support Info_set_hex Op_create_x Request_is_complete Start_progress_thread
+        Stop_progress_thread Type_iov Type_iov_len""",
+}
+
+
+def _expand_names(suffixes_by_prefix: dict[str, str]) -> list[str]:
+    return [
+        prefix + suffix.strip(".*") + form
+        for prefix, suffixes in suffixes_by_prefix.items()
+        for suffix in suffixes.split()
+        for form in (("", "_c") if suffix.endswith("*") else ("",))
+    ]
+
+
+REFUSED_NAMES = _expand_names(_REFUSED_SUFFIXES)
+REFUSED_EXTENSION_NAMES = _expand_names(_REFUSED_EXTENSION_SUFFIXES)

@@ -1,6 +1,7 @@
 """Runs the handlers of one rank, and describes its objects to the engine."""
 
 import contextlib
+import struct
 
 from tideover.libmpi.calls import (
     Cached,
@@ -70,6 +71,8 @@ class RankControlPlane:
             error = raised
         except OSError:
             error = MpiError(ErrorClass.ARG, "An argument is not a valid address.")
+        except (MemoryError, OverflowError, struct.error):
+            error = MpiError(ErrorClass.ARG, "A count or an offset is too large.")
         return errors.apply_error_handler(context, error, _find_owner(call, routine))
 
     def handle_error(

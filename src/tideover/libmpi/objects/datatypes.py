@@ -16,6 +16,7 @@ from tideover.libmpi.objects.type_maps import (
 )
 
 Status = Sequence[int]  # The five integers of MPICH's MPI_Status.
+_MAX_DEPTH = 100  # The saved form and the layout of a type map are recursive.
 # By the name after "MPI_TYPECLASS_": the types that MPI_Type_match_size gives, by their sizes.
 _MATCHING_TYPES = {
     "INTEGER": {size: f"INTEGER{size}" for size in (1, 2, 4, 8)},
@@ -29,6 +30,8 @@ def add_datatype(context: Context, type_map: TypeMap, is_committed: bool = False
         abs(value) < 2**63 for value in (type_map.size, type_map.extent, *type_map.bounds)
     )
     check_argument(is_valid, "The datatype's size or bounds exceed 64 bits.")
+    message = f"The datatype nests over {_MAX_DEPTH} levels."
+    check_argument(type_map.depth <= _MAX_DEPTH, message, ErrorClass.TYPE)
     handle = context.tables.allocate_handle("type")
     context.tables.datatypes[handle] = Datatype(handle, type_map, is_committed)
     return handle

@@ -80,6 +80,7 @@ class TypeMap(Struct, frozen=True, omit_defaults=True):
     axes: A count and a stride in bytes for each, outermost first.
     value_count: The number of basic values, of which a pair type has two.
     handle: That of a predefined type, or 0.
+    depth: The number of levels of `children`.
     """
 
     size: int
@@ -94,6 +95,7 @@ class TypeMap(Struct, frozen=True, omit_defaults=True):
     axes: Pairs = ()
     contents: Contents | None = None
     handle: int = 0
+    depth: int = 0
 
     @property
     def extent(self) -> int:
@@ -202,6 +204,7 @@ def create_map(
         children=tuple(children.values()),
         blocks=tuple((offset, length, indices[id(item)]) for offset, length, item in blocks),
         axes=axes,
+        depth=1 + max((item.depth for item in children.values()), default=0),
     )
 
 
