@@ -123,8 +123,11 @@ static Engine *load_engine(void) {
         mprotect(reply.code_address, reply.code_size, PROT_READ | PROT_EXEC))
         abort_attachment("map the engine");
     close(memory);
+    /* This handle finds the C library's functions too, and none of the program's of equal name. */
+    void *library = dlopen("libpthread.so.0", RTLD_LAZY);
+    if (!library) abort_attachment("load libpthread.so.0");
     for (const Import *import = reply.imports; import->slot; import++)
-        if (!(*import->slot = dlsym(RTLD_NEXT, import->symbol))) abort_attachment(import->symbol);
+        if (!(*import->slot = dlsym(library, import->symbol))) abort_attachment(import->symbol);
     return reply.attach(reply.plane, &client, control);
 }
 

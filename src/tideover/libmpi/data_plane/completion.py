@@ -154,11 +154,11 @@ def _try_wait_for_all(plane: Plane, call: Call, route: Route) -> bool:
     for index in range(count):
         request, status = _find_active_request(plane, handles[index]), _get_status(statuses, index)
         if request:
+            if not route.is_immediate:  # As MPICH does, also without an error.
+                set_status_error(status, 0)
             _finish_listed_request(plane, request, handles + 4 * index, status)
         else:
             set_empty_status(status)
-            if plane.error == STATUS_ERROR:
-                set_status_error(status, 0)
     return _set_flag(call, route, 2, True)
 
 

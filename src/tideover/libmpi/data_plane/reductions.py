@@ -140,6 +140,9 @@ def _add_reduction(
         order = TREE_ORDER
     # Class 0 has no segments, which would split the items that a user's operation gets.
     size_class = classify_size(size) if code or algorithm == REDUCE_SCATTER else 0
+    is_block_scatter = algorithm == REDUCE_SCATTER and route.receive_form != VECTOR_FORM
+    if is_block_scatter and route.is_immediate and size:  # MPICH counts its items, not its bytes.
+        size_class = classify_size(size // datatype.size)
     plan = find_plan(plane, request.communicator, algorithm, order, size_class, max(root, 0))
     signature = pack_call(route.call_code, -1, code, root)
     collective = add_collective(plane, request, plan, signature, size)

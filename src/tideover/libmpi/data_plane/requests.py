@@ -150,6 +150,7 @@ def set_status_error(status: Status, error_class: int) -> None:
 @native
 def set_empty_status(status: Status) -> None:
     set_status(status, ANY_SOURCE, ANY_TAG, 0)
+    set_status_error(status, 0)
 
 
 @native
