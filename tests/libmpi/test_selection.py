@@ -64,7 +64,9 @@ def test_library_that_is_not_replaced_fails_instead_of_running_alone(library, tm
     result = subprocess.run([executable], env=environment, capture_output=True, text=True)
 
     assert result.returncode and "alone" not in result.stdout
-    assert re.search("tideover_needs_libmpi|Fatal error in internal_Init", result.stdout + result.stderr)
+    assert re.search(
+        "tideover_needs_libmpi|Fatal error in internal_Init", result.stdout + result.stderr
+    )
 
 
 @pytest.mark.parametrize("name", ["libmpi.so.1", "libmpi", "/libmpi.so.12", "libmpi.so.120"])
