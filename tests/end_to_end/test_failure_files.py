@@ -44,6 +44,7 @@ def test_files_of_an_aborted_model_are_saved_without_its_inputs(sandbox, is_shar
     assert launcher.returncode == 1, launcher.describe_result()
     assert read_failure_files(sandbox) == {f"rank-{int(not is_shared)}/blow_up.txt": b"NaN at i=17"}
     assert f"{sandbox.store}/job/failures/1/" in launcher.stderr_path.read_text()
+    assert "the job 'job' failed" in launcher.stderr_path.read_text().splitlines()[-1]
     assert sandbox.read_output() == {}
 
 

@@ -66,7 +66,7 @@ def run_program(
 
     from tideover.cli.summary_file import check_summary_file, write_summary_file
     from tideover.cluster.launcher import run_job
-    from tideover.store.evidence import add_evidence_location
+    from tideover.store.evidence import print_evidence_location
 
     check_summary_file(options.summary)
     settings = create_cluster_settings(
@@ -80,8 +80,8 @@ def run_program(
     )
     resume_command = format_resume_command(len(options.command))
     result = run_job(replace(settings, node=replace(settings.node, resume_command=resume_command)))
-    node = settings.node
-    outcome = add_evidence_location(result.outcome, result.store, node.job_location)
+    node, outcome = settings.node, result.outcome
+    print_evidence_location(outcome, result.store, node.job_location)
     output_location = os.path.join(node.store_location, node.job_name, "output")
     if result.was_finished:
         print_message(

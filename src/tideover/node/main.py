@@ -46,7 +46,7 @@ from tideover.output.copied_store import record_store_copy
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
-from tideover.store.evidence import add_evidence_location
+from tideover.store.evidence import print_evidence_location
 from tideover.store.location import open_store
 from tideover.store.output_access import share_output
 
@@ -135,7 +135,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         supervisor.sendall(encode_frame(AgentFailed(str(error))))
         return EXIT_FAILED
     if supervisor is None:
-        outcome = outcome and add_evidence_location(outcome, store, settings.job_location)
+        print_evidence_location(outcome, store, settings.job_location)
         reason = _describe_outcome(settings, outcome, is_late) if outcome else departure_reason
         print_message(f"{settings.node_id} exits: {reason}")
         if notifier and outcome and not is_late:

@@ -1,9 +1,9 @@
 """The files of a failed run, as the program left them. They are no part of any checkpoint."""
 
+import contextlib
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
+from tideover.console import print_message
 from tideover.errors import StoreError
 from tideover.protocol.records import Outcome
 from tideover.store.base import Bytes, Store
@@ -34,15 +34,11 @@ class EvidenceStore:
         return bool(self._store.list_keys(self.prefix))
 
 
-def add_evidence_location(outcome: Outcome, store: Store, job_location: str) -> Outcome:
-    """Return `outcome`, with the location of a failed run's files in its message."""
-    try:
-        if outcome.state != "failed" or not (evidence := EvidenceStore(store)).has_files():
-            return outcome
-    except StoreError:
-        return outcome
-    note = (
-        "The files that changed after the last checkpoint are, as the program left them, in "
-        f"{job_location}/{evidence.prefix}/"
-    )
-    return replace(outcome, message=f"{outcome.message}\n{note}")
+def print_evidence_location(outcome: Outcome | None, store: Store, job_location: str) -> None:
+    """Name a failed run's files, if it has any. Call it before the failure's own message."""
+    with contextlib.suppress(StoreError):
+        if outcome and outcome.state == "failed" and (evidence := EvidenceStore(store)).has_files():
+            print_message(
+                "the files that changed after the last checkpoint are, as the program left them, "
+                f"in {job_location}/{evidence.prefix}/"
+            )
