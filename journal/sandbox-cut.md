@@ -32,8 +32,16 @@ checkpoint every 2 s, against `mpiexec` with MPICH's pinned algorithms:
 
 | Model | Result |
 |---|---|
-| MITgcm, `tutorial_baroclinic_gyre`, 600 time steps | 884 of 888 files are equal. The four `STDOUT` files have timers. |
+| MITgcm, `tutorial_baroclinic_gyre`, 600 time steps | 884 of 888 files are equal. The four `STDOUT` files have timers and the processor's name. |
 | MOM6, `tc2` | The files differ only in `CPU_stats` and the log, which have timers. |
+| FESOM2, the pi mesh, one day, two groups of one rank | 41 of 44 files are equal. `fesom.stats` has timers. The two `t_tracer` restarts were not examined; the probe of files found two binary restarts to differ between plain runs. |
+
+An mpi4py program on three groups of two ranks, with a checkpoint every 0.7 s, ran through two random traces of reclaims with notices of 1 to 10 s,
+kills, pauses and partitions, some of them during a snapshot, a commit or a restore. With 11 takeovers and 20 rollbacks in all, its files and its lines
+equalled `mpiexec`'s, and `tideover check` found no violation.
+
+Measured once on that program, as proportional set sizes: the keeper has 13 MiB, the file server 15 and the supervisor 19. With the agent and
+the fork server of the other modes, a node is above the target of 60 MiB.
 
 `tests/supervisor` runs the real mpi4py with a writer thread and a child process, a program with pending requests and no step at all,
 and a wrapper script that post-processes after the other group has exited.
