@@ -54,3 +54,8 @@ The other options were reasoned about, not run. The mutations of `test_notices.p
 - One transfer time, that of the largest recent bundle, stands for all bundles.
 - A coordinator that takes over within a second of a silent reclaim waits a failure timeout for that node, and orders no copy meanwhile.
 - A receiver that has just become slow can hold up a commit's copy for the whole notice.
+
+## Independent test
+
+A second tester (a language model) ran seven notices of about 2.3 transfer times to two or three nodes, on real processes and a machine at a load
+of 100 to 160. None revoked a commit. Three rolled back to it, by 20 to 24 s, since the hold's copies did not fit after the commit's (measured).

@@ -19,6 +19,8 @@ Result = TypeVar("Result")
 # A request is repeated for this many failure timeouts. The job must end even with a full store.
 RETRY_TIMEOUTS = 4
 CONCURRENT_FILE_COUNT = 8
+# The outcome waits for the upload, so it must end even if a file server never answers.
+TIMEOUT_SECONDS = 3600.0
 
 
 class EvidenceUpload:
@@ -66,9 +68,10 @@ class EvidenceUpload:
 async def report_evidence(context: NodeContext, instance_id: str, upload: Awaitable[Any]) -> None:
     """Await `upload`, and then answer `StopInstance.saves_evidence`, whatever the result."""
     try:
-        await upload
+        await asyncio.wait_for(upload, TIMEOUT_SECONDS)
     except (OSError, TideoverError) as error:
-        message = f"not all files of the failed run were saved: {error}"
+        reason = str(error) or f"the upload has not ended in {TIMEOUT_SECONDS:g} s"
+        message = f"not all files of the failed run were saved: {reason}"
         context.record(history.Problem(message=message))
     finally:
         context.submit(events.EvidenceSaved(instance_id))
