@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.data_plane.harness import NO_LIMIT, MpiJob, RankError, run_ranks
+from tests.libmpi.harness import MPICH_5, build_program
 from tideover.libmpi.calls import NATIVE_ROUTINES
 from tideover.libmpi.data_plane.constants import FIRST_NATIVE_ROUTE
 from tideover.libmpi.data_plane.state import Route
@@ -188,3 +189,15 @@ def test_child_process_makes_queries_but_cannot_communicate():
     assert run_ranks(command, 2) == ["child 0 2\n2\n", "child 1 2\n2\n"]
     with pytest.raises(RankError, match="of rank 0 called MPI_Barrier, but another process"):
         run_ranks(create_command("os.wait() if os.fork() else world.Barrier()"), 1)
+
+
+def test_abort_in_a_signal_handler_stops_the_job(tmp_path):
+    source = tmp_path / "model.c"
+    source.write_text(
+        "#include <mpi.h>\n#include <signal.h>\n"
+        "static void handle_signal(int number) { MPI_Abort(MPI_COMM_WORLD, 1); }"
+        "int main(void) { MPI_Init(0, 0); signal(SIGSEGV, handle_signal);"
+        "return MPI_Send((void *)8192, 1, MPI_INT, 0, 0, MPI_COMM_WORLD); }"
+    )
+    with pytest.raises(RankError, match="called MPI_Abort in the handler of a signal"):
+        run_ranks([build_program(MPICH_5, source, tmp_path)], 1)

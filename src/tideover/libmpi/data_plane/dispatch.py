@@ -76,11 +76,20 @@ from tideover.libmpi.data_plane.transfers import (
     try_probe,
 )
 from tideover.native import libc
-from tideover.native.functions import allocate_on_stack, callback, fence_memory, native
+from tideover.native.functions import allocate_on_stack, callback, external, fence_memory, native
 from tideover.native.heap import get_heap, select_heap
 from tideover.native.structures import Int32Array, get_size
 
 _WAIT_SIZE = get_size(Wait)
+_MUTEX_ATTRIBUTES_SIZE, _PTHREAD_MUTEX_ERRORCHECK = 8, 2
+
+
+@external
+def pthread_mutexattr_init(attributes: int) -> None: ...
+@external
+def pthread_mutexattr_settype(attributes: int, kind: int) -> None: ...
+@external
+def pthread_mutex_init(mutex: int, attributes: int) -> None: ...
 
 
 @callback
@@ -88,6 +97,10 @@ def attach_engine(plane: Plane, client: Client, control_descriptor: int) -> int:
     """Return the address of `enter_engine`."""
     select_heap(plane.heap)
     plane.client = client
+    attributes = allocate_on_stack(_MUTEX_ATTRIBUTES_SIZE)
+    pthread_mutexattr_init(attributes)
+    pthread_mutexattr_settype(attributes, _PTHREAD_MUTEX_ERRORCHECK)
+    pthread_mutex_init(plane.mutex, attributes)
     open_descriptors(plane, control_descriptor)
     return plane.entry_address
 
@@ -96,7 +109,9 @@ def attach_engine(plane: Plane, client: Client, control_descriptor: int) -> int:
 def enter_engine(call: Call) -> int:
     """Continue `call`, and return the client's next action."""
     plane = Plane(get_heap())
-    libc.pthread_mutex_lock(plane.mutex)
+    if libc.pthread_mutex_lock(plane.mutex):  # A signal handler has interrupted the holder.
+        while True:
+            ask_supervisor(plane, constants.REENTRY_REQUEST, call.name)
     route, action = find_route(plane, call), RETURN_RESULT
     if call.stage == START_STAGE:
         call.result = call.request = call.completed_count = call.combining_request = 0

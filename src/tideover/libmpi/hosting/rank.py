@@ -130,6 +130,12 @@ class Rank:
                 process.send_reply()
             case constants.FAILURE_REQUEST:
                 self.fail(messages.describe_failure(engine))
+            case constants.REENTRY_REQUEST:
+                name = process.memory.read_string(argument).decode()
+                self.fail(
+                    f"Rank {self.rank} called MPI_{name} in the handler of a signal that "
+                    "interrupted another MPI call. An invalid buffer causes such a signal."
+                )
             case constants.BLOCKED_REQUEST:
                 self._report_blocked(process, process.memory.read_structure(client.Call, argument))
             case constants.FINALIZED_REQUEST:
