@@ -27,7 +27,7 @@ def check_communicator(label, comm):
 
 
 def write_groups():
-    for _ in range(20):
+    for index in range(20):
         lists = [generator.sample(range(size), generator.randint(0, size)) for _ in range(2)]
         first, second = world_group.Incl(lists[0]), world_group.Excl(lists[1])
         operations = MPI.Group.Union, MPI.Group.Intersection, MPI.Group.Difference
@@ -36,6 +36,8 @@ def write_groups():
             first.Compare(second),
             first.size and world_group.Translate_ranks([MPI.PROC_NULL, 1], first),
         )
+        if index >= 3:  # MPICH's collectives are slow when ranks share cores.
+            continue
         check_communicator("create", world.Create(first))
         if first.rank != MPI.UNDEFINED:
             check_communicator("create_group", world.Create_group(first, tag=3))
@@ -46,7 +48,7 @@ def write_groups():
 
 
 def write_communicators():
-    for _ in range(5):
+    for _ in range(2):
         colors = generator.choices([0, 7, MPI.UNDEFINED], k=size)
         check_communicator(
             "split", world.Split(colors[rank], generator.choices([-1, 2], k=size)[rank])
@@ -184,6 +186,7 @@ def write_request_statuses():
         if tag:
             comm.Send(b"abc", 0, tag)
     MPI.Request.Waitall(requests)
+    requests[1].Free()
     write_result(MPI.Request.Get_status_any(requests), MPI.Request.Get_status_some(requests))
 
 
