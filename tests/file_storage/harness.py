@@ -138,7 +138,7 @@ class Job:
         self.inode_numbers, self._checkpoint_numbers = itertools.count(1), itertools.count(1)
         self.log, self.context, self._bundles = CommitLog(store), None, []
 
-    async def start(self, group_count=1, disk_bytes=None):
+    async def start(self, group_count=1, disk_bytes=None, **node_settings):
         """Launch the job, and return its first group."""
         self.group_count, self.disk_bytes = group_count, disk_bytes
         description = JobDescription(
@@ -165,6 +165,7 @@ class Job:
             node_id="node",
             failure_domain="domain",
             work_directory=str(self.directory / "work"),
+            **node_settings,
         )
         self.context = NodeContext(
             settings=settings,

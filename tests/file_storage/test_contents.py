@@ -142,6 +142,15 @@ async def test_writer_waits_for_the_store_and_gets_no_error(job, monkeypatch, is
     assert await group.contents.read(1, 0, len(data)) == data
 
 
+async def test_piece_of_a_burst_fits_into_a_notice(job):
+    group = await job.start(link_bytes_per_second=12e6, notice_seconds=4)
+    job.observed_store.is_reachable = False
+    write = asyncio.create_task(group.contents.write(1, 0, create_data(40 * MIB)))
+    await wait_until(lambda: job.observed_store.refusal_count > 5)
+    assert not write.done()
+    assert (await job.take_checkpoint())[0].byte_counts[0] < 12e6
+
+
 async def test_file_that_is_deleted_soon_never_reaches_the_store(job, monkeypatch):
     monkeypatch.setattr(chunk_pool, "UPLOAD_DELAY_SECONDS", 1000)
     group = await job.start()

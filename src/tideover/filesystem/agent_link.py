@@ -60,9 +60,10 @@ class AgentLink:
         self._snapshot: Snapshot | None = None
         free_bytes = shutil.disk_usage(settings.work_directory).free
         disk_bytes = min(int(free_bytes * settings.disk_share), MAX_DISK_BYTES)
-        self._pool = ChunkPool(self._call_agent, settings.work_directory, disk_bytes)
+        half_bytes = settings.max_unstored_bytes // 2  # For dirty blocks, and for pending chunks.
+        self._pool = ChunkPool(self._call_agent, settings.work_directory, disk_bytes, half_bytes)
         self.host = HostView(settings, self._call_agent, self._report_problem)
-        self.contents = ContentStore(self._pool, self.host.read)
+        self.contents = ContentStore(self._pool, self.host.read, half_bytes)
 
     async def run(self) -> None:
         """Serve until the agent closes the channel.

@@ -23,4 +23,5 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
     hidden_paths: tuple[str, ...] = ()
     home_directory: str | None = None
+    max_unstored_bytes: int = 1 << 30  # Writers wait above this, or above the server's own limit.
     disk_share: float = 0.25  # Of the free space in `work_directory`, for cached chunks.

@@ -49,12 +49,13 @@ class PendingChunk(NamedTuple):
 class ChunkPool:
     """Uploads new chunks in the background, and fetches evicted ones on demand."""
 
-    def __init__(self, call_agent: CallAgent, directory: str, disk_budget_bytes: int) -> None:
+    def __init__(
+        self, call_agent: CallAgent, directory: str, disk_budget_bytes: int, max_pending_bytes: int
+    ) -> None:
         self._call_agent = call_agent
         self._disk = DiskCache(directory, disk_budget_bytes)
-        self._max_pending_bytes = min(
-            max(disk_budget_bytes // 2, MAX_MEMORY_BYTES), MAX_PENDING_BYTES
-        )
+        room_bytes = max(disk_budget_bytes // 2, MAX_MEMORY_BYTES)
+        self._max_pending_bytes = min(room_bytes, max_pending_bytes, MAX_PENDING_BYTES)
         self._reference_counts: Counter[bytes] = Counter()
         self._pending: dict[bytes, PendingChunk] = {}
         self._queue: dict[bytes, PendingChunk] = {}  # Pending, and not being uploaded.

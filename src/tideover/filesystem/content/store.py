@@ -46,7 +46,8 @@ class _DirtyBlock:
 class ContentStore:
     """An unknown inode is all holes. Calls may be concurrent, may wait, and raise no `OSError`."""
 
-    def __init__(self, pool: ChunkPool, read_input: ReadInput) -> None:
+    def __init__(self, pool: ChunkPool, read_input: ReadInput, max_dirty_bytes: int) -> None:
+        self._max_dirty_bytes = min(max_dirty_bytes, MAX_DIRTY_BYTES)
         self._pool = pool
         self._read_input = read_input
         self._dirty_blocks: OrderedDict[BlockKey, _DirtyBlock] = OrderedDict()  # Oldest first.
@@ -93,7 +94,7 @@ class ContentStore:
             self._unread_bases.discard(inode)
         rest = memoryview(data)
         for index, start, end in split_range(offset, len(rest)):
-            while self._dirty_bytes >= MAX_DIRTY_BYTES:
+            while self._dirty_bytes >= self._max_dirty_bytes:
                 await self._pool.wait_for_room()
                 self._seal_oldest_blocks()
             while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:

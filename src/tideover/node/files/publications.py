@@ -24,6 +24,7 @@ from tideover.filesystem.publication.publishers import (
 )
 from tideover.node.cache.bundles import Bundle
 from tideover.node.context import NodeContext
+from tideover.node.files.pacing import consume_in_background
 from tideover.node.files.store_requests import PollDelay
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
@@ -193,5 +194,5 @@ class FilePublications:
             self._flush_bucket.reserve(byte_count)
             self._final_bucket.bytes_per_second = self._flush_bucket.bytes_per_second
             self._final_bucket.consume(byte_count)
-        self._context.outbound.consume(byte_count)
+        consume_in_background(self._context.outbound, byte_count)
         self._may_transfer.wait()

@@ -11,6 +11,7 @@ from tideover.filesystem.content.chunks import download_chunk, upload_chunk, ver
 from tideover.filesystem.inputs.registry import InputRegistry, list_inbox
 from tideover.filesystem.settings import FileServerSettings
 from tideover.node.context import NodeContext
+from tideover.node.files.pacing import consume_in_background
 from tideover.store.commit_log import CommitLog
 
 FIRST_POLL_SECONDS = 0.02
@@ -34,8 +35,9 @@ class StoreRequests:
     def __init__(self, context: NodeContext, settings: FileServerSettings) -> None:
         self._context = context
         self._settings = settings
+        self._consume = functools.partial(consume_in_background, context.outbound)
         self._get_registry = functools.lru_cache(1)(
-            lambda scope: InputRegistry(context.store, settings, scope, context.outbound.consume)
+            lambda scope: InputRegistry(context.store, settings, scope, self._consume)
         )
 
     async def execute(self, request: messages.StoreRequest) -> bytes:
@@ -61,7 +63,7 @@ class StoreRequests:
         match request:
             case messages.StoreChunk(digest, data):
                 verify_chunk(digest, data, "the file server's message")
-                upload_chunk(context.store, digest, data, context.outbound.consume)
+                upload_chunk(context.store, digest, data, self._consume)
             case messages.FetchChunk(digest):
                 data = download_chunk(context.store, digest)
                 context.inbound.consume(len(data))
