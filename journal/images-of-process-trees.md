@@ -44,8 +44,8 @@ All are measured, on Linux 7.3 and AMD EPYC, with 3 cores and a load average of 
 
 - **Stress** (`python -m tests.image.stress`, as root, as user 65534, and on FUSE in a user namespace): 143 of 143 runs were exact, with 9,018 captures and 4,508 restores.
 - **Another kernel and CPU.** 30 programs started here, were restored twice under Linux 6.1 on an emulated Haswell, and finished here, with the
-  settings for x86-64-v3. 26 were exact. One had the eventfd defect above; its fix has not run under 6.1. Three print what differs between
-  the machines: the hard limits, `/proc/meminfo`, and the flags of standard error. Linux 5.14, and FUSE under 6.1, were not run.
+  settings for x86-64-v3. 26 were exact. One had the eventfd defect above; with the fix its test passes under 6.1. Three print what differs between
+  the machines: the hard limits, `/proc/meminfo`, and the flags of standard error. Two tests on FUSE pass under 6.1 too. Linux 5.14 was not run.
 - **Through `tideover run --sandbox`,** 2 nodes, a checkpoint every 0.3 s, and a kill and a reclaim at random instants. A plain loop replaced `job.run`.
 
   | Programs | Equal to `mpiexec` | Equal only to a run without faults | Refused | Wrong | No verdict |
@@ -55,7 +55,8 @@ All are measured, on Linux 7.3 and AMD EPYC, with 3 cores and a load average of 
 
   Three of the four differ from `mpiexec` with numba or BLAS, for which tideover sets one thread; the fourth blocks a signal that a thread of
   MPICH probably takes. Of the six, two print the clock, two resume an older job, and one fails under `mpiexec` too. In the last, the source
-  changed under the running job, a file server failed, and the job then stayed in `stopping`. Time ran out before 32 further cases.
+  changed under the running job, a file server failed, and the job was killed after 2 minutes in `stopping`, by reading just before
+  the wait for the dead group's evidence would have ended. Time ran out before 32 further cases.
 
 | One rank, median ms | Inspection | Pages | Restore |
 |---|---|---|---|
