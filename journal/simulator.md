@@ -188,3 +188,7 @@ Seeds 500,000 to 599,999 then ran on the mended code with no failure.
 |---|---|
 | 55605 | A copy of the commit arrived between the decision to cancel its fetch and the driver's execution of that, and was released. It is now kept. |
 | 76629 | A false alarm of the checker. A rehearsal's spare failed to replay the set-up just before a notice, and the relaunch that followed was charged to the reclaim. |
+| 40002160 | Another. A rehearsal's hold had waited 27 s for a slow link when a notice came, and all of that was charged to the reclaim. Such a hold still has no message. |
+
+On the protocol with the fix for 55605, the seeds 0 to 99,999 then had one failure, 76629, in 28 minutes on a shared machine (measured). So did
+4,000 seeds from 40,000,000 on, with 40002160, and 4,000 from 20,000,000 on had none. Both fixes changed only the checker, and only those two seeds were run again.

@@ -135,7 +135,7 @@ def test_simulator_catches_the_defect(monkeypatch, mutate, scenario):
         run_scenario(scenario)
 
 
-@pytest.mark.parametrize("offset", [1005, 1112, 1311])
+@pytest.mark.parametrize("offset", [1005, 1112, 1311, 2160])
 def test_seed_that_has_failed(offset):
     world = run_scenario(generate_scenario(FIRST_SLOW_COMMIT_SEED + offset))
     assert world.store.records[-1].kind == "finish"

@@ -109,7 +109,13 @@ def check_loss_bound(evidence: Evidence, reclaims: list[Reclaim]) -> Verdict:
     for reclaim in reclaims:
         if not reclaim.is_single:
             continue
-        seconds = sum(item.seconds for item in reclaim.interruptions)
+        # A hold that began before the notice had another cause until then.
+        seconds = sum(
+            item.seconds
+            if item.recomputed_step_count
+            else min(item.seconds, item.resume_time - reclaim.start_time)
+            for item in reclaim.interruptions
+        )
         losses.append(seconds)
         limit = evidence.max_loss_seconds.get(reclaim.node_id)
         if limit is None:
