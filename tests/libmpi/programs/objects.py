@@ -36,7 +36,7 @@ def write_groups():
             first.Compare(second),
             first.size and world_group.Translate_ranks([MPI.PROC_NULL, 1], first),
         )
-        if index >= 3:  # MPICH's collectives are slow when ranks share cores.
+        if index >= 3:
             continue
         check_communicator("create", world.Create(first))
         if first.rank != MPI.UNDEFINED:
@@ -157,7 +157,8 @@ def write_datatypes():
     record = MPI.Datatype.Create_struct([2, 1], [0, 8], [MPI.INT, MPI.DOUBLE]).Commit()
     for datatype in record, MPI.INT.Create_vector(2, 3, 4).Commit(), MPI.INT:
         status = MPI.Status()
-        for byte_count in 0, 4, 8, 16, 20, 24, 32, 48, 3 << 32:
+        # MPICH counts the elements of a struct one by one.
+        for byte_count in 0, 4, 8, 16, 20, 24, 32, 48, 96 if datatype is record else 3 << 32:
             status.Set_elements(MPI.BYTE, byte_count)
             write_result(byte_count, status.Get_elements(datatype))
         status.Set_elements(datatype, 6)
