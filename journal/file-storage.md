@@ -43,7 +43,8 @@ With the real command, on three cores of a machine at a load of 130 to 250, one 
 - A fixed 256 MiB of unstored bytes seemed safe. With a link of 12 MB/s and `--max-loss 6s`, a burst of 160 MB made one piece so large
   that its node was evicted as slow, which cost 24 s (measured). The limit now follows the link's cap, the notice and `--max-loss`.
   That alone made it worse (48 s): 16 uploaders queued ahead of each part of a piece in the link's token bucket. They now share one
-  small reservation. On a link without a cap they still compete with the pieces, as TCP streams.
+  small reservation, and the same case lost 3.3 s (measured once). On a link without a cap
+  they still compete with the pieces, as TCP streams.
 - The tests first used the S3 mock, which is not a complete service, and hung. They use MinIO.
 
 ## Open
