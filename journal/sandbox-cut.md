@@ -34,6 +34,7 @@ checkpoint every 2 s, against `mpiexec` with MPICH's pinned algorithms:
 |---|---|
 | MITgcm, `tutorial_baroclinic_gyre`, 600 time steps | 884 of 888 files are equal. The four `STDOUT` files have timers and the processor's name. |
 | MOM6, `tc2` | The files differ only in `CPU_stats` and the log, which have timers. |
+| ROMS, `upwelling`, 288 time steps, also through a resume | Its four NetCDF files differ only in the time of day of their `history` attribute. |
 | FESOM2, the pi mesh, one day, two groups of one rank | 41 of 44 files are equal. `fesom.stats` has timers. The two `t_tracer` restarts were not examined; the probe of files found two binary restarts to differ between plain runs. |
 
 An mpi4py program on three groups of two ranks, with a checkpoint every 0.7 s, ran through two random traces of reclaims with notices of 1 to 10 s,
@@ -48,6 +49,9 @@ and a wrapper script that post-processes after the other group has exited.
 
 ## What failed
 
+- ROMS is exact but slow after a restore. Measured once, at a load of 7 to 15: it did not finish in 100 s, where `mpiexec` had taken 11 s. Its ranks
+  were in ptrace stops, about 3,700 times a second each, and each supervisor used 60% of a core. A restored process has its calls for CPU
+  times and file identities trapped, so that they never go back; ROMS's timers are the probable source. The tracer must leave that path.
 - The first test of a cut without a boundary left rank 0 in its own code with an `Isend` of 800 KB. No cut succeeded for 90 s: only a
   rank's own engine moves its bytes. The test now polls with `Iprobe`. A cut at any instant needs the supervisor to drain the links of parked ranks.
 - The reference runs were at first over ten times too slow (MOM6: more than 100 s, then 5 s), because they had
