@@ -41,7 +41,10 @@ An mpi4py program on three groups of two ranks, with a checkpoint every 0.7 s, r
 kills, pauses and partitions, some of them during a snapshot, a commit or a restore. With 11 takeovers and 20 rollbacks in all, its files and its lines
 equalled `mpiexec`'s, and `tideover check` found no violation.
 
-Measured once on that program, as proportional set sizes: the keeper has 13 MiB, the file server 15 and the supervisor 19. With the agent and
+An independent tester (a language model) ran seven new programs in Fortran, C and Python through a reclaim, a kill and a resume. All files were exact.
+One line was printed again by a resume, after a stop during a relaunch. In five of the nine scenarios the kill preceded the first commit, so they tested little.
+
+Measured once on the mpi4py program, as proportional set sizes: the keeper has 13 MiB, the file server 15 and the supervisor 19. With the agent and
 the fork server of the other modes, a node is above the target of 60 MiB.
 
 `tests/supervisor` runs the real mpi4py with a writer thread and a child process, a program with pending requests and no step at all,
