@@ -12,7 +12,7 @@ class LibraryBuildHook(BuildHookInterface):
         source_directory = Path(self.root, "src")
         sys.path.insert(0, str(source_directory))
         from tideover.compiled.calls.build import build_libraries
-        from tideover.libmpi.interface.build import build_libraries as build_mpi_libraries
+        from tideover.mpi.interface.build import build_libraries as build_mpi_libraries
         from tideover.native.build import LIBRARIES, build_library
 
         engine_paths = [build_library(library) for library in LIBRARIES.values()]

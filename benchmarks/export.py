@@ -20,7 +20,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.stored.support import commit_states, create_job
+from tests.archive.support import commit_states, create_job
 from tideover.store.location import open_store
 
 # Groups, ranks per group, arrays per rank, and bytes per array. Rank 0's are four times as large.
@@ -43,7 +43,7 @@ IMPORT = """
 import sys
 from tideover.cli.options import JobOptions
 from tideover.cli.cluster_settings import create_cluster_settings
-from tideover.cluster.preparation import prepare_job
+from tideover.launcher.preparation import prepare_job
 options = JobOptions(
     command=['tideover.examples.stencil'], is_module=True, store='store', job='new',
     restart_from='job', nodes=int(sys.argv[1]), ranks_per_node=int(sys.argv[2]),

@@ -18,8 +18,8 @@ from benchmarks.designs import create_design_environment
 from benchmarks.host_costs import print_costs, read_run
 from benchmarks.runs import compute_block_size
 from benchmarks.time_lost import TIMED_STENCIL
+from tideover.admin.client import query_status
 from tideover.job_token import load_token
-from tideover.node.admin.client import query_status
 from tideover.store.location import open_store
 from tideover.units import parse_size
 

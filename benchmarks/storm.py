@@ -208,7 +208,7 @@ def move_file_server(cores):
             for launcher_id in Path(f"/proc/{own_id}/task/{own_id}/children").read_text().split():
                 path = Path(f"/proc/{launcher_id}/task/{launcher_id}/children")
                 for process in map(psutil.Process, map(int, path.read_text().split())):
-                    if "tideover.cluster.store_process" in process.cmdline():
+                    if "tideover.launcher.store_process" in process.cmdline():
                         for thread in process.threads():
                             os.sched_setaffinity(thread.id, cores)
         time.sleep(0.5)

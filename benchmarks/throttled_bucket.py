@@ -15,9 +15,9 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import MethodType, SimpleNamespace
 
+from tideover.agent.cache.store_transfer import Upload
+from tideover.agent.context import NodeContext
 from tideover.errors import StoreError
-from tideover.node.cache.store_transfer import Upload
-from tideover.node.context import NodeContext
 from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import compute_piece_digest
 from tideover.store.location import open_store

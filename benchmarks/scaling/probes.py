@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from tideover.node.ranks.captures import Captures
+from tideover.agent.ranks.captures import Captures
 from tideover.store.directory import DirectoryStore
 
 PATH_VARIABLE = "SCALING_PROBE_PATH"

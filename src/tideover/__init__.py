@@ -4,8 +4,8 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from tideover.archive.loading import Checkpoint, load_checkpoint
     from tideover.rank.job import Job, init
-    from tideover.stored.loading import Checkpoint, load_checkpoint
 
 __all__ = ["Checkpoint", "Job", "init", "load_checkpoint"]
 
@@ -15,5 +15,5 @@ def __getattr__(name: str) -> Any:
     if name in ("Job", "init"):
         return getattr(importlib.import_module("tideover.rank.job"), name)
     if name in ("Checkpoint", "load_checkpoint"):
-        return getattr(importlib.import_module("tideover.stored.loading"), name)
+        return getattr(importlib.import_module("tideover.archive.loading"), name)
     raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from tests.report.histories import write_job
+from tideover.agent.main import EXIT_NOT_FINISHED
 from tideover.cli.agent import _write_summary
-from tideover.node.main import EXIT_NOT_FINISHED
 from tideover.protocol.records import Outcome
 
 

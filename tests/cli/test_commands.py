@@ -6,17 +6,17 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.cluster.fake_cluster import create_member, create_settings
+from tests.launcher.fake_cluster import create_member, create_settings
+from tideover.admin.client import JobClient
+from tideover.admin.metrics import JobCollector
+from tideover.admin.operations import resolve_node_id
+from tideover.agent.startup.cpu_features import probe_cpu_features
+from tideover.agent.startup.program import Program
+from tideover.agent.startup.registration import describe_job, register_job
 from tideover.cli.demo import StencilResult, find_differences
 from tideover.cli.status import format_status
-from tideover.cluster.job_lock import lock_job
 from tideover.errors import ConfigurationError
-from tideover.node.admin.client import JobClient
-from tideover.node.admin.metrics import JobCollector
-from tideover.node.admin.operations import resolve_node_id
-from tideover.node.startup.cpu_features import probe_cpu_features
-from tideover.node.startup.program import Program
-from tideover.node.startup.registration import describe_job, register_job
+from tideover.launcher.job_lock import lock_job
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.commit_log import CommitLog
@@ -69,7 +69,7 @@ def test_agent_without_a_token_says_how_to_create_one(run_command):
 def test_command_line_does_not_import_the_runtime():
     code = "import sys, tideover.cli.main; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
-    assert not {"aiohttp", "numba", "obstore", "tideover.cluster.launcher"} & set(modules)
+    assert not {"aiohttp", "numba", "obstore", "tideover.launcher.launcher"} & set(modules)
 
 
 def test_status_table_lists_ranks_and_roles():

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 import typer
 
+from tideover.agent.startup.program import Program
 from tideover.cli.configuration import read_defaults
 from tideover.cli.main import app, main
-from tideover.cluster import launcher
-from tideover.node.startup.program import Program
+from tideover.launcher import launcher
 
 
 class Launched(BaseException):

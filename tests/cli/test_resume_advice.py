@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from tideover.admin.client import read_stored_status
 from tideover.cli.status import format_status
-from tideover.node.admin.client import read_stored_status
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, JobFailure, Outcome, Record
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store

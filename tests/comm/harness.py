@@ -11,8 +11,8 @@ import struct
 import time
 import traceback
 
-from tideover.mpi.endpoint import MpiEndpoint
-from tideover.mpi.install import install_mpi4py
+from tideover.rank.mpi.endpoint import MpiEndpoint
+from tideover.rank.mpi.install import install_mpi4py
 from tideover.transport.shared_memory import GroupChannels
 
 RANK = struct.Struct("<i")

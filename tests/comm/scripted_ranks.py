@@ -6,9 +6,9 @@ from collections import deque
 
 import pytest
 
-from tideover.mpi import api as mpi
-from tideover.mpi.communicator import WORLD_CONTEXT
-from tideover.mpi.endpoint import MpiEndpoint
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.communicator import WORLD_CONTEXT
+from tideover.rank.mpi.endpoint import MpiEndpoint
 from tideover.transport.shared_memory import GroupChannels
 
 both_transports = pytest.mark.parametrize("group_size", [1, 2], ids=["socket", "ring"])

@@ -10,7 +10,7 @@ from tests.comm.scripted_ranks import (
     create_ranks,
     raise_rollback,
 )
-from tideover.mpi import api as mpi
+from tideover.rank.mpi import api as mpi
 
 STRIDED = mpi.DOUBLE.Create_vector(4, 1, 2)
 

@@ -14,8 +14,8 @@ from tests.comm import api_program, generated_program
 from tests.comm.harness import RankError, run_ranks
 from tests.end_to_end.harness import MPIEXEC
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.install import create_serial_world
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.install import create_serial_world
 
 
 def run_under_mpiexec(size, *arguments):

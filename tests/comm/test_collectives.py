@@ -4,7 +4,7 @@ import pytest
 from benchmarks.collective_growth import count_planned_traffic
 from tests.comm.harness import RankError, run_ranks
 from tests.comm.plan_model import execute_plans
-from tideover.mpi import api as mpi
+from tideover.rank.mpi import api as mpi
 from tideover.transport.engine.schedules import (
     ALLGATHER,
     ALLREDUCE,

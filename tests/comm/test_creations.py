@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.creations import RelaunchRequiredError
-from tideover.mpi.install import create_serial_world
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.install import create_serial_world
 
 
 class Process:

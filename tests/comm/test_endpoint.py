@@ -21,7 +21,7 @@ from tests.comm.scripted_ranks import (
     raise_rollback,
 )
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
+from tideover.rank.mpi import api as mpi
 from tideover.transport import endpoint as endpoint_module
 
 

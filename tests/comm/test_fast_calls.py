@@ -18,8 +18,8 @@ from tests.comm.scripted_ranks import (
 )
 from tests.comm.test_collectives import reduce_pairwise
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.install import create_serial_world
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.install import create_serial_world
 
 COUNTS = (1, 2, 11, 700, 2049, 40_001, 300_003)
 

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from tideover.mpi import api as mpi
-from tideover.mpi.datatypes import DATATYPES_BY_TYPECHAR
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.datatypes import DATATYPES_BY_TYPECHAR
 from tideover.transport.engine.reductions import combine_buffers, has_kernel
 
 OPERATIONS = {

@@ -5,8 +5,8 @@ import pytest
 
 from tests.comm import api_program
 from tests.comm.harness import run_ranks
-from tideover.mpi import api as mpi
-from tideover.mpi.install import create_serial_world
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.install import create_serial_world
 from tideover.rank.runtime_collectives import tune_radix
 from tideover.transport.replay import ReplayMismatchError
 

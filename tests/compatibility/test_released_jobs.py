@@ -20,7 +20,7 @@ from tests.sandbox.compiled_models import run_job
 from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.releases import RELEASES, RESUME_OPTIONS, install_release
 from tests.store.gates import WAIT_FOR_GATE, open_gate
-from tideover.node.startup.program import describe_differences
+from tideover.agent.startup.program import describe_differences
 from tideover.rank.compiled.process_files import list_mappings
 
 
@@ -157,7 +157,7 @@ def test_veros_resumes(sandbox, release):
 def test_example_has_the_identity_of_the_release(sandbox, release, name):
     """Another identity would refuse the resume of the release's job."""
     code = (
-        "import json, tideover.node.startup.program as p;"
+        "import json, tideover.agent.startup.program as p;"
         f"program = p.Program('tideover.examples.{name}', True, ());"
         "print(json.dumps(p.compute_identity(program, ())))"
     )

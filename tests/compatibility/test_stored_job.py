@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import xarray
 
+from tests.archive.support import run_command
 from tests.compatibility.stored_job import (
     MODEL,
     RANK_COUNT,
@@ -18,7 +19,6 @@ from tests.compatibility.stored_job import (
 )
 from tests.end_to_end.harness import read_files
 from tests.state.support import describe_state
-from tests.stored.support import run_command
 from tideover import load_checkpoint
 from tideover.errors import ConfigurationError
 

@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from tideover.node.ranks import mpi_world
+from tideover.agent.ranks import mpi_world
 from tideover.protocol import events
 
 

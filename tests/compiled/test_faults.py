@@ -16,9 +16,9 @@ from tests.compiled.gated_models import (
 )
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import is_running, read_files, wait_until
+from tideover.archive.loading import load_checkpoint
 from tideover.errors import ConfigurationError
 from tideover.protocol import history
-from tideover.stored.loading import load_checkpoint
 
 # Every node gets its notice, and no replacement starts before all of them are gone.
 SQUEEZE = [

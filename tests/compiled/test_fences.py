@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tideover.node.connections.requests import FenceRequest
-from tideover.node.ranks.fences import FenceTable
+from tideover.agent.connections.requests import FenceRequest
+from tideover.agent.ranks.fences import FenceTable
 
 UNDECIDED, REJECTED, ACCEPTED = (False, None), (True, None), (True, {"a": "1", "b": "2"})
 FIRST, SECOND, WITHDRAWAL = (0, {"a": "1"}), (1, {"b": "2"}), (0, None)

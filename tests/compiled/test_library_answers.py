@@ -12,7 +12,7 @@ from tests.compiled.test_forwarded_calls import (
 from tideover.compiled.calls.abi import OPEN_MPI
 from tideover.compiled.calls.protocol import BINDING_C, BINDING_FORTRAN
 from tideover.compiled.calls.tables import Tables
-from tideover.mpi.api import COMM_SELF
+from tideover.rank.mpi.api import COMM_SELF
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ import pytest
 
 from tests.compiled import builds
 from tests.end_to_end.harness import read_files
-from tideover.cluster.verification.models import choose_restart_steps
+from tideover.verify.models import choose_restart_steps
 
 LAYOUT = ["--nodes", 2, "--spares", 0]
 

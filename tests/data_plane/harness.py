@@ -16,8 +16,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from tideover.libmpi.service import MpiService
-from tideover.libmpi.settings import MpiSettings
+from tideover.mpi.service import MpiService
+from tideover.mpi.settings import MpiSettings
 from tideover.system_calls import create_memory_file, open_process_descriptor
 
 NO_LIMIT = 1 << 62

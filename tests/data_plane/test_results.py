@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.data_plane.harness import run_ranks
-from tests.libmpi.harness import MPICH_5, run_reference
+from tests.mpi.harness import MPICH_5, run_reference
 from tideover.rank.compiled.environment import COLLECTIVE_VARIABLES
 
 OPERATIONS = [sys.executable, Path(__file__).with_name("programs") / "operations.py"]

@@ -8,7 +8,7 @@ import pytest
 
 from tests.data_plane.harness import NO_LIMIT, MpiJob, run_ranks
 from tideover.errors import CorruptDataError, RetryError
-from tideover.libmpi.hosting.saved_format import VERSION, decode_group
+from tideover.mpi.hosting.saved_format import VERSION, decode_group
 
 PROGRAMS = Path(__file__).with_name("programs")
 

@@ -9,12 +9,12 @@ from pathlib import Path
 import pytest
 
 from tests.data_plane.harness import NO_LIMIT, MpiJob, RankError, run_ranks
-from tests.libmpi.harness import MPICH_5, build_program
-from tideover.libmpi.calls import NATIVE_ROUTINES
-from tideover.libmpi.data_plane.constants import FIRST_NATIVE_ROUTE
-from tideover.libmpi.data_plane.state import Route
-from tideover.libmpi.hosting.rank import Rank
-from tideover.libmpi.hosting.routes import fill_route
+from tests.mpi.harness import MPICH_5, build_program
+from tideover.mpi.calls import NATIVE_ROUTINES
+from tideover.mpi.data_plane.constants import FIRST_NATIVE_ROUTE
+from tideover.mpi.data_plane.state import Route
+from tideover.mpi.hosting.rank import Rank
+from tideover.mpi.hosting.routes import fill_route
 from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
 
 PREAMBLE = """
@@ -38,7 +38,7 @@ def test_every_native_routine_has_a_route():
 
 
 def test_service_imports_no_numpy():
-    program = "import sys, tideover.libmpi.service; sys.exit('numpy' in sys.modules)"
+    program = "import sys, tideover.mpi.service; sys.exit('numpy' in sys.modules)"
     subprocess.run([sys.executable, "-c", program], check=True)
 
 

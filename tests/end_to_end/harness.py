@@ -12,8 +12,8 @@ from pathlib import Path
 import psutil
 from typer.testing import CliRunner
 
+from tideover.admin.client import query_status
 from tideover.cli.main import app
-from tideover.node.admin.client import query_status
 from tideover.protocol import history
 from tideover.store.commit_log import JobDeletedError
 from tideover.store.event_log import read_events
@@ -179,7 +179,9 @@ class JobDriver:
     def find_file_server(self):
         """Return the process that `--store-bandwidth` starts."""
         children = psutil.Process(self.launcher.process.pid).children()
-        return next(item for item in children if "tideover.cluster.store_process" in item.cmdline())
+        return next(
+            item for item in children if "tideover.launcher.store_process" in item.cmdline()
+        )
 
     def read_summary(self):
         return json.loads(self.summary_path.read_text())

@@ -7,8 +7,8 @@ import pytest
 
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files
-from tideover.node.startup.cpu_features import LEVEL_KEY
-from tideover.node.startup.rank_environment import list_supported_levels
+from tideover.agent.startup.cpu_features import LEVEL_KEY
+from tideover.agent.startup.rank_environment import list_supported_levels
 from tideover.store.commit_log import CommitLog
 
 MODEL = gated.PROGRAMS / "arithmetic_model.py"

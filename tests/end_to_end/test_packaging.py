@@ -66,5 +66,5 @@ def test_git_url_installs_every_committed_file(tmp_path):
     assert names - libraries == list_source_files("ls-tree", "-r", "--name-only", "HEAD")
     assert sum(name.endswith("/libtideover.so") for name in libraries) == 2
     assert sum(name.startswith("native/build/") for name in libraries) == 2
-    assert sum(name.startswith("libmpi/interface/build/") for name in libraries) == 5
+    assert sum(name.startswith("mpi/interface/build/") for name in libraries) == 5
     assert run_command(tmp_path, command, "--version").startswith("tideover ")

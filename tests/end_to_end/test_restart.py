@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from tests.archive.support import run_command
 from tests.compatibility.stored_job import (
     MODEL,
     STORE_PATH,
@@ -15,7 +16,6 @@ from tests.compatibility.stored_job import (
 )
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import JOB_NAME, read_files, wait_until
-from tests.stored.support import run_command
 from tideover import load_checkpoint
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store

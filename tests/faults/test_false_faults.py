@@ -16,7 +16,7 @@ from tests.sandbox.jobs import (
     start_file_server,
 )
 from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket, create_error
-from tideover.node.startup.program import Program, compute_identity
+from tideover.agent.startup.program import Program, compute_identity
 from tideover.protocol import history
 from tideover.store.directory import DirectoryStore
 from tideover.store.event_log import read_events

@@ -9,10 +9,10 @@ import pytest
 
 from tests.end_to_end.harness import TIMEOUT_SECONDS, TOKEN
 from tests.faults.driver import FREQUENT_CHECKPOINTS, LONG_TIMEOUT
+from tideover.agent.connections import requests
+from tideover.agent.connections.framing import MAX_FRAME_BYTES, encode_frame
+from tideover.agent.connections.handshake import Credentials
 from tideover.errors import ConfigurationError
-from tideover.node.connections import requests
-from tideover.node.connections.framing import MAX_FRAME_BYTES, encode_frame
-from tideover.node.connections.handshake import Credentials
 from tideover.protocol import history
 from tideover.store.commit_log import CommitLog
 

@@ -1,7 +1,7 @@
 """Agents under a memory limit (FLEET-3).
 
 Without a writable memory control group of version 1, the jobs run with no limit.
-tests/node/test_resources.py tests the same rules on a simulated node.
+tests/agent/test_resources.py tests the same rules on a simulated node.
 """
 
 import contextlib

@@ -10,20 +10,20 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from tideover.agent.cache.buffers import BufferPool
+from tideover.agent.cache.bundles import Bundle, BundleCache
+from tideover.agent.context import NodeContext
+from tideover.agent.files.publications import FilePublications
+from tideover.agent.files.service import FileService
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.program import Program, SandboxOptions
+from tideover.agent.tasks import Tasks
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import StoreError
 from tideover.filesystem.agent_link import AgentLink
 from tideover.filesystem.manifest import open_inode_table, open_stripe_table
 from tideover.filesystem.records import Inode
 from tideover.filesystem.tables import TableSet
-from tideover.node.cache.buffers import BufferPool
-from tideover.node.cache.bundles import Bundle, BundleCache
-from tideover.node.context import NodeContext
-from tideover.node.files.publications import FilePublications
-from tideover.node.files.service import FileService
-from tideover.node.settings import NodeSettings
-from tideover.node.startup.program import Program, SandboxOptions
-from tideover.node.tasks import Tasks
 from tideover.protocol.messages import Plan, PlanHeader
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record

@@ -5,8 +5,8 @@ import sys
 import pytest
 
 from tests.file_storage.harness import JOB_ID
+from tideover.agent.files import software
 from tideover.errors import ConfigurationError
-from tideover.node.files import software
 
 STANZA = "Package: {}\nStatus: install ok {}\nArchitecture: amd64\nVersion: {}\n\n"
 

@@ -12,11 +12,11 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from tests.cluster.fake_cluster import create_settings
 from tests.end_to_end.harness import TIMEOUT_SECONDS, wait_until
+from tests.launcher.fake_cluster import create_settings
+from tideover.agent.cache import capacity
+from tideover.agent.startup import file_systems, preflight
 from tideover.errors import ConfigurationError
-from tideover.node.cache import capacity
-from tideover.node.startup import file_systems, preflight
 
 NAMESPACES = [
     "unshare",

@@ -9,10 +9,10 @@ from types import SimpleNamespace
 import pytest
 
 from examples.mock_metadata import VM_NAME
+from tideover.agent.notices import sources, watcher
+from tideover.agent.settings import NoticeSettings
 from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
-from tideover.node.notices import sources, watcher
-from tideover.node.settings import NoticeSettings
 from tideover.protocol.events import DrainRequested, Noticed, NoticeWithdrawn
 
 NOTICE_PATHS = {

@@ -9,15 +9,15 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.cluster.fake_cluster import create_settings
 from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import wait_until
+from tests.launcher.fake_cluster import create_settings
+from tideover.admin.client import JobClient
+from tideover.agent import notifications
+from tideover.agent.progress import ProgressClock
 from tideover.cli.resume_command import format_resume_command
 from tideover.cli.status import format_status
 from tideover.errors import StoreError
-from tideover.node import notifications
-from tideover.node.admin.client import JobClient
-from tideover.node.progress import ProgressClock
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store import heartbeats

@@ -9,11 +9,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from tideover.node.provisioning.commands import CommandResult, run_command
-from tideover.node.provisioning.ledger import Ledger, LedgerStore, Machine
-from tideover.node.provisioning.policy import Policy
-from tideover.node.provisioning.provisioner import Provisioner
-from tideover.node.settings import ProvisioningSettings
+from tideover.agent.provisioning.commands import CommandResult, run_command
+from tideover.agent.provisioning.ledger import Ledger, LedgerStore, Machine
+from tideover.agent.provisioning.policy import Policy
+from tideover.agent.provisioning.provisioner import Provisioner
+from tideover.agent.settings import ProvisioningSettings
 from tideover.protocol.messages import StoreHeartbeat
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.status import JobStatus, NodeStatus
@@ -192,7 +192,7 @@ def test_new_coordinator_releases_an_absent_machine_only_if_its_heartbeats_have_
     """CORE-34. The machine has been absent for longer than the grace period."""
     store, now = open_store(str(tmp_path), "job", create=True), 0
     clock = SimpleNamespace(time=lambda: now, monotonic=lambda: now)
-    monkeypatch.setattr("tideover.node.provisioning.provisioner.time", clock)
+    monkeypatch.setattr("tideover.agent.provisioning.provisioner.time", clock)
     ledger_store = LedgerStore(store, "id")
     ledger_store.replace(ledger_store.read()[0], Ledger({"m0": Machine("absent", 0.0)}))
     provisioner, commands = Provisioner(PROVISIONING, SETTINGS, store, "id"), []
@@ -206,7 +206,7 @@ def test_new_coordinator_releases_an_absent_machine_only_if_its_heartbeats_have_
 
 
 def test_failure_of_the_final_release_is_logged(tmp_path, monkeypatch):
-    monkeypatch.setattr("tideover.node.provisioning.provisioner.FINAL_RELEASE_ATTEMPT_COUNT", 1)
+    monkeypatch.setattr("tideover.agent.provisioning.provisioner.FINAL_RELEASE_ATTEMPT_COUNT", 1)
     store = open_store(str(tmp_path), "job", create=True)
     provisioning = replace(PROVISIONING, release_command=("false",))
     Provisioner(provisioning, SETTINGS, store, "id")._release({"m0"})

@@ -5,7 +5,7 @@ import json
 from datetime import UTC, datetime
 from unittest.mock import AsyncMock, Mock
 
-from tideover.node.notices import sources
+from tideover.agent.notices import sources
 
 
 def test_second_aws_notice_has_its_own_deadline(monkeypatch):

@@ -7,8 +7,8 @@ import pytest
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import Fault, Scenario
 from tideover.analysis.condensing import condense_entries
-from tideover.analysis.planner.measurement import measure_inputs
 from tideover.errors import ConfigurationError
+from tideover.planner.measurement import measure_inputs
 from tideover.protocol import history
 from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription
 

@@ -6,10 +6,10 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from tideover.analysis.planner.inputs import Inputs, combine_inputs
-from tideover.analysis.planner.schedule import Loss, Schedule, generate_schedule
-from tideover.analysis.planner.simulation import Simulation
-from tideover.analysis.planner.timing import LINK_EFFICIENCY
+from tideover.planner.inputs import Inputs, combine_inputs
+from tideover.planner.schedule import Loss, Schedule, generate_schedule
+from tideover.planner.simulation import Simulation
+from tideover.planner.timing import LINK_EFFICIENCY
 from tideover.protocol import takeover_policy
 from tideover.protocol.parameters import Parameters
 

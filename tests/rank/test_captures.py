@@ -3,7 +3,7 @@
 import os
 from unittest.mock import Mock
 
-from tideover.node.ranks.captures import Captures
+from tideover.agent.ranks.captures import Captures
 from tideover.rank import messages
 from tideover.rank.shared_words import STEP, create_shared_words
 

@@ -13,7 +13,7 @@ from tideover.rank import messages
 from tideover.rank.discards import MIN_PINNED_BYTES, create_array
 from tideover.rank.mappings import map_file
 from tideover.rank.pins import Pins
-from tideover.rank.state.codec import encode_state, find_difference, read_state
+from tideover.state.codec import encode_state, find_difference, read_state
 from tideover.system_calls import create_memory_file
 
 LENGTH = MIN_PINNED_BYTES // 8 + 3

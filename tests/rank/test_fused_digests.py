@@ -10,7 +10,7 @@ import pytest
 from tideover.errors import ProgramError
 from tideover.rank.compiled.restart_files import RestartIndex, RestartSection, describe_files
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
-from tideover.rank.state.codec import encode_state, read_state
+from tideover.state.codec import encode_state, read_state
 from tideover.store.digests import PART_BYTES, compute_part_digest, get_part
 
 LABEL = PieceLabel("job", "checkpoint", 0)

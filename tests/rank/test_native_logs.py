@@ -4,8 +4,8 @@ import ctypes
 
 import pytest
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.libraries.open_logs import STREAM_PREFIX, OpenLogs
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 
 def test_rollback_to_before_the_creation_of_an_open_log_needs_a_relaunch(tmp_path):

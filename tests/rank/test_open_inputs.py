@@ -13,8 +13,8 @@ from pathlib import Path
 import pytest
 
 from tests.rank.file_processes import RankProcess, kill_processes
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 # Each step's line is longer than a third of a read-ahead buffer.
 TEXT = "".join(f"{index},{'é' * 1500}\r\n" for index in range(40))

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tests.comm.harness import run_ranks
-from tideover.node.ranks.search_check import find_missed_file
+from tideover.agent.ranks.search_check import find_missed_file
 from tideover.output.search_patterns import PathIndex, match_pattern
 from tideover.rank.output_searches import OutputSearches
 

@@ -10,14 +10,14 @@ import types
 import numpy as np
 import pytest
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import DivergenceError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside import variables as variables_module
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.variables import OutsideVariables
-from tideover.rank.state.codec import StateOrigins, encode_state, record_origins, restore_state
-from tideover.rank.state.late_entries import LateEntries
 from tideover.rank.variables import is_installed
+from tideover.state.codec import StateOrigins, encode_state, record_origins, restore_state
+from tideover.state.late_entries import LateEntries
 
 STEP_COUNT = 30
 PREAMBLE = """\
@@ -508,7 +508,7 @@ SAVED = {
                 thread.join()
         """,
     "objects of MPI": """
-        from tideover.mpi import api as MPI
+        from tideover.rank.mpi import api as MPI
         status = MPI.Status()
         def advance(state, step):
             global row_type, operation, request

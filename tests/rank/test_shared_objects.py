@@ -5,8 +5,8 @@ import pytest
 from tests.rank.test_library_contents import build_source
 from tests.rank.test_outside_variables import start_process  # noqa: F401
 from tests.sandbox.fault_runs import assert_survives_reclaim
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import UnsavedVariableError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 pytestmark = pytest.mark.isolated
 

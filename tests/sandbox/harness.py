@@ -19,8 +19,8 @@ from textwrap import dedent, indent
 import msgspec
 import psutil
 
+from tideover.admin.client import query_status
 from tideover.errors import TideoverError
-from tideover.node.admin.client import query_status
 from tideover.store.location import open_store
 
 TIDEOVER, PYTHON, MPIEXEC = (

@@ -7,7 +7,7 @@ import msgspec
 from tests.simulation.invariants import require
 from tests.simulation.links import Link
 from tests.simulation.ranks import Instance
-from tideover.node.cache.store_transfer import MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE
+from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import Measurements, NodeDescription, Plan, PlanUpdate
 from tideover.protocol.node import Node

@@ -5,7 +5,7 @@ import struct
 
 import numpy as np
 
-from tideover.rank.state.codec import StateOrigins, encode_state, record_origins
+from tideover.state.codec import StateOrigins, encode_state, record_origins
 
 
 def save_state(state, origins=None, fill_byte=0xA5):

@@ -5,8 +5,8 @@ import pytest
 
 from tests.state.support import save_state, start_process
 from tideover.errors import ProgramError
-from tideover.rank.state.changes import encode_signatures, refuse_dropped_objects
-from tideover.rank.state.codec import restore_state
+from tideover.state.changes import encode_signatures, refuse_dropped_objects
+from tideover.state.codec import restore_state
 
 
 def create_program(change=lambda state: None):

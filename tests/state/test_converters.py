@@ -25,12 +25,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.state.support import save_state, start_process
+from tideover.archive.netcdf import write_netcdf
+from tideover.archive.npz import write_npz
+from tideover.archive.variables import list_variables
 from tideover.errors import ProgramError
-from tideover.rank.state.codec import find_difference, read_state, restore_state
-from tideover.rank.state.late_entries import LateEntries
-from tideover.stored.netcdf import write_netcdf
-from tideover.stored.npz import write_npz
-from tideover.stored.variables import list_variables
+from tideover.state.codec import find_difference, read_state, restore_state
+from tideover.state.late_entries import LateEntries
 
 BERLIN = zoneinfo.ZoneInfo("Europe/Berlin")
 

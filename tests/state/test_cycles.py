@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from tests.state.support import save_state, start_process
-from tideover.rank.state.codec import encode_state, find_difference, read_state, restore_state
-from tideover.rank.state.value_digests import compute_key_digests
-from tideover.stored.variables import list_variables
+from tideover.archive.variables import list_variables
+from tideover.state.codec import encode_state, find_difference, read_state, restore_state
+from tideover.state.value_digests import compute_key_digests
 
 
 class Cell:

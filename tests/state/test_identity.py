@@ -8,7 +8,7 @@ import pytest
 
 from tests.state.support import describe_state, save_state, start_process
 from tideover.errors import ProgramError
-from tideover.rank.state.codec import encode_state, find_difference, read_state, restore_state
+from tideover.state.codec import encode_state, find_difference, read_state, restore_state
 
 
 class Accumulator:

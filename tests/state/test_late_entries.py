@@ -6,8 +6,8 @@ import pytest
 
 from tests.state.support import describe_state, save_state, start_process
 from tideover.errors import ProgramError
-from tideover.rank.state.codec import read_state, restore_state
-from tideover.rank.state.late_entries import LateEntries
+from tideover.state.codec import read_state, restore_state
+from tideover.state.late_entries import LateEntries
 
 PROGRAMS = {
     "accumulator": """

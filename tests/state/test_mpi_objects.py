@@ -5,8 +5,8 @@ import pytest
 
 from tests.comm.harness import run_ranks
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.rank.state.codec import StateOrigins, encode_state, record_origins, restore_state
+from tideover.rank.mpi import api as mpi
+from tideover.state.codec import StateOrigins, encode_state, record_origins, restore_state
 
 
 def save_state(state, origins):

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as numpy_strategies
 
 from tests.state.support import describe_state, save_state, start_process
-from tideover.rank.state.codec import find_difference, read_state, restore_state
+from tideover.state.codec import find_difference, read_state, restore_state
 
 PROPERTY_SETTINGS = settings(
     max_examples=150,

@@ -1,6 +1,6 @@
 """A set that holds `None` keeps its order."""
 
-from tideover.rank.state.codec import encode_state, read_state
+from tideover.state.codec import encode_state, read_state
 
 
 def test_set_with_none_keeps_order_of_colliding_items():

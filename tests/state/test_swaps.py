@@ -6,7 +6,7 @@ import textwrap
 import pytest
 
 from tideover.errors import ProgramError
-from tideover.rank.state.swaps import SwapCheck
+from tideover.state.swaps import SwapCheck
 
 PREAMBLE = """
 import types

@@ -11,9 +11,9 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from tests.state.support import describe_state, save_state
 from tideover.errors import CorruptDataError, ProgramError
-from tideover.rank.state import format as state_format
-from tideover.rank.state.codec import encode_state, find_difference, read_state, restore_state
-from tideover.rank.state.value_digests import compute_key_digests
+from tideover.state import format as state_format
+from tideover.state.codec import encode_state, find_difference, read_state, restore_state
+from tideover.state.value_digests import compute_key_digests
 
 SIGNALING_NAN = struct.unpack("d", struct.pack("Q", 0xFFF0_0000_0000_0123))[0]
 PADDED = np.dtype([("a", "u1"), ("b", [("c", "u1"), ("d", "f8")], (2,))], align=True)

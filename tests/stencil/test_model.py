@@ -9,7 +9,7 @@ import tideover
 from tests.stencil.oracle import compute_expected_digest
 from tideover.examples import solver, stencil
 from tideover.examples.grid import INTERIOR, create_block
-from tideover.rank.state.codec import StateOrigins, encode_state, record_origins, restore_state
+from tideover.state.codec import StateOrigins, encode_state, record_origins, restore_state
 
 
 class SingleRankCommunicator:

@@ -209,7 +209,7 @@ def test_missing_credentials_are_refused_before_any_request(account, monkeypatch
 def test_start_with_static_keys_does_not_import_botocore(open_bucket, mock_s3):
     open_bucket(mock_s3)
     code = (
-        "import sys, tideover.node.main, tideover.store.location as location\n"
+        "import sys, tideover.agent.main, tideover.store.location as location\n"
         "store = location.open_store('s3://bucket', 'job')\n"
         "store.check_access(), store.put('a', b'1'), store.get('a'), store.delete('a')\n"
         "assert 'botocore' not in sys.modules"

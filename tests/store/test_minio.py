@@ -10,7 +10,7 @@ import botocore.session
 import pytest
 
 from tests.store.minio import BUCKET
-from tideover.cluster.preparation import discard_job
+from tideover.launcher.preparation import discard_job
 from tideover.store.base import RejectedRequestError
 from tideover.store.bucket.sdk import RequestFailure, SdkClient
 from tideover.store.checkpoints import CheckpointStore

@@ -3,10 +3,10 @@ import types
 
 import pytest
 
+from tideover.agent.logs.lines import LineFilter
+from tideover.agent.logs.log_formatter import LogFormatter
+from tideover.agent.supervisor_messages import LinesPrinted
 from tideover.errors import CorruptDataError, StoreError
-from tideover.node.logs.lines import LineFilter
-from tideover.node.logs.log_formatter import LogFormatter
-from tideover.node.supervisor_messages import LinesPrinted
 from tideover.store import rank_logs
 from tideover.store.location import open_store
 from tideover.store.rank_logs import ErrorText, Marker, OutputLines, RankLogReader, RankLogWriter
@@ -75,7 +75,7 @@ def test_lines_of_one_step_are_shown_once_if_the_clock_steps_back(log_store):
 
 
 def test_live_filter_drops_repeats_after_its_database_was_full(monkeypatch):
-    monkeypatch.setattr("tideover.node.logs.lines.MAX_DATABASE_BYTES", 16 << 10)
+    monkeypatch.setattr("tideover.agent.logs.lines.MAX_DATABASE_BYTES", 16 << 10)
     line_filter = LineFilter()
     messages = [LinesPrinted(0, step, 0, [b"a"]) for step in range(10_000)]
     assert all(map(line_filter.filter, messages))

@@ -4,10 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tideover.agent.sandboxes.cut import combine_positions
+from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
 from tideover.errors import CorruptDataError
-from tideover.node.sandboxes.cut import combine_positions
-from tideover.node.sandboxes.step_timer import StepTimer
 from tideover.supervisor import streams
 from tideover.supervisor.messages import Position
 

@@ -12,7 +12,7 @@ import xarray
 from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
 from tideover.cli.options import JobOptions
 from tideover.cli.verify import create_runner
-from tideover.cluster.verification.record import IgnoredNames
+from tideover.verify.record import IgnoredNames
 
 GUIDE = (Path(__file__).parents[2] / "docs/porting.md").read_text()
 

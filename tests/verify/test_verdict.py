@@ -2,11 +2,11 @@
 
 import pytest
 
-from tideover.cluster.verification.record import IgnoredNames, JobRecord, Sample
-from tideover.cluster.verification.schedules import choose_checkpoint_step
-from tideover.cluster.verification.verdict import Verifier
 from tideover.protocol.records import Outcome
 from tideover.rank.verification.messages import Observation
+from tideover.verify.record import IgnoredNames, JobRecord, Sample
+from tideover.verify.schedules import choose_checkpoint_step
+from tideover.verify.verdict import Verifier
 
 STEP_COUNT = 12
 

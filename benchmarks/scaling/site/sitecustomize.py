@@ -3,7 +3,7 @@
 import sys
 import traceback
 
-if "tideover.cluster.fork_server" in sys.orig_argv:
+if "tideover.launcher.fork_server" in sys.orig_argv:
     try:
         from benchmarks.scaling.probes import install_probes
 

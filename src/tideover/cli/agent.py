@@ -17,7 +17,7 @@ from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
 
 if TYPE_CHECKING:
-    from tideover.node.settings import NodeSettings
+    from tideover.agent.settings import NodeSettings
 
 DEFAULT_RUN_ID = "1"
 
@@ -78,15 +78,15 @@ def start_agent(
 
     from msgspec.structs import replace
 
+    from tideover.agent.main import has_pending_notice, run_agent
+    from tideover.agent.settings import NoticeSettings, ProvisioningSettings
+    from tideover.agent.startup.cpu_features import probe_cpu_features
     from tideover.cli.node_settings import (
         create_node_settings,
         create_parameters,
         prepare_directory,
     )
     from tideover.cli.summary_file import check_summary_file
-    from tideover.node.main import has_pending_notice, run_agent
-    from tideover.node.settings import NoticeSettings, ProvisioningSettings
-    from tideover.node.startup.cpu_features import probe_cpu_features
     from tideover.removal_guard import RemovalGuard
 
     notice = provisioning = None
@@ -160,7 +160,7 @@ def start_agent(
 
 def _apply_rank_environment(cpu_level: str) -> None:
     """Start this command again if a variable that the interpreter reads at its start differs."""
-    from tideover.node.startup.rank_environment import get_rank_environment
+    from tideover.agent.startup.rank_environment import get_rank_environment
 
     environment = {**os.environ, **get_rank_environment(cpu_level)}
     if environment != dict(os.environ):
@@ -171,7 +171,7 @@ def _discard_previous_job(settings: "NodeSettings") -> None:
     """Discard the job in a child process, since the store's client may start threads."""
     from concurrent.futures import ProcessPoolExecutor
 
-    from tideover.cluster.preparation import discard_idle_job
+    from tideover.launcher.preparation import discard_idle_job
 
     with ProcessPoolExecutor(max_workers=1) as executor:
         executor.submit(discard_idle_job, settings).result()
@@ -191,11 +191,11 @@ def _load_token(options: JobOptions) -> str:
 
 def _write_summary(path: Path, settings: "NodeSettings", exit_code: int) -> None:
     """Write nothing if the job goes on: reading its log could outlast the deadline of a notice."""
+    from tideover.admin.client import read_stored_status
+    from tideover.agent.main import EXIT_NOT_FINISHED
     from tideover.analysis.condensing import condense_entries
     from tideover.analysis.summary import summarize
     from tideover.cli.summary_file import write_summary_file
-    from tideover.node.admin.client import read_stored_status
-    from tideover.node.main import EXIT_NOT_FINISHED
     from tideover.store.event_log import iterate_events
     from tideover.store.location import open_store
 

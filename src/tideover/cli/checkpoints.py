@@ -18,8 +18,8 @@ def list_checkpoints(
     token_file: TokenFileOption = None,
 ) -> None:
     """List the store checkpoints that --restart-from and `export` can read, newest first."""
+    from tideover.archive.reader import StoredJob
     from tideover.job_token import load_token
-    from tideover.stored.reader import StoredJob
 
     job_name = find_only_job(store) if job is None else job
     stored_job = StoredJob(store, job_name, load_token(token_file))

@@ -19,7 +19,7 @@ from tideover.cli.options import (
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.node.admin.client import JobClient
+    from tideover.admin.client import JobClient
 
 
 def clean_job(
@@ -98,8 +98,8 @@ def clean_job(
 
 def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_run: bool) -> int:
     """Return the number of chunks that stay. If none does, the caller deletes them all at once."""
+    from tideover.archive.needed_chunks import find_needed_chunks
     from tideover.output.chunks import get_chunk_key, run_in_threads
-    from tideover.stored.needed_chunks import find_needed_chunks
 
     keys = set(client.store.list_keys("chunks"))
     digests = set().union(
@@ -112,10 +112,10 @@ def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_
 
 
 def _delete_job(location: str, job_name: str, token_file: Path | None, *, is_dry_run: bool) -> None:
-    from tideover.cluster.deletion import discard_job, get_deletion_silence
-    from tideover.cluster.job_lock import lock_job
+    from tideover.admin.liveness import is_job_running
     from tideover.job_token import load_token
-    from tideover.node.admin.liveness import is_job_running
+    from tideover.launcher.deletion import discard_job, get_deletion_silence
+    from tideover.launcher.job_lock import lock_job
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
 

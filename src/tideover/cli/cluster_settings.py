@@ -7,7 +7,7 @@ from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.cluster.settings import ClusterSettings
+    from tideover.launcher.settings import ClusterSettings
 
 DEFAULT_FAILURE_DOMAIN_COUNT = 4
 
@@ -27,9 +27,9 @@ def create_cluster_settings(
     from msgspec.structs import replace
 
     from tideover.cli.node_settings import create_node_settings, create_parameters
-    from tideover.cluster.faults.trace import Trace, load_trace
-    from tideover.cluster.settings import ClusterSettings
     from tideover.job_token import load_or_create_token
+    from tideover.launcher.faults.trace import Trace, load_trace
+    from tideover.launcher.settings import ClusterSettings
     from tideover.store.location import is_directory_location
 
     trace = load_trace(trace_file) if trace_file else Trace(events=())

@@ -15,8 +15,8 @@ from tideover.errors import TideoverError
 from tideover.units import format_duration
 
 if TYPE_CHECKING:
-    from tideover.cluster.cluster import Observer
-    from tideover.cluster.launcher import RunResult
+    from tideover.launcher.cluster import Observer
+    from tideover.launcher.launcher import RunResult
 
 NODE_COUNT = 4
 STEP_COUNT = 1500
@@ -35,7 +35,7 @@ class StencilResult:
 
 def run_demo() -> None:
     """Run a simulation through a reclaim and a sudden loss, and check that its result is exact."""
-    from tideover.cluster.faults.demo import DemoFaults
+    from tideover.launcher.faults.demo import DemoFaults
 
     with tempfile.TemporaryDirectory(prefix="tideover-demo-") as name:
         directory = Path(name)
@@ -81,7 +81,7 @@ def find_differences(expected: StencilResult, actual: StencilResult) -> list[str
 def _run_stencil(
     directory: Path, job_name: str, arguments: list[str], observers: "list[Observer]"
 ) -> "tuple[RunResult, StencilResult]":
-    from tideover.cluster.launcher import run_job
+    from tideover.launcher.launcher import run_job
 
     options = JobOptions(
         command=[*_STENCIL, *arguments],

@@ -21,7 +21,7 @@ from tideover.console import print_message
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.stored.reader import CheckpointReader
+    from tideover.archive.reader import CheckpointReader
 
 PROGRESS_INTERVAL_SECONDS = 5.0
 
@@ -78,12 +78,12 @@ def export_job(
 
     For --exec with the client or markers, write the restart files to one directory per rank.
     """
+    from tideover.archive.export import FileWriter, export_checkpoint, export_restart_files
+    from tideover.archive.netcdf import write_netcdf
+    from tideover.archive.npz import write_npz
+    from tideover.archive.reader import StoredJob
+    from tideover.archive.states import select_ranks
     from tideover.job_token import load_token
-    from tideover.stored.export import FileWriter, export_checkpoint, export_restart_files
-    from tideover.stored.netcdf import write_netcdf
-    from tideover.stored.npz import write_npz
-    from tideover.stored.reader import StoredJob
-    from tideover.stored.states import select_ranks
 
     formats: dict[str, tuple[FileWriter, str]] = {
         "netcdf": (write_netcdf, "nc"),

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tideover.agent.startup.executable import resolve_libraries
+from tideover.agent.startup.program import Program
 from tideover.cli.options import JobOptions
 from tideover.compiled.calls.library import OTHER_MODES, select_client
 from tideover.errors import ConfigurationError, ProgramError
-from tideover.node.startup.executable import resolve_libraries
-from tideover.node.startup.program import Program
 
 # The client's calls read this variable, so a program that uses them has its name.
 _CLIENT_TEXT = b"TIDEOVER_CLIENT_DESCRIPTOR"

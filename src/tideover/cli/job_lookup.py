@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.node.admin.client import JobClient
+    from tideover.admin.client import JobClient
 
 
 def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[str, JobClient]":
     """Return the name of an existing job, and a client for it."""
+    from tideover.admin.client import JobClient
     from tideover.job_token import load_token
-    from tideover.node.admin.client import JobClient
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
 

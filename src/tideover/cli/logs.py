@@ -22,7 +22,7 @@ from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
 
 if TYPE_CHECKING:
-    from tideover.node.admin.client import JobClient
+    from tideover.admin.client import JobClient
     from tideover.store.rank_logs import LogRecord, RankLogReader
 
 FOLLOW_PERIOD_SECONDS = 0.5
@@ -50,7 +50,7 @@ def show_logs(
     token_file: TokenFileOption = None,
 ) -> None:
     """Show what the ranks printed, with rollbacks marked."""
-    from tideover.node.logs.log_formatter import LogFormatter
+    from tideover.agent.logs.log_formatter import LogFormatter
     from tideover.store.rank_logs import RankLogReader
 
     _, client = open_job(store, job, token_file)

@@ -29,7 +29,7 @@ def serve_metrics(
     """Serve a job's Prometheus metrics until SIGINT or SIGTERM, and print their URL."""
     from prometheus_client import CollectorRegistry, start_http_server
 
-    from tideover.node.admin.metrics import JobCollector
+    from tideover.admin.metrics import JobCollector
 
     host, port = parse_listen_address(listen)
     job_name, client = open_job(store, job, token_file)

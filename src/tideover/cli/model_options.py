@@ -9,10 +9,10 @@ import shutil
 from collections import Counter
 from pathlib import PurePosixPath
 
+from tideover.agent.startup.executable import is_python_command
+from tideover.agent.startup.program import Program
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
-from tideover.node.startup.executable import is_python_command
-from tideover.node.startup.program import Program
 from tideover.rank.compiled.patterns import fill_placeholders
 from tideover.rank.compiled.settings import ModelSettings
 

@@ -7,21 +7,21 @@ import shlex
 import tempfile
 from pathlib import Path
 
-from tideover.cli.image_options import select_mode
-from tideover.cli.model_options import check_script_options, create_model_program
-from tideover.cli.options import DEFAULT_RESTART_DIRECTORY, JobOptions
-from tideover.cli.sandbox_options import check_sandbox_options, create_sandbox_program
-from tideover.errors import ConfigurationError
-from tideover.node.settings import NodeSettings
-from tideover.node.startup.file_systems import select_work_directory
-from tideover.node.startup.log_paths import list_log_paths
-from tideover.node.startup.preflight import (
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.file_systems import select_work_directory
+from tideover.agent.startup.log_paths import list_log_paths
+from tideover.agent.startup.preflight import (
     check_descriptor_limit,
     check_kernel,
     check_memory,
     check_shared_memory,
 )
-from tideover.node.startup.program import Program, get_default_job_name
+from tideover.agent.startup.program import Program, get_default_job_name
+from tideover.cli.image_options import select_mode
+from tideover.cli.model_options import check_script_options, create_model_program
+from tideover.cli.options import DEFAULT_RESTART_DIRECTORY, JobOptions
+from tideover.cli.sandbox_options import check_sandbox_options, create_sandbox_program
+from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
 from tideover.rank.compiled.inputs import STORE_NAME

@@ -18,7 +18,7 @@ from tideover.console import print_message
 from tideover.errors import TideoverError
 
 if TYPE_CHECKING:
-    from tideover.node.admin.operations import Operation
+    from tideover.admin.operations import Operation
 
 TimeoutOption = Annotated[
     float | None,
@@ -84,8 +84,8 @@ def stop_job(
 def _create_operation(
     location: str, job: str | None, timeout_seconds: float | None, token_file: Path | None
 ) -> "Operation":
-    from tideover.node.admin.operations import Operation
-    from tideover.node.startup.store_identity import check_store_identity
+    from tideover.admin.operations import Operation
+    from tideover.agent.startup.store_identity import check_store_identity
 
     client = open_job(location, job, token_file)[1]
     check_store_identity(client, location)

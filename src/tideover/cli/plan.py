@@ -20,7 +20,7 @@ from tideover.cli.plan_options import add_plan_options
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.analysis.planner.plan import Plan
+    from tideover.planner.plan import Plan
 
 MAX_NODE_COUNT = 10_000
 # The fields of `Inputs` that a fault trace replaces.
@@ -74,13 +74,13 @@ def plan_job(
     """Recommend intervals, spares, replicas and memory, and predict time lost and cost."""
     from msgspec.structs import replace
 
-    from tideover.analysis.planner import page
-    from tideover.analysis.planner.inputs import Inputs, combine_inputs
-    from tideover.analysis.planner.plan import create_plan
-    from tideover.analysis.planner.schedule import Schedule, generate_schedule
     from tideover.cli.node_settings import create_parameters
-    from tideover.cluster.faults import trace_schedule
-    from tideover.cluster.faults.trace import load_trace
+    from tideover.launcher.faults import trace_schedule
+    from tideover.launcher.faults.trace import load_trace
+    from tideover.planner import page
+    from tideover.planner.inputs import Inputs, combine_inputs
+    from tideover.planner.plan import create_plan
+    from tideover.planner.schedule import Schedule, generate_schedule
 
     if output is not None:
         check_page_file(output, "plan")
@@ -136,8 +136,8 @@ def plan_job(
 
 def _measure_job(location: str, job: str | None, token_file: Path | None) -> dict[str, Any]:
     from tideover.analysis.condensing import condense_entries
-    from tideover.analysis.planner.measurement import measure_inputs
     from tideover.cli.job_lookup import open_job
+    from tideover.planner.measurement import measure_inputs
     from tideover.store.event_log import iterate_events
 
     _, client = open_job(location, job, token_file)
@@ -148,7 +148,7 @@ def _measure_job(location: str, job: str | None, token_file: Path | None) -> dic
 def _print_plan(plan: "Plan", is_json: bool) -> None:
     import msgspec
 
-    from tideover.analysis.planner.tables import describe_recommendation, list_tables
+    from tideover.planner.tables import describe_recommendation, list_tables
 
     if is_json:
         print(msgspec.json.format(msgspec.json.encode(plan)).decode())

@@ -10,11 +10,11 @@ from typing import Annotated, Any, get_args
 import msgspec
 
 from tideover import units
-from tideover.analysis.planner.inputs import Inputs, Mode
-from tideover.analysis.planner.labels import INPUT_LABELS
 from tideover.cli import options
 from tideover.cli.options import JobOptions, parse_positive_duration
 from tideover.errors import ConfigurationError
+from tideover.planner.inputs import Inputs, Mode
+from tideover.planner.labels import INPUT_LABELS
 
 _JOB_SETTINGS = (
     *("replicas", "checkpoint_interval", "store_interval", "max_loss"),

@@ -38,12 +38,12 @@ def write_report(
     ] = 1.0,
 ) -> None:
     """Write a job's progress, nodes, time lost and problems as one HTML page."""
+    from tideover.admin.client import JobClient, query_status, read_stored_status
     from tideover.analysis.bill import Prices
     from tideover.analysis.log_scan import read_condensed_entries
     from tideover.analysis.report.bill import estimate_bill
     from tideover.analysis.report.page import render_page
     from tideover.job_token import load_token
-    from tideover.node.admin.client import JobClient, query_status, read_stored_status
     from tideover.store.location import open_store
 
     token = load_token(token_file)

@@ -21,7 +21,7 @@ from tideover.console import print_message
 from tideover.errors import StoreError
 
 if TYPE_CHECKING:
-    from tideover.node.settings import NodeSettings
+    from tideover.agent.settings import NodeSettings
     from tideover.protocol.records import Outcome
 
 
@@ -65,7 +65,7 @@ def run_program(
     from msgspec.structs import replace
 
     from tideover.cli.summary_file import check_summary_file, write_summary_file
-    from tideover.cluster.launcher import run_job
+    from tideover.launcher.launcher import run_job
     from tideover.store.evidence import print_evidence_location
 
     check_summary_file(options.summary)
@@ -112,7 +112,7 @@ def run_program(
 
 def _notify_outcome(settings: "NodeSettings", outcome: "Outcome") -> None:
     """The launcher outlives the nodes and is the only one of its job, so it needs no claim."""
-    from tideover.node.notifications import create_outcome_event, run_notify_command
+    from tideover.agent.notifications import create_outcome_event, run_notify_command
 
     if event := create_outcome_event(outcome, settings):
         run_notify_command(event, settings)

@@ -7,13 +7,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tideover.agent.startup.program import Program, SandboxOptions
 from tideover.cli.image_options import locate_stdin
 from tideover.cli.model_options import check_script_options, create_model_program
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 from tideover.job_token import get_default_token_file
-from tideover.libmpi.service import build_libraries
-from tideover.node.startup.program import Program, SandboxOptions
+from tideover.mpi.service import build_libraries
 from tideover.sandbox.machine import check_machine
 
 # botocore reads keys from these files, and the variables override their paths.

@@ -16,7 +16,7 @@ from tideover.errors import StoreError
 from tideover.units import format_duration, format_size
 
 if TYPE_CHECKING:
-    from tideover.node.admin.client import JobClient
+    from tideover.admin.client import JobClient
     from tideover.protocol.status import JobStatus, NodeStatus
 
 WATCH_PERIOD_SECONDS = 1.0
@@ -70,7 +70,7 @@ def _watch_status(client: "JobClient") -> Iterator["JobStatus"]:
 
 def format_status(job_name: str, job_status: "JobStatus") -> str:
     """Return the job's figures, and a table of its nodes."""
-    from tideover.node.progress import describe_stall
+    from tideover.agent.progress import describe_stall
 
     total = "" if job_status.step_count is None else f" of {job_status.step_count}"
     rows = [

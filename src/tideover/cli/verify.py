@@ -16,9 +16,9 @@ from tideover.console import print_message
 from tideover.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from tideover.cluster.settings import ClusterSettings
-    from tideover.cluster.verification.record import IgnoredNames
-    from tideover.cluster.verification.runner import JobRunner
+    from tideover.launcher.settings import ClusterSettings
+    from tideover.verify.record import IgnoredNames
+    from tideover.verify.runner import JobRunner
 
 EXIT_CODES = {"safe": 0, "not safe": 1, "not verified": 3}
 # The schedule causes every checkpoint and loss, so no timer may.
@@ -59,10 +59,10 @@ def verify_program(
 
     It takes the command line of `run`, and ignores the options for the store, intervals and faults.
     """
-    from tideover.cluster.verification.models import ModelVerifier
-    from tideover.cluster.verification.record import IgnoredNames
-    from tideover.cluster.verification.verdict import Verifier
-    from tideover.node.startup.preflight import check_verification_kernel
+    from tideover.agent.startup.preflight import check_verification_kernel
+    from tideover.verify.models import ModelVerifier
+    from tideover.verify.record import IgnoredNames
+    from tideover.verify.verdict import Verifier
 
     if options.uses_sandbox:
         raise ConfigurationError(
@@ -101,7 +101,7 @@ def create_runner(
     is_state_only: bool = True,
 ) -> "JobRunner":
     """Return a runner that keeps its store and all other files in `directory`."""
-    from tideover.cluster.verification.runner import JobRunner
+    from tideover.verify.runner import JobRunner
 
     settings = _create_settings(options, directory)
     return JobRunner(settings, directory, ignored_names, is_state_only=is_state_only)

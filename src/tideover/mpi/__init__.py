@@ -1,1 +1,1 @@
-"""The API of mpi4py, on `tideover.transport`."""
+"""The MPI library that ranks load in a sandbox."""

@@ -38,7 +38,7 @@ EXTENSION = Library(
     (
         *_COMMON_PATTERNS,
         "transport/engine/bindings.py",
-        "mpi/fast_calls/*.py",
+        "rank/mpi/fast_calls/*.py",
         "rank/libraries/allocations.py",
         "rank/native_stack_dumps.py",
         "rank/rehearsal/clocks.py",
@@ -50,7 +50,7 @@ EXTENSION = Library(
     uses_interpreter=True,
 )
 DATA_PLANE = Library(
-    "data_plane", (*_COMMON_PATTERNS, "libmpi/data_plane/*.py"), uses_interpreter=False
+    "data_plane", (*_COMMON_PATTERNS, "mpi/data_plane/*.py"), uses_interpreter=False
 )
 LIBRARIES = {library.name: library for library in (EXTENSION, DATA_PLANE)}
 

@@ -7,10 +7,10 @@ from collections.abc import Callable
 
 import msgspec
 
-from tideover.mpi.endpoint import MpiEndpoint
 from tideover.output.directory import OutputDirectory
 from tideover.rank import messages
 from tideover.rank.mappings import map_file
+from tideover.rank.mpi.endpoint import MpiEndpoint
 from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING, NO_LIMIT
 from tideover.rank.standard_output import StepMarker
 from tideover.support.channel import receive_message, send_message

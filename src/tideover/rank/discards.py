@@ -9,7 +9,7 @@ import numpy as np
 
 from tideover.errors import ProgramError
 from tideover.rank.mappings import AlignedMemory
-from tideover.rank.state.format import DATA_START, Array
+from tideover.state.format import DATA_START, Array
 
 # A smaller array is copied faster than its pages are exchanged.
 MIN_PINNED_BYTES = 4 << 20

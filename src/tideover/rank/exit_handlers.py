@@ -5,8 +5,8 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from tideover.rank.state.converters.definitions import is_defined_by_program
 from tideover.rank.variables import is_installed, is_program_module
+from tideover.state.converters.definitions import is_defined_by_program
 
 # A library's function of such a name releases a resource of this process, which no other has.
 _RELEASING_NAMES = ("cleanup", "close", "remove", "rmtree", "shutdown", "terminate")

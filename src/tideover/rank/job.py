@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from tideover.errors import ProgramError
 from tideover.rank import discards
 from tideover.rank.side_effects import trace_condition
-from tideover.rank.state.format import Array
+from tideover.state.format import Array
 
 State = TypeVar("State")
 
@@ -212,6 +212,6 @@ def _create_unprotected_world() -> Any:
                 f"mpiexec started {os.environ[variable]} ranks, but mpi4py is not installed; "
                 "install mpi4py or start the program with `tideover run`"
             )
-    from tideover.mpi.install import create_serial_world
+    from tideover.rank.mpi.install import create_serial_world
 
     return create_serial_world()

@@ -20,8 +20,8 @@ import numpy as np
 
 from tideover.rank.redirections import UnsavableValue
 from tideover.rank.shown_warnings import ignore_warnings
-from tideover.rank.state.converters import definitions
-from tideover.rank.state.converters.base import UnsupportedValueError
+from tideover.state.converters import definitions
+from tideover.state.converters.base import UnsupportedValueError
 
 _COLLECTION_TYPES = {kind.__name__: kind for kind in (list, tuple)}
 # Each process selects its own back end, when it first plots.

@@ -12,7 +12,6 @@ from typing import Any
 
 import msgspec
 
-from tideover.mpi.barriers import join_announcements
 from tideover.output.background_writers import daemon_workers
 from tideover.output.directory import OutputDirectory
 from tideover.output.manifest import LogicalTime
@@ -21,6 +20,7 @@ from tideover.output.scanner import list_tree
 from tideover.output.sharing.client import OutputClient
 from tideover.output_paths import set_output_directory
 from tideover.rank.audit_hooks import add_audit_handler
+from tideover.rank.mpi.barriers import join_announcements
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.setup_searches import SetupSearches
 from tideover.transport.endpoint import Endpoint

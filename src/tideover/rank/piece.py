@@ -13,7 +13,7 @@ import msgspec
 
 from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
-from tideover.rank.state.constants import Identities
+from tideover.state.constants import Identities
 from tideover.store.digests import PartDigests
 
 _MAGIC = b"TDPIECE\x01"  # The last byte is the format version.

@@ -19,8 +19,8 @@ from tideover.rank.agent_link import AgentLink
 from tideover.rank.discards import remapped_addresses
 from tideover.rank.mappings import HUGE_PAGE_BYTES, AlignedMemory, map_file_at, move_pages
 from tideover.rank.shared_words import LEAD_STEPS
-from tideover.rank.state.encoder import Placements
-from tideover.rank.state.format import DATA_START, Array
+from tideover.state.encoder import Placements
+from tideover.state.format import DATA_START, Array
 
 
 @dataclass

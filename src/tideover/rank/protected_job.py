@@ -11,8 +11,6 @@ from typing import NoReturn
 
 from tideover.checks import Check
 from tideover.errors import CorruptDataError, ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
-from tideover.mpi.install import install_mpi4py
 from tideover.rank import messages
 from tideover.rank.affinity.binding import MainThreadBinding
 from tideover.rank.affinity.reservation import may_bind
@@ -22,6 +20,8 @@ from tideover.rank.failures import DivergenceError, InexactRestoreError, describ
 from tideover.rank.forwarder import Forwarder
 from tideover.rank.job import Job, State
 from tideover.rank.libraries.native_mpi import refuse_native_mpi
+from tideover.rank.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.install import install_mpi4py
 from tideover.rank.output_exchange import OutputExchange
 from tideover.rank.output_lookups import share_output_directory
 from tideover.rank.pins import Pins
@@ -30,8 +30,8 @@ from tideover.rank.restore_checks import RestoreChecks
 from tideover.rank.runtime_collectives import reduce_over_job
 from tideover.rank.shadow import Shadow
 from tideover.rank.shared_words import WAVE_COUNT
-from tideover.rank.state.format import Array
 from tideover.rank.stepper import Stepper
+from tideover.state.format import Array
 from tideover.transport.messages import SETUP_STEP
 from tideover.transport.shared_memory import fence_memory
 

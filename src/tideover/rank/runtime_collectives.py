@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from tideover.mpi.collective_calls import synchronize
-from tideover.mpi.operations import decode_operand, reduce_objects
+from tideover.rank.mpi.collective_calls import synchronize
+from tideover.rank.mpi.operations import decode_operand, reduce_objects
 from tideover.transport.collectives import get_collectives
 from tideover.transport.endpoint import Endpoint
 from tideover.transport.engine.schedules import ALLREDUCE

@@ -11,8 +11,8 @@ from tideover.rank.failures import StateMismatchError, describe_failure
 from tideover.rank.piece import PieceReader
 from tideover.rank.shadow_stream import HEADER, FrameKind
 from tideover.rank.shared_words import IS_WAITING
-from tideover.rank.state.codec import find_difference
 from tideover.rank.stepper import Stepper
+from tideover.state.codec import find_difference
 
 # Fewer steps would say little about whether the state is complete.
 MIN_REPLAYED_STEPS = 2

@@ -50,8 +50,8 @@ from tideover.rank.recent_children import recent_children
 from tideover.rank.runtime_collectives import tune_radix
 from tideover.rank.shared_words import LOG_BYTES, PROCESS_ID, STEP, record_step_time
 from tideover.rank.standard_output import StepMarker
-from tideover.rank.state.changes import encode_signatures, refuse_dropped_objects
-from tideover.rank.state.codec import (
+from tideover.state.changes import encode_signatures, refuse_dropped_objects
+from tideover.state.codec import (
     EncodedState,
     StateOrigins,
     encode_state,
@@ -59,10 +59,10 @@ from tideover.rank.state.codec import (
     record_origins,
     restore_state,
 )
-from tideover.rank.state.encoder import Placements
-from tideover.rank.state.late_entries import LateEntries
-from tideover.rank.state.swaps import SwapCheck
-from tideover.rank.state.value_digests import compute_key_digests
+from tideover.state.encoder import Placements
+from tideover.state.late_entries import LateEntries
+from tideover.state.swaps import SwapCheck
+from tideover.state.value_digests import compute_key_digests
 from tideover.transport.messages import SETUP_STEP, Payload
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from tideover.errors import RetryError
 from tideover.filesystem.references import FileReference, finish_restore
 from tideover.image import ImageContext, inspect_trees, restore_trees
-from tideover.libmpi.service import MpiService
+from tideover.mpi.service import MpiService
 from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
 from tideover.supervisor import messages

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
 from tideover.image import read_clocks
-from tideover.libmpi.settings import MpiSettings
+from tideover.mpi.settings import MpiSettings
 from tideover.sandbox.sandbox import enter_sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
 from tideover.supervisor import messages

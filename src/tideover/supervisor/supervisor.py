@@ -12,8 +12,8 @@ from typing import Literal, NoReturn
 import msgspec
 
 from tideover.errors import ProgramError, RetryError
-from tideover.libmpi.service import MpiService
-from tideover.libmpi.settings import MpiSettings
+from tideover.mpi.service import MpiService
+from tideover.mpi.settings import MpiSettings
 from tideover.sandbox.sandbox import Sandbox
 from tideover.supervisor import messages
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter

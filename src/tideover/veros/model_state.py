@@ -7,8 +7,8 @@ import numpy as np
 from veros import runtime_settings
 
 from tideover.errors import ProgramError
-from tideover.rank.state.codec import encode_state
-from tideover.rank.state.origins import StateOrigins
+from tideover.state.codec import encode_state
+from tideover.state.origins import StateOrigins
 from tideover.veros.diagnostic_layouts import DiagnosticLayout
 
 # A class attribute of a set-up or a diagnostic: the names of values that no step changes.

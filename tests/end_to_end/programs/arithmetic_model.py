@@ -14,7 +14,7 @@ import numpy as np
 from gate import run_until_gate
 
 import tideover
-from tideover.node.startup.cpu_features import describe_cpu_features
+from tideover.agent.startup.cpu_features import describe_cpu_features
 
 
 @numba.njit(cache=True, fastmath=True)

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from tideover.libmpi.interface import abi as libmpi_abi
+from tideover.mpi.interface import abi as libmpi_abi
 
 # Per kind of handle: the name, the size of a dense datatype, MPICH's handle, Open MPI's Fortran
 # handle, and the name of Open MPI's C object unless it is the name in lower case.

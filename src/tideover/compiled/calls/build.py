@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tideover.compiled.calls.abi import ABIS, Abi
 from tideover.compiled.calls.generator import generate_entry_points, generate_protocol_header
-from tideover.libmpi.interface import abi as libmpi_abi
+from tideover.mpi.interface import abi as libmpi_abi
 
 SIGNAL_LIBRARY_NAME = "libtideover-signals.so"
 _PACKAGE_DIRECTORY = Path(__file__).parent

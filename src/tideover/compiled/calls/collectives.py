@@ -1,6 +1,6 @@
 """The handlers of blocking and nonblocking collectives.
 
-`tideover.mpi` sees packed bytes. A handler prepares one of its calls, and lists the results to
+`tideover.rank.mpi` sees packed bytes. A handler prepares one of its calls, and lists the results to
 store, so the same handler serves both forms.
 """
 
@@ -27,9 +27,9 @@ from tideover.compiled.calls.reductions import (
 from tideover.compiled.calls.routines import BLOCKING_NAMES
 from tideover.compiled.calls.session import PendingRequest, Session
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.api import IN_PLACE, Comm, Datatype, Op
-from tideover.mpi.datatypes import BYTE, DATATYPE_NULL
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.api import IN_PLACE, Comm, Datatype, Op
+from tideover.rank.mpi.datatypes import BYTE, DATATYPE_NULL
 
 Part = tuple[int, Datatype, int]  # A count, a datatype and a displacement in bytes.
 Store = Callable[[], None]

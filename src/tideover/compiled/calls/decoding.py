@@ -18,8 +18,8 @@ from tideover.compiled.calls.protocol import ADDRESS_UNWEIGHTED, BINDING_C, BIND
 from tideover.compiled.calls.routines import Parameter, Routine
 from tideover.compiled.calls.session import Session
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.datatypes import DATATYPE_NULL
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.datatypes import DATATYPE_NULL
 
 Words = tuple[int, ...]
 Decoder = Callable[[Words], Any]

@@ -13,14 +13,14 @@ from tideover.compiled.calls.protocol import (
 from tideover.compiled.calls.session import Session
 from tideover.compiled.calls.tables import Keyval
 from tideover.errors import ProgramError
-from tideover.libmpi.interface import abi as libmpi_abi
-from tideover.libmpi.interface.keyvals import (
+from tideover.mpi.interface import abi as libmpi_abi
+from tideover.mpi.interface.keyvals import (
     PREDEFINED_KEYVALS,
     find_predefined_keyval,
     get_predefined_value,
 )
-from tideover.mpi import api as mpi
-from tideover.mpi.api import Comm
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.api import Comm
 
 _ATTRIBUTE_WORDS = {
     name: word for word, name in enumerate(PREDEFINED_KEYVALS, FIRST_ATTRIBUTE_WORD)

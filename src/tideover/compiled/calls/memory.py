@@ -10,7 +10,7 @@ import numpy as np
 from tideover.compiled.calls.channel import Block, Channel
 from tideover.compiled.calls.protocol import ADDRESS_IN_PLACE, COMMAND_GATHER, COMMAND_SCATTER
 from tideover.errors import ProgramError
-from tideover.mpi.datatypes import Datatype
+from tideover.rank.mpi.datatypes import Datatype
 
 ByteOffsets = np.ndarray[Any, np.dtype[np.int64]]
 _DESCRIPTOR = struct.Struct("=3qibbhq")  # `struct descriptor` of client.c.

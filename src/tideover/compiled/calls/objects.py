@@ -11,11 +11,11 @@ from tideover.compiled.calls.protocol import ADDRESS_UNWEIGHTED
 from tideover.compiled.calls.session import Session
 from tideover.compiled.calls.tables import LOWER_BOUND, UPPER_BOUND, UserOperation
 from tideover.errors import ProgramError
-from tideover.libmpi.interface.abi import limit_count
-from tideover.libmpi.objects.dimensions import compute_dimensions
-from tideover.mpi import api as mpi
-from tideover.mpi.api import Comm, Datatype, Group
-from tideover.mpi.datatypes import BYTE
+from tideover.mpi.interface.abi import limit_count
+from tideover.mpi.objects.dimensions import compute_dimensions
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.api import Comm, Datatype, Group
+from tideover.rank.mpi.datatypes import BYTE
 
 
 def _ignore_arguments(*arguments: object) -> None:

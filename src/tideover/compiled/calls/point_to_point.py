@@ -6,7 +6,7 @@ from tideover.compiled.calls.memory import Buffer, compute_size
 from tideover.compiled.calls.requests import RequestArray
 from tideover.compiled.calls.session import PendingRequest, Session
 from tideover.compiled.calls.tables import PersistentRequest
-from tideover.mpi.api import PROC_NULL, Comm, Datatype, Request, Status
+from tideover.rank.mpi.api import PROC_NULL, Comm, Datatype, Request, Status
 
 
 class PointToPointCalls:

@@ -22,8 +22,8 @@ from tideover.compiled.calls.prepared_transfers import PreparedTransfer, transfe
 from tideover.compiled.calls.protocol import CHANNEL_ADDRESS, INLINE_LIMIT_BYTES
 from tideover.compiled.calls.reductions import has_same_order, is_float_extremum, reduce_extremum
 from tideover.compiled.calls.session import PendingRequest, Session
-from tideover.mpi import api as mpi
-from tideover.mpi.datatypes import DATATYPE_NULL
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.datatypes import DATATYPE_NULL
 from tideover.transport.engine.state import Communicator
 
 _MAX_CALL_COUNT = 16384  # A model may put the step into its tags.

@@ -1,6 +1,6 @@
 """Reductions that combine their operands in the order of MPICH's pinned algorithms.
 
-`tideover.mpi` has another order for most rank counts, and one result for all ranks. MPICH's ranks
+The front end has another order for most rank counts, and one result for all ranks. MPICH's ranks
 each put their own operand second, so their results differ if a "commutative" operation is not so
 bit for bit. Each algorithm here is one rank's generator. It yields (destination, source, value),
 and gets the source's value.
@@ -16,8 +16,8 @@ from tideover.compiled.calls.channel import Bytes
 from tideover.compiled.calls.session import Session
 from tideover.compiled.calls.tables import UserOperation, mark_as_saved
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.api import PROC_NULL, Datatype, Op
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.api import PROC_NULL, Datatype, Op
 
 Operation = Op | UserOperation
 Combine = Callable[
@@ -114,7 +114,7 @@ def combine_scattered_parts(combine: Combine, parts: Bytes, rank: int, total_siz
 
 
 def has_same_order(name: str, datatype: Datatype, op: Operation, size: int, root: int) -> bool:
-    """Return whether the call of `tideover.mpi` gives MPICH's bits."""
+    """Return whether the call of `tideover.rank.mpi` gives MPICH's bits."""
     if isinstance(op, UserOperation) or op is mpi.MAXLOC or op is mpi.MINLOC:
         return False
     if datatype.kind not in "fc":

@@ -13,7 +13,7 @@ from tideover.compiled.calls.protocol import (
 )
 from tideover.compiled.calls.session import Session
 from tideover.errors import ProgramError
-from tideover.mpi.api import REQUEST_NULL, UNDEFINED, Request, Status
+from tideover.rank.mpi.api import REQUEST_NULL, UNDEFINED, Request, Status
 from tideover.transport.pending import PendingCall
 
 RequestArray = tuple[int, list[int]]  # The address and the handles.

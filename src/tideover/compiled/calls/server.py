@@ -29,7 +29,7 @@ from tideover.compiled.calls.requests import RequestCalls
 from tideover.compiled.calls.routines import LOCAL_NAMES, ROUTINES
 from tideover.compiled.calls.session import Session
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
+from tideover.rank.mpi import api as mpi
 from tideover.transport.messages import TAG_UPPER_BOUND
 
 

@@ -21,7 +21,7 @@ from tideover.compiled.calls.protocol import (
 )
 from tideover.compiled.calls.tables import Tables
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
+from tideover.rank.mpi import api as mpi
 
 _POSTED_AREA_BYTES = 1 << 23
 

@@ -8,8 +8,8 @@ from tideover.compiled.calls.abi import Abi, Constant
 from tideover.compiled.calls.memory import Buffer, Section
 from tideover.compiled.calls.protocol import BINDING_C, FIRST_OBJECT_HANDLE
 from tideover.errors import ProgramError
-from tideover.mpi import api as mpi
-from tideover.mpi.datatypes import BYTE, DATATYPE_NULL, DATATYPES_BY_NAME, Datatype
+from tideover.rank.mpi import api as mpi
+from tideover.rank.mpi.datatypes import BYTE, DATATYPE_NULL, DATATYPES_BY_NAME, Datatype
 
 _NULL_NAMES = {"comm": "COMM_NULL", "group": "GROUP_NULL", "type": "DATATYPE_NULL"}
 _NULL_NAMES |= {"op": "OP_NULL", "request": "REQUEST_NULL", "info": "INFO_NULL"}

@@ -9,9 +9,9 @@ from collections.abc import Iterable, Sequence
 
 from tideover.compiled.image.working_directory import WorkingDirectory
 from tideover.errors import ProgramError
-from tideover.mpi.communicator import Comm
 from tideover.output.scanner import list_tree
 from tideover.rank.files.accesses import Access
+from tideover.rank.mpi.communicator import Comm
 
 _REMEDY = (
     "which this rank has written, but each rank has its own working directory. Add "

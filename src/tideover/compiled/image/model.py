@@ -38,10 +38,10 @@ from tideover.compiled.image.process_resources import ProcessResources
 from tideover.compiled.image.requirements import check_instruction_sets, list_instruction_sets
 from tideover.compiled.image.sealed_variables import SealedVariables
 from tideover.errors import ProgramError
-from tideover.mpi.communicator import Comm
 from tideover.output.background_writers import wait_for_writers
 from tideover.rank.compiled.child_processes import ChildProcesses
 from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS, iterate_writable_descriptors
+from tideover.rank.mpi.communicator import Comm
 from tideover.system_calls import list_child_pids
 
 

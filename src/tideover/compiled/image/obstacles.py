@@ -16,9 +16,9 @@ from tideover.compiled.calls.library import OTHER_MODES
 from tideover.compiled.image.process_resources import ObstacleError, ProcessResources
 from tideover.compiled.image.threads import OPENMP_LIBRARIES
 from tideover.errors import ProgramError
-from tideover.mpi import api
-from tideover.mpi.communicator import Comm
 from tideover.rank.compiled.process_files import ENDED_PROCESS_ERRORS
+from tideover.rank.mpi import api
+from tideover.rank.mpi.communicator import Comm
 from tideover.system_calls import list_child_pids
 from tideover.units import format_duration
 

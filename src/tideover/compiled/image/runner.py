@@ -20,8 +20,6 @@ from tideover.compiled.image.model import Capture, Launch, Model, prepare_restor
 from tideover.compiled.image.outside_files import OutsideFiles
 from tideover.compiled.image.working_directory import SharedWorkingDirectory, WorkingDirectory
 from tideover.errors import ProgramError
-from tideover.mpi import api
-from tideover.mpi.install import install_mpi4py
 from tideover.output.manifest import OutputSection
 from tideover.rank.agent_link import AgentLink
 from tideover.rank.compiled.inputs import InputState
@@ -29,6 +27,8 @@ from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.verification_schedule import VerificationSchedule
 from tideover.rank.files.watch import FileWatch
 from tideover.rank.messages import RankSpecification
+from tideover.rank.mpi import api
+from tideover.rank.mpi.install import install_mpi4py
 from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 from tideover.rank.shared_words import STEP, STEP_STRIDE, record_step_time
 from tideover.rank.standard_output import StepMarker

@@ -8,7 +8,6 @@ from pathlib import Path
 from tideover.compiled.image.model import Model
 from tideover.compiled.image.paused_process import DIRECTORY_PATH
 from tideover.errors import ProgramError
-from tideover.mpi.communicator import Comm
 from tideover.output.directory import OutputSnapshot
 from tideover.output.manifest import OutputSection
 from tideover.output.scanner import list_tree, read_symbolic_link
@@ -26,6 +25,7 @@ from tideover.rank.compiled.settings import ModelSettings
 from tideover.rank.compiled.shared_directory import SharedDirectory
 from tideover.rank.loading import restore_output
 from tideover.rank.messages import RankSpecification
+from tideover.rank.mpi.communicator import Comm
 
 
 class WorkingDirectory:

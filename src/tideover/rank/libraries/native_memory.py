@@ -20,7 +20,6 @@ import xxhash
 
 from tideover.checks import Check
 from tideover.errors import ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries import regions
 from tideover.rank.libraries.allocations import create_block
@@ -43,10 +42,11 @@ from tideover.rank.libraries.rebuilt_libraries import relocate_parts
 from tideover.rank.libraries.regions import HEAP_NAME, MemoryRegion
 from tideover.rank.libraries.shared_objects import SharedObject, Words
 from tideover.rank.libraries.threads import THREAD_PREFIX, LibraryThreads, create_ended_thread
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.holders import format_names
-from tideover.rank.state.codec import EncodedState, encode_state, read_state
-from tideover.rank.state.format import Array
 from tideover.rank.variables import walk_own_variables
+from tideover.state.codec import EncodedState, encode_state, read_state
+from tideover.state.format import Array
 
 # The smallest parts that are not zero, up to this total, are copied after step 0.
 COPIED_BYTES = 32 << 20

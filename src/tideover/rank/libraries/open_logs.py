@@ -3,10 +3,10 @@
 import ctypes
 import os
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.output.open_files import list_writable_files
 from tideover.output.write_errors import iterate_c_streams
 from tideover.rank.libraries.allocations import FIRST_LOG_DESCRIPTOR
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 # The start of the key of a `FILE`. Its path follows, relative to the output directory if inside.
 STREAM_PREFIX = "stream "

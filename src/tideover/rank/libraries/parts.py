@@ -8,7 +8,6 @@ import numpy as np
 import xxhash
 
 from tideover.alignment import round_up
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.libraries.allocations import MIN_ADDRESS
 from tideover.rank.libraries.open_logs import OpenLogs
 from tideover.rank.libraries.pointers import (
@@ -23,6 +22,7 @@ from tideover.rank.libraries.pointers import (
 from tideover.rank.libraries.regions import MemoryRegion
 from tideover.rank.libraries.shared_objects import Bytes, Words, view_memory
 from tideover.rank.libraries.threads import LibraryThreads
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 PART_BYTES = 1 << 20
 # Memory up to this size is likely to be a structure, and more an array of numbers.

@@ -9,9 +9,9 @@ import numpy as np
 
 from tideover.rank.outside.dependencies import MAX_ITEM_COUNT
 from tideover.rank.outside.holders import WHOLE, CacheContent, Holder
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import is_writeable
-from tideover.rank.state.value_digests import compute_array_digest
+from tideover.state.format import Array
+from tideover.state.memory import is_writeable
+from tideover.state.value_digests import compute_array_digest
 
 
 class CacheChanges:

@@ -13,7 +13,7 @@ import numpy as np
 from tideover.rank.outside.caches import Guard, StepCode
 from tideover.rank.outside.holders import WHOLE, Holder, Namespace, Variable, format_name
 from tideover.rank.outside.syntax import get_identifier
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 _DATA_PACKAGES = ("numpy", "pandas", "scipy", "xarray")
 _MAX_DEPTH = 4

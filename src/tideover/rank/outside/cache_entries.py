@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from tideover.mpi.communicator import Comm
+from tideover.rank.mpi.communicator import Comm
 from tideover.rank.outside.caches import StepCode
 from tideover.rank.outside.holders import Variable
 from tideover.rank.outside.own_instances import list_own_instances

@@ -20,7 +20,7 @@ import xxhash
 from tideover.rank.outside.cached_results import get_cache_entries, is_cached_function
 from tideover.rank.outside.library_contents import list_dataset_paths
 from tideover.rank.outside.search import is_own_module
-from tideover.rank.state.value_digests import compute_array_digest, compute_value_digest
+from tideover.state.value_digests import compute_array_digest, compute_value_digest
 
 MAX_OBJECT_COUNT = 4096
 MAX_ITEM_COUNT = 256

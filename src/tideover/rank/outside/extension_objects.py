@@ -17,14 +17,14 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.libraries.packages import GENERAL_PACKAGES
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.holders import WHOLE, Content
 from tideover.rank.outside.library_objects import is_python_class
 from tideover.rank.outside.search import Search, is_own_module
 from tideover.rank.outside.syntax import get_identifier, list_identifiers
-from tideover.rank.state.encoder import has_state_dict
 from tideover.rank.variables import is_program_module
+from tideover.state.encoder import has_state_dict
 
 _CONTAINER_TYPES = (deque, dict, list, tuple)
 

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from tideover.output.open_files import list_writable_files
-from tideover.rank.state.memory import get_address
+from tideover.state.memory import get_address
 
 # The absolute path, and the relative one for a resume in another directory.
 _Paths = tuple[str, str]

@@ -15,7 +15,7 @@ import numpy as np
 
 from tideover.rank.outside.holders import Content
 from tideover.rank.outside.search import SCALAR_TYPES, is_own_module
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 # numba refers to a larger array, or one that is not contiguous, by its address.
 _MAX_FROZEN_BYTES = 10**6

@@ -9,7 +9,7 @@ import gc
 import types
 from typing import Any
 
-from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 _JUMPS = ("JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_FORWARD")
 _EXITS = ("RAISE_VARARGS", "RERAISE", "RETURN_CONST", "RETURN_VALUE")

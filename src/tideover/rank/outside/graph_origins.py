@@ -8,7 +8,7 @@ import xxhash
 
 from tideover.rank.outside.graph_parts import read_attributes, write_attributes
 from tideover.rank.outside.plots import invalidate_derived_data, is_link
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 _DIGEST_BYTES = 4
 _SCALAR_TYPES = frozenset((type(None), bool, int, float, str))

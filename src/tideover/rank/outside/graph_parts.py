@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from tideover.errors import CorruptDataError
 from tideover.rank.outside.holders import find_slots
 from tideover.rank.outside.plots import detach_links, is_plot_type
-from tideover.rank.state.converters.definitions import describe_code, find_code
+from tideover.state.converters.definitions import describe_code, find_code
 
 INSTANCE_TAG = "instance"
 # Its builder reads the arguments, so they must be filled first.

@@ -21,7 +21,7 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside import positions
 from tideover.rank.outside.cached_results import get_cache_entries, put_cache_entries
 from tideover.rank.outside.generators import (
@@ -44,12 +44,12 @@ from tideover.rank.outside.library_contents import (
     put_netcdf_settings,
 )
 from tideover.rank.outside.pandas_views import are_same_blocks, get_blocks, put_blocks
-from tideover.rank.state.converters import get_converter
-from tideover.rank.state.converters.base import ITEMS, UnsupportedValueError
-from tideover.rank.state.converters.numpy_types import create_plain_view
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import is_writeable
-from tideover.rank.state.value_digests import compute_array_digest
+from tideover.state.converters import get_converter
+from tideover.state.converters.base import ITEMS, UnsupportedValueError
+from tideover.state.converters.numpy_types import create_plain_view
+from tideover.state.format import Array
+from tideover.state.memory import is_writeable
+from tideover.state.value_digests import compute_array_digest
 
 # The value of a variable that is not bound.
 UNBOUND: Final = type("Unbound", (), {})()

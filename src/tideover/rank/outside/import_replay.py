@@ -18,12 +18,12 @@ import msgspec
 import xxhash
 
 from tideover.errors import ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
-from tideover.mpi.endpoint import MpiEndpoint
 from tideover.output.scanner import list_tree
 from tideover.rank.bootstrap_log import LogReader
 from tideover.rank.failures import UnsavedVariableError, describe_failure
 from tideover.rank.global_generators import restore_global_generators, save_global_generators
+from tideover.rank.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.endpoint import MpiEndpoint
 from tideover.rank.outside.dependencies import compute_import_digest, list_import_inputs
 from tideover.rank.outside.factorizations import record_factorizations
 from tideover.rank.outside.late_imports import IMPORT_OBSERVER

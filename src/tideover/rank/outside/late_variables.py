@@ -32,8 +32,8 @@ from tideover.rank.outside.placeholders import UnsavableError
 from tideover.rank.outside.search import SCALAR_TYPES, Search
 from tideover.rank.outside.unsavable import compute_number_digest
 from tideover.rank.outside.values import ValueEncoder
-from tideover.rank.state.codec import encode_state
-from tideover.rank.state.memory import find_base
+from tideover.state.codec import encode_state
+from tideover.state.memory import find_base
 
 # Every later checkpoint holds the context of an import.
 MAX_CONTEXT_VARIABLES = 2000

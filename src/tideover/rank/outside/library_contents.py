@@ -14,10 +14,10 @@ from xml.etree.ElementTree import Element
 import numpy as np
 
 from tideover.errors import ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside import numba_contents as numba
 from tideover.rank.outside.pandas_views import are_same_tables, put_table
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 # A read or a write of a lazy xarray variable replaces the `array` of these.
 _CACHING_WRAPPERS = ("CopyOnWriteArray", "MemoryCachedArray", "NumpyIndexingAdapter")

@@ -6,8 +6,8 @@ import operator
 from collections.abc import Iterator
 from typing import Any
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.libraries.references import ObjectReader, Reference
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.holders import Content, is_same_value
 
 _Slice = tuple[int, int]

@@ -14,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from tideover.rank.state.memory import find_base, get_address
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.memory import find_base, get_address
+from tideover.state.value_digests import compute_value_digest
 
 _JITCLASS_MODULE = "numba.experimental.jitclass.boxing"
 # The instances, containers and allocations from step 0, by address.

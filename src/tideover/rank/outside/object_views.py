@@ -6,8 +6,8 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from tideover.errors import ProgramError
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import compute_bounds, get_address, is_writeable
+from tideover.state.format import Array
+from tideover.state.memory import compute_bounds, get_address, is_writeable
 
 
 def describe_object_view(view: Array, array: Array) -> tuple[Any, ...]:

@@ -10,7 +10,7 @@ import xxhash
 
 from tideover.rank.outside import search
 from tideover.rank.outside.plots import is_artist
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 
 def is_numeric(value: Any) -> bool:

@@ -23,7 +23,7 @@ from tideover.rank.outside.search import (
     is_own_module,
     list_members,
 )
-from tideover.rank.state.encoder import has_state_dict
+from tideover.state.encoder import has_state_dict
 
 
 def get_package(value: Any) -> str:

@@ -10,8 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from tideover.rank.state.memory import find_base
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.memory import find_base
+from tideover.state.value_digests import compute_value_digest
 
 
 def is_view_of(value: Any, base_ids: Container[int]) -> bool:

@@ -16,7 +16,7 @@ import numpy as np
 
 from tideover.rank.outside.frame_locals import find_frame, get_locals
 from tideover.rank.outside.holders import UNBOUND, Content
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 _VARIABLE_LOADS = ("LOAD_DEREF", "LOAD_FAST", "LOAD_GLOBAL")
 _OPERAND_INSTRUCTIONS = ("BINARY_", "BUILD_", "COPY", "EXTENDED_", "FORMAT_", "LOAD_", "PUSH_NULL")

@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from tideover.errors import ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 
 CSV_READER_TYPE = type(csv.reader([]))
 # Apart from its source, each has only counters, which it checks against the source's bounds.

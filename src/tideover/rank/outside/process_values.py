@@ -18,10 +18,10 @@ import traceback
 import weakref
 from typing import Any
 
-from tideover.mpi import operations
-from tideover.mpi.datatypes import Datatype
-from tideover.mpi.groups import Group
-from tideover.mpi.requests import Message, Request, Status
+from tideover.rank.mpi import operations
+from tideover.rank.mpi.datatypes import Datatype
+from tideover.rank.mpi.groups import Group
+from tideover.rank.mpi.requests import Message, Request, Status
 
 COMPLETION_TIMEOUT_SECONDS = 30.0
 _MPI_TYPES: dict[str, Any] = {

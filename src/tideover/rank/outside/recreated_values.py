@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from tideover.errors import CorruptDataError
-from tideover.mpi.requests import Prequest
+from tideover.rank.mpi.requests import Prequest
 
 _PERSISTENT_CALLS = ("Bsend_init", "Recv_init", "Send_init", "Ssend_init")
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.value_digests import compute_value_digest
 
 # Two objects that agree in this many values are interchangeable for `sort_by_content`.
 MAX_COMPARED_VALUES = 1000

@@ -28,9 +28,9 @@ from xml.etree.ElementTree import Element, ElementTree
 import numpy as np
 
 from tideover.library_directories import INSTALLATION_DIRECTORY_NAMES
-from tideover.mpi.requests import Status
 from tideover.rank.libraries.packages import is_package_from_source
 from tideover.rank.mappings import AlignedMemory
+from tideover.rank.mpi.requests import Status
 from tideover.rank.outside.array_layouts import create_layout_content, has_variable_layout
 from tideover.rank.outside.cached_results import KEYWORD_MARKER, is_cached_function
 from tideover.rank.outside.caches import StepCode
@@ -66,8 +66,8 @@ from tideover.rank.outside.referents import list_referents, sort_by_content
 from tideover.rank.outside.setup_values import SetupValues
 from tideover.rank.outside.usage import Usage
 from tideover.rank.outside.worker_locals import create_worker_contents, list_pool_dictionaries
-from tideover.rank.state.memory import find_base
 from tideover.rank.variables import is_installed, is_program_module
+from tideover.state.memory import find_base
 
 LOGGING_NAME = "the handlers of logging"
 SCALAR_TYPES = frozenset((type(None), bool, int, float, complex, str, bytes))

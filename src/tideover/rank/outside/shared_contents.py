@@ -14,13 +14,13 @@ from typing import Any
 
 import numpy as np
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank.mappings import AlignedMemory
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.holders import ArrayContent, Content, Holder, WeakValue, resolve_value
 from tideover.rank.outside.library_contents import ContentAccess
 from tideover.rank.outside.search import Search
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import find_base, get_address
+from tideover.state.format import Array
+from tideover.state.memory import find_base, get_address
 
 # What /proc/self/maps shows as the path of a mapping without a file.
 _ANONYMOUS_PATH = re.compile(rb"|/dev/zero \(deleted\)|\[anon.*\]")

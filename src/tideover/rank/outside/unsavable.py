@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import xxhash
 
-from tideover.mpi.communicator import Comm
+from tideover.rank.mpi.communicator import Comm
 from tideover.rank.outside.caches import Guard, StepCode
 from tideover.rank.outside.holders import (
     CLASS_KEY,
@@ -44,8 +44,8 @@ from tideover.rank.outside.placeholders import (
 )
 from tideover.rank.outside.plots import is_plot_type
 from tideover.rank.outside.search import LOGGING_NAME, Search
-from tideover.rank.state.encoder import has_state_dict
-from tideover.rank.state.value_digests import compute_value_digest
+from tideover.state.encoder import has_state_dict
+from tideover.state.value_digests import compute_value_digest
 
 _PASSIVE_PACKAGES = ("_blake2", "_hashlib", "builtins", "collections", "rich", "tqdm")
 

@@ -26,7 +26,6 @@ from typing import Any
 import numpy as np
 
 from tideover.errors import ProgramError
-from tideover.mpi.communicator import Comm
 from tideover.output.streams import (
     StreamDescription,
     describe_stream,
@@ -34,6 +33,7 @@ from tideover.output.streams import (
     reopen_stream,
 )
 from tideover.rank.libraries.handles import NativeHandles
+from tideover.rank.mpi.communicator import Comm
 from tideover.rank.outside.graph_origins import GraphOrigins
 from tideover.rank.outside.graph_parts import has_own_reduction, is_graph_object
 from tideover.rank.outside.holders import UNBOUND, Namespace, WeakValue, resolve_value
@@ -60,12 +60,12 @@ from tideover.rank.outside.placeholders import (
 from tideover.rank.outside.process_values import wait_for_task
 from tideover.rank.outside.search import SCALAR_TYPES, is_own_module
 from tideover.rank.outside.unsavable import CurrentItem, is_saved_elsewhere
-from tideover.rank.state.codec import encode_state
-from tideover.rank.state.converters import get_converter
-from tideover.rank.state.converters.base import Identity, UnsupportedValueError
-from tideover.rank.state.converters.definitions import describe_code, find_code
-from tideover.rank.state.encoder import has_state_dict, select_converter
-from tideover.rank.state.memory import (
+from tideover.state.codec import encode_state
+from tideover.state.converters import get_converter
+from tideover.state.converters.base import Identity, UnsupportedValueError
+from tideover.state.converters.definitions import describe_code, find_code
+from tideover.state.encoder import has_state_dict, select_converter
+from tideover.state.memory import (
     covers_array,
     create_range_view,
     find_base,

@@ -22,13 +22,13 @@ import numpy as np
 
 from tideover.checks import Check
 from tideover.errors import ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.rank import discards
 from tideover.rank.exit_handlers import STEP_HANDLERS
 from tideover.rank.failures import UnsavedVariableError
 from tideover.rank.libraries.handles import NativeHandles
 from tideover.rank.libraries.loader import LibraryLoader
 from tideover.rank.libraries.native_memory import NativeMemory
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.cache_changes import CacheChanges
 from tideover.rank.outside.cache_constants import (
     compute_constant_digests,
@@ -102,19 +102,19 @@ from tideover.rank.outside.unsavable import (
 )
 from tideover.rank.outside.values import ValueDecoder, ValueEncoder, is_bound_method
 from tideover.rank.outside.worker_processes import WorkerProcesses
-from tideover.rank.state.codec import EncodedState, StateOrigins, encode_state, read_state
-from tideover.rank.state.constants import Identities
-from tideover.rank.state.encoder import (
+from tideover.rank.variables import walk_own_variables
+from tideover.state.codec import EncodedState, StateOrigins, encode_state, read_state
+from tideover.state.constants import Identities
+from tideover.state.encoder import (
     ArrayEntry,
     Mode,
     StateEncoder,
     has_state_dict,
     is_handle_class,
 )
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import find_base
-from tideover.rank.state.value_digests import compute_value_digest
-from tideover.rank.variables import walk_own_variables
+from tideover.state.format import Array
+from tideover.state.memory import find_base
+from tideover.state.value_digests import compute_value_digest
 
 # The smallest arrays, up to this total, are copied after step 0.
 COPIED_BYTES = 8 << 20

@@ -22,15 +22,15 @@ from typing import Any, NamedTuple
 import numpy as np
 import psutil
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.output.background_writers import daemon_workers
 from tideover.output.worker_activity import Activity, get_activity, get_process_activity
 from tideover.rank.failures import UnsavedVariableError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.process_values import COMPLETION_TIMEOUT_SECONDS
 from tideover.rank.outside.search import is_own_module
 from tideover.rank.outside.worker_locals import WORKING_STATES, wait_until
 from tideover.rank.outside.worker_variables import WorkerVariables
-from tideover.rank.state.format import Array
+from tideover.state.format import Array
 
 _TIMEOUT_MESSAGE = f"no thread has run for {COMPLETION_TIMEOUT_SECONDS:g} s"
 

@@ -23,9 +23,9 @@ from typing import Any
 
 import numpy as np
 
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.output.worker_activity import Activity, get_activity, get_own_process_activity
 from tideover.rank.failures import UnsavedVariableError
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.rank.outside.caches import Guard
 from tideover.rank.outside.collecting_workers import describe_collection
 from tideover.rank.outside.frame_locals import get_locals, put_locals, walk_frames
@@ -62,8 +62,8 @@ from tideover.rank.outside.worker_locals import (
     waits_for_input,
 )
 from tideover.rank.outside.worker_sums import find_accumulators
-from tideover.rank.state.codec import encode_state, read_state
-from tideover.rank.state.memory import find_base
+from tideover.state.codec import encode_state, read_state
+from tideover.state.memory import find_base
 
 # A rollback to before the first change of a larger array relaunches the ranks.
 MAX_COPIED_BYTES = 1 << 20

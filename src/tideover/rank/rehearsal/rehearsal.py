@@ -32,8 +32,8 @@ from tideover.rank.rehearsal.replica import (
     Report,
     Role,
 )
-from tideover.rank.state.value_digests import find_different_key
 from tideover.rank.stepper import Stepper
+from tideover.state.value_digests import find_different_key
 from tideover.system_calls import create_memory_file
 from tideover.transport.messages import Payload
 

@@ -31,9 +31,9 @@ from tideover.rank.rehearsal import isolation, threads
 from tideover.rank.rehearsal.child_results import replay_child_results
 from tideover.rank.rehearsal.output_overlay import OpenFile, OutputOverlay
 from tideover.rank.shown_warnings import ignore_warnings
-from tideover.rank.state.format import Array
-from tideover.rank.state.memory import get_address_range
 from tideover.rank.stepper import Stepper
+from tideover.state.format import Array
+from tideover.state.memory import get_address_range
 from tideover.transport.endpoint import Endpoint
 from tideover.transport.replay import ReplayMismatchError
 

@@ -18,10 +18,10 @@ from tideover.rank.job import State
 from tideover.rank.output_path import reject_output_path
 from tideover.rank.protected_job import ProtectedJob
 from tideover.rank.shared_words import IN_FLIGHT_BALANCE, IS_WAITING, STEP_NANOSECONDS
-from tideover.rank.state.comparison import compute_entry_digests
 from tideover.rank.verification import DIRECTORY_VARIABLE, STATE_ONLY_VARIABLE, messages
 from tideover.rank.verification.randomness import UnseededSources
 from tideover.rank.verification.variables import describe_variables
+from tideover.state.comparison import compute_entry_digests
 from tideover.support.channel import receive_message, send_message
 from tideover.system_calls import open_socket_address
 

@@ -20,7 +20,6 @@ import xxhash
 
 from tideover.checks import Check
 from tideover.errors import ProgramError
-from tideover.mpi.creations import RelaunchRequiredError
 from tideover.output.open_files import is_compressor
 from tideover.rank.failures import DivergenceError
 from tideover.rank.files.offsets import native_streams, python_streams
@@ -35,6 +34,7 @@ from tideover.rank.files.offsets.stream_variables import (
 )
 from tideover.rank.files.scope import FileScope
 from tideover.rank.messages import RankSpecification
+from tideover.rank.mpi.creations import RelaunchRequiredError
 from tideover.system_calls import scan_directory
 
 # Equal in all processes of a rank: the file's name, its holder, and an index among such streams.

@@ -1,0 +1,537 @@
+"""The agent's driver: feeds events to the state machines and executes their instructions."""
+
+import asyncio
+import contextlib
+import math
+import os
+import signal
+import socket
+import time
+import traceback
+from pathlib import Path
+from typing import cast
+
+import msgspec
+from msgspec.structs import replace
+
+from tideover.agent import supervisor_messages
+from tideover.agent.cache.buffers import BufferPool, CacheError
+from tideover.agent.cache.bundles import BundleCache
+from tideover.agent.cache.capacity import get_initial_budget
+from tideover.agent.cache.cores import RankCores
+from tideover.agent.cache.peer_transfer import send_pieces
+from tideover.agent.cache.spill import spill_bundle
+from tideover.agent.cache.transfers import Transfers
+from tideover.agent.connections import requests
+from tideover.agent.connections.control import ControlConnections
+from tideover.agent.connections.handshake import Credentials
+from tideover.agent.connections.network import Network
+from tideover.agent.context import NodeContext
+from tideover.agent.files.publications import FilePublications
+from tideover.agent.local_faults import DISK_ERRNOS
+from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
+from tideover.agent.output_files import Publications
+from tideover.agent.progress import STORE_REJECTION, ProgressClock
+from tideover.agent.ranks.fork_server import ForkServer
+from tideover.agent.ranks.rank_supervisor import RankSupervisor
+from tideover.agent.resources import NodeResources
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.input_comparison import compare_identities
+from tideover.agent.startup.program import compute_identity
+from tideover.agent.startup.store_identity import has_nonce
+from tideover.agent.store_access import StoreAccess
+from tideover.agent.tasks import Tasks, run_in_thread
+from tideover.errors import ConfigurationError, ProgramError, TideoverError
+from tideover.listener import create_listener
+from tideover.notice_signals import NOTICE_SIGNALS
+from tideover.protocol import events, history, instructions
+from tideover.protocol.idleness import IdleDetector
+from tideover.protocol.messages import (
+    Measurements,
+    NodeDescription,
+    NodeFault,
+    Ping,
+    Report,
+    StoreHeartbeat,
+)
+from tideover.protocol.node import Node
+from tideover.protocol.records import JobDescription, Outcome
+from tideover.protocol.status import JobStatus
+from tideover.store.base import Store
+from tideover.store.throttle import TokenBucket
+from tideover.ticks import PeriodCounter, Ticker
+
+STATUS_WRITE_SECONDS = 2.0
+# A status lists every node, so a large job builds it less often.
+STATUS_SECONDS_PER_NODE = 0.002
+FORWARDING_TIMEOUT_SECONDS = 1.0  # Below the timeout of a command's query.
+LOG_WRITE_SECONDS = 1.0  # The time that a warned node gives the store for its last lines.
+# An idle node writes the status this many times less often.
+IDLE_SLOWDOWN = 5
+TIMER_RESOLUTION_SECONDS = 0.001
+# Larger jobs sample twice per heartbeat: any agent's wake-up can delay a step of the whole job.
+MAX_FINELY_SAMPLED_NODE_COUNT = 100
+# The failures of ranks that a lack of memory or disk space can cause.
+EXPLAINED_FAILURES = ("error", "crash", "mismatch")
+
+
+class Agent:
+    """One node. Everything here runs on the event loop."""
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        job: JobDescription,
+        store: Store,
+        fork_connection: socket.socket,
+        supervisor: socket.socket | None,
+    ) -> None:
+        self._settings, self._job = settings, job
+        self._loop = asyncio.get_running_loop()
+        self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
+        self._is_poll_scheduled = False
+        self._poll_timer: asyncio.TimerHandle | None = None
+        self._program_check: asyncio.Task[None] | None = None
+        self._last_problem: history.Problem | None = None
+        self._progress = ProgressClock()
+        self._listener = create_listener(settings.listen_host, settings.listen_port)
+        address = f"{settings.advertised_host}:{self._listener.getsockname()[1]}"
+        description = NodeDescription(
+            settings.node_id, address, settings.failure_domain, os.getpid()
+        )
+        parameters = replace(settings.parameters, is_divergence_fatal=settings.is_divergence_fatal)
+        self._node = Node(description, parameters, settings.start_index)
+        self._idleness = IdleDetector(self._node, settings.parameters)
+        self._ticker = Ticker(settings.parameters.idle_period_seconds)
+        self._heartbeat_period = PeriodCounter()
+        network = Network(
+            Credentials(job.job_id, settings.token), settings.parameters.failure_timeout_seconds
+        )
+        pool = BufferPool(
+            get_initial_budget(settings), settings.cache_directory or settings.work_directory
+        )
+        rank_count, group_count = settings.parameters.group_size, settings.parameters.group_count
+        machine_rank_count = rank_count * (group_count if settings.is_loopback else 1)
+        self._context = context = NodeContext(
+            settings=settings,
+            job_id=job.job_id,
+            store=network.partition.wrap_store(store),
+            network=network,
+            cache=BundleCache(pool, self._submit, RankCores(rank_count, machine_rank_count)),
+            tasks=Tasks(self._handle_task_error),
+            ticker=self._ticker,
+            submit=self._submit,
+            record=self._record,
+            save_events=lambda: self._reporter.save_events(context),
+            outbound=TokenBucket(settings.link_bytes_per_second),
+            inbound=TokenBucket(settings.link_bytes_per_second),
+            get_committed_id=lambda: self._node.agent.directive.committed_id,
+        )
+        self._resources = NodeResources(context)
+        self._is_supervised = supervisor is not None
+        self._reporter: Reporter = (
+            SupervisedReporter(supervisor, self._handle_supervisor_request)
+            if supervisor
+            else StandaloneReporter(context.store, settings.node_id, job)
+        )
+        fork_server = ForkServer(
+            fork_connection, self._handle_fork_server_exit, self._reporter.print_error_text
+        )
+        self._ranks = RankSupervisor(context, fork_server, self._reporter.print_lines)
+        self._control = ControlConnections(network, context.tasks, self._submit)
+        self._store_access = StoreAccess(context, job.identity)
+        self._transfers = Transfers(context)
+        publication_arguments = (
+            context,
+            self._store_access.log,
+            lambda: self._node.agent.directive.log_position,
+            self._transfers.flush_bucket,
+        )
+        self._publications = (
+            FilePublications(*publication_arguments)
+            if settings.program.sandbox
+            else Publications(*publication_arguments, self._ranks.mark_stored)
+        )
+
+    @property
+    def context(self) -> NodeContext:
+        """The node's services, for tasks that run beside the agent."""
+        return self._context
+
+    def get_status(self) -> JobStatus | None:
+        """Return the job's status if this node coordinates."""
+        now, problem = time.monotonic(), self._last_problem
+        if (status := self._progress.annotate_status(self._node.get_status(now), now)) is None:
+            return None
+        status = replace(
+            status, reported_at=time.time(), resume_command=self._settings.resume_command
+        )
+        if (rejection := self._context.store_rejection) and not status.has_ended:
+            note = f"{STORE_REJECTION} {self._settings.node_id}: {rejection}"
+            status = replace(status, message="; ".join(filter(None, (status.message, note))))
+        if problem is None:
+            return status
+        return replace(status, last_problem=problem.message, last_problem_time=problem.time)
+
+    def describe_departure(self) -> str:
+        """Return why `run` returned without an outcome."""
+        state = self._node.agent.get_state()
+        if self._node.election.is_excluded:
+            return "the coordinator is unreachable"
+        if state.notice_seconds is not None:
+            return "the node has a reclaim notice"
+        if state.fault is not None:
+            return f"the coordinator evicted the node: {state.fault.message}"
+        return "the node was drained" if state.is_draining else "the coordinator evicted the node"
+
+    async def run(self) -> Outcome | None:
+        """Serve until the job ends or the node is dismissed."""
+        context, settings = self._context, self._settings
+        self._loop.set_exception_handler(
+            lambda _, details: self._handle_error(
+                details.get("exception") or RuntimeError(details["message"])
+            )
+        )
+        self._record(
+            history.NodeStarted(
+                pid=os.getpid(),
+                failure_domain=settings.failure_domain,
+                max_loss_seconds=settings.parameters.max_loss_seconds,
+            )
+        )
+        notice = events.Noticed(settings.notice_seconds)
+        for signal_number in NOTICE_SIGNALS:
+            self._loop.add_signal_handler(signal_number, self._submit, notice)
+        self._loop.add_signal_handler(signal.SIGINT, self._request_stop)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [*NOTICE_SIGNALS, signal.SIGINT])
+        context.tasks.start(self._reporter.run())
+        context.tasks.start(self._resources.run())
+        context.tasks.start(self._sample_periodically())
+        context.tasks.start(self._publish_status_periodically())
+        context.tasks.start(
+            context.network.serve(self._listener, settings.node_id, context.tasks, self._serve)
+        )
+        try:
+            return await self._outcome
+        finally:
+            await self._finish_writes()
+
+    def _submit(self, event: events.Event) -> None:
+        """Events are applied at once, and instructions follow after all events that are ready."""
+        if isinstance(event, events.SetupDone) and self._program_check:
+            self._context.tasks.start(self._submit_after(self._program_check, event))
+        elif isinstance(event, events.InstanceFailed) and event.failure.kind in EXPLAINED_FAILURES:
+            self._context.tasks.start(self._submit_failure(event))
+        else:
+            self._apply(event)
+
+    async def _submit_after(self, check: asyncio.Task[None], event: events.Event) -> None:
+        """Ranks of a changed program must not join the job while its files are being hashed."""
+        await asyncio.wait([check])
+        if check.exception() is None:
+            self._apply(event)
+
+    async def _submit_failure(self, event: events.InstanceFailed) -> None:
+        self._apply(await self._resources.explain_failure(event))
+
+    def _apply(self, event: events.Event) -> None:
+        now = time.monotonic()
+        self._node.handle(event, now)
+        if self._idleness.note_event(event, now):
+            self._ticker.set_idle(False)
+        match event:
+            case events.Received(message=Report(state=None)):
+                return  # A member's heartbeat can wait for the poll of the next sample.
+            case events.Received(message=Ping()) if self._ticker.is_idle:
+                return
+            case events.Noticed():
+                for instance in self._ranks.instances.values():
+                    instance.record_notice()
+            case events.CaptureDone():
+                if (
+                    captured := self._ranks.instances.get(event.instance_id)
+                ) and not captured.group:
+                    self._ranks.slowdown.count_capture()
+                self._context.tasks.start(self._free_idle_buffers())
+        if not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            self._loop.call_soon(self._poll)
+
+    def _poll(self) -> None:
+        self._is_poll_scheduled = False
+        if self._outcome.done():
+            return
+        # No rollback prints the lines before a reported capture again.
+        self._reporter.flush_lines()
+        output = self._node.poll(now := time.monotonic())
+        self._idleness.note_output(output, now)
+        self._ticker.set_idle(self._idleness.is_idle(now))
+        for item in output:
+            if isinstance(item, history.Entry):
+                self._record(item)
+            else:
+                self._execute(item)
+        self._ranks.measure_slowdown(self._node.agent.directive.background_work)
+        self._resources.is_restoring = self._ranks.is_restoring
+        self._ranks.reserve_buffers(self._node.agent.directive.spare_group_bytes)
+        if self._poll_timer is None and (poll_time := self._node.get_poll_time()) is not None:
+            delay_seconds = max(TIMER_RESOLUTION_SECONDS, poll_time - time.monotonic())
+            self._poll_timer = self._loop.call_later(delay_seconds, self._handle_poll_timer)
+
+    def _handle_poll_timer(self) -> None:
+        self._poll_timer = None
+        self._poll()
+
+    def _execute(self, instruction: instructions.Instruction) -> None:
+        context, transfers = self._context, self._transfers
+        match instruction:
+            case instructions.Send():
+                self._control.send(instruction.connection_id, instruction.message)
+            case instructions.Connect():
+                self._control.connect(instruction)
+            case instructions.Disconnect():
+                self._control.disconnect(instruction.connection_id)
+            case instructions.Append():
+                context.tasks.start(self._store_access.append(instruction.record))
+            case instructions.ReadStore():
+                context.tasks.start(self._store_access.read_store(instruction))
+            case instructions.WriteHeartbeat():
+                self._write_heartbeat(instruction.heartbeat)
+            case instructions.CollectGarbage():
+                self._store_access.collect_garbage(instruction)
+            case instructions.ApplyPlan():
+                self._ranks.apply_plan(instruction.plan)
+            case instructions.InstanceInstruction():
+                self._ranks.execute(instruction)
+                if isinstance(instruction, instructions.StartInstance):
+                    self._program_check = context.tasks.start(self._check_program())
+            case instructions.StartFetch():
+                is_bootstrap = instruction.key[0] == self._ranks.plan.header.launch_id
+                transfers.start_fetch(instruction, is_bootstrap=is_bootstrap)
+            case instructions.CancelFetch():
+                transfers.cancel_fetch(instruction.key)
+            case instructions.StartUpload():
+                transfers.start_upload(instruction.key)
+            case instructions.CancelUpload():
+                transfers.cancel_upload(instruction.key)
+            case instructions.SetUploadRate():
+                transfers.flush_bucket.rescale(instruction.bytes_per_second)
+            case instructions.SetPublicationPaused():
+                self._publications.set_paused(instruction.is_paused)
+            case instructions.ReleaseBundle():
+                context.cache.release(instruction.key)
+            case instructions.SpillBundle():
+                context.tasks.start(spill_bundle(context, context.cache.pin(instruction.key)))
+            case instructions.PublishOutput():
+                bundle, ballot = context.cache.pin(instruction.key), self._node.election.ballot
+                context.tasks.start(
+                    self._publications.publish(bundle, instruction.is_final, ballot)
+                )
+            case instructions.Exit():
+                self._outcome.set_result(instruction.outcome)
+
+    def _write_heartbeat(self, heartbeat: StoreHeartbeat | None) -> None:
+        period_seconds = self._settings.parameters.idle_store_heartbeat_seconds
+        is_due = self._heartbeat_period.advance(period_seconds)
+        if is_due or heartbeat is None or not self._ticker.is_idle:
+            self._store_access.write_heartbeat(heartbeat)
+
+    async def _serve(self, connection: socket.socket, request: requests.AnyRequest) -> None:
+        match request:
+            case requests.ControlRequest():
+                await self._control.accept(connection)
+            case requests.RankRequest():
+                await self._ranks.accept_rank_connection(connection, request)
+            case requests.FileRequest():
+                await self._ranks.accept_file_connection(connection, request)
+            case requests.FenceRequest():
+                await self._ranks.serve_fence(connection, request)
+            case requests.PiecesRequest():
+                await send_pieces(self._context, connection, request)
+            case requests.WaveRequest():
+                await self._ranks.start_wave(connection, request)
+            case requests.ManifestRequest() | requests.ChunkRequest():
+                await self._ranks.serve_output(connection, request)
+            case requests.SharedOutputRequest():
+                await self._ranks.serve_shared_output(connection, request)
+            case requests.StatusRequest():
+                status = self.get_status() or await self._fetch_status()
+                await self._context.network.reply(connection, status)
+            case requests.ForwardedStatusRequest():
+                await self._context.network.reply(connection, self.get_status())
+            case requests.StopRequest():
+                self._submit(events.StopRequested())
+                await self._context.network.reply(connection, self.get_status())
+            case requests.SaveRequest():
+                progress = self._node.request_save(request.epoch, request.required_step)
+                self._idleness.note_activity(time.monotonic())
+                self._ticker.set_idle(False)
+                await self._context.network.reply(connection, progress)
+            case requests.NonceRequest():
+                arguments = (self._context.store, self._context.job_id, request.nonce)
+                is_found = await run_in_thread(has_nonce, *arguments)
+                await self._context.network.reply(connection, is_found)
+            case requests.LogBatchRequest():
+                if self._reporter.logs:
+                    self._reporter.logs.add_batch(request.name, request.data)
+                await self._context.network.reply(connection, None)
+            case requests.DrainRequest():
+                self._submit(events.DrainRequested(request.is_cancelled))
+                await self._context.network.reply(connection, None)
+
+    async def _fetch_status(self) -> JobStatus | None:
+        """The log names a former coordinator while its successor cannot write to the store."""
+        leader = self._node.election.leader
+        if leader and leader.node_id != self._settings.node_id:
+            request = requests.ForwardedStatusRequest()
+            decoder: msgspec.msgpack.Decoder[JobStatus | None]
+            decoder = msgspec.msgpack.Decoder(JobStatus | None)
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(FORWARDING_TIMEOUT_SECONDS):
+                    network = self._context.network
+                    return await network.call(leader.node_id, leader.address, request, decoder)
+        return None
+
+    async def _sample_periodically(self) -> None:
+        parameters = self._settings.parameters
+        member_sample_count = 2 if parameters.group_count > MAX_FINELY_SAMPLED_NODE_COUNT else 4
+        while True:
+            instances = self._ranks.instances.values()
+            measurements = Measurements(
+                step_seconds=max((item.step_seconds for item in instances), default=0.0),
+                setup_seconds=max((item.setup_seconds for item in instances), default=0.0),
+                capture_seconds=max((item.captures.pause_seconds for item in instances), default=0),
+                transfer_seconds=self._transfers.transfer_seconds,
+                upload_seconds=self._transfers.upload_seconds,
+                free_memory_bytes=self._resources.free_bytes,
+                log_share=self._ranks.log_share,
+                checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
+                flush_share=self._ranks.slowdown.flush_share,
+                longest_step_seconds=max(
+                    (item.longest_step_seconds for item in instances), default=0.0
+                ),
+            )
+            failure_count = max(self._context.store_failure_counts.values(), default=None)
+            samples = self._ranks.sample(self._resources.activity.is_computing(time.monotonic()))
+            self._submit(events.Sampled(samples, measurements, failure_count))
+            sample_count = 8 if self._node.coordinator else member_sample_count
+            await self._ticker.wait(parameters.heartbeat_seconds / sample_count)
+
+    async def _publish_status_periodically(self) -> None:
+        write_period, parameters = PeriodCounter(), self._settings.parameters
+        unit_seconds = parameters.heartbeat_seconds / 2
+        unit_count = math.ceil(STATUS_SECONDS_PER_NODE * parameters.group_count / unit_seconds)
+        while True:
+            await self._ticker.wait(unit_count * unit_seconds)
+            is_write_due = write_period.advance(self._scale_period(STATUS_WRITE_SECONDS))
+            is_needed = is_write_due or self._is_supervised or not self._ticker.is_idle
+            if is_needed and (status := self.get_status()):
+                self._idleness.note_status(status)
+                self._reporter.report_status(status)
+                if is_write_due:
+                    self._store_access.write_status(status)
+
+    def _scale_period(self, seconds: float) -> float:
+        return IDLE_SLOWDOWN * seconds if self._ticker.is_idle else seconds
+
+    async def _free_idle_buffers(self) -> None:
+        await run_in_thread(self._context.cache.pool.free_idle_buffers)
+
+    async def _check_program(self) -> None:
+        """New ranks read the program's files again, so those must still be the job's."""
+        settings = self._settings
+        try:
+            paths = [Path(path) for path in settings.input_files]
+            identity = await run_in_thread(
+                compute_identity, settings.program, paths, settings.log_paths
+            )
+            differences = await run_in_thread(compare_identities, self._job, identity, settings)
+        except ConfigurationError as error:
+            differences = [str(error)]
+        if differences:
+            raise ProgramError(
+                f"the program changed on {settings.node_id} while the job ran; undo the change "
+                f"and run the same command to resume: {'; '.join(differences)}"
+            )
+
+    async def _finish_writes(self) -> None:
+        deadline = time.monotonic() + self._settings.parameters.failure_timeout_seconds
+        self._store_access.write_heartbeat(None)
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                await self._reporter.flush()
+                while not self._store_access.is_idle:
+                    await asyncio.sleep(0.002)
+        except TimeoutError:
+            pass  # Only the event log's end and clean-up are left undone.
+        await self._send_unwritten_logs()
+
+    async def _send_unwritten_logs(self, delay_seconds: float = 0.0) -> None:
+        """The coordinator writes them when it can. `logs` shows a batch once, whoever wrote it."""
+        await asyncio.sleep(delay_seconds)
+        leader, logs, network = (
+            self._node.election.leader,
+            self._reporter.logs,
+            self._context.network,
+        )
+        if logs and leader and leader.node_id != self._settings.node_id:
+            with contextlib.suppress(OSError):
+                for batch in logs.list_unwritten_batches():
+                    request, decoder = requests.LogBatchRequest(*batch), msgspec.msgpack.Decoder()
+                    await network.call(leader.node_id, leader.address, request, decoder)
+
+    def _record(self, entry: history.Entry) -> None:
+        is_notable = isinstance(entry, history.RecoveryFinished | history.JobEnded)
+        if (is_notable or self._reporter.has_breakpoint(entry)) and (status := self.get_status()):
+            self._reporter.report_status(status)
+            if isinstance(entry, history.JobEnded):
+                # A short job has had no periodic write. The stored state shows only after a resume.
+                self._store_access.write_status(replace(status, state="starting", message=""))
+        stamped = replace(entry, time=time.time(), node_id=self._settings.node_id)
+        if isinstance(stamped, history.Problem):
+            self._last_problem = stamped
+        # A warned node that has no replacement is killed before `_finish_writes`.
+        if isinstance(entry, history.NoticeReceived) or (
+            isinstance(entry, history.Captured) and self._node.agent.deadline is not None
+        ):
+            self._context.tasks.start(self._send_unwritten_logs(LOG_WRITE_SECONDS))
+        self._reporter.record(cast(history.AnyEntry, stamped))
+
+    def _request_stop(self) -> None:
+        """A second Ctrl-C ends the agent at once."""
+        self._loop.remove_signal_handler(signal.SIGINT)
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        self._submit(events.StopRequested())
+
+    def _handle_supervisor_request(self, request: supervisor_messages.FromSupervisor) -> None:
+        match request:
+            case supervisor_messages.DeliverNotice():
+                self._loop.call_soon(self._submit, events.Noticed(request.notice_seconds))
+            case supervisor_messages.RequestStop():
+                self._loop.call_soon(self._submit, events.StopRequested())
+            case supervisor_messages.SetPartition():
+                partition = self._context.network.partition
+                partition.set(request.is_partitioned, request.is_store_reachable)
+                self._control.flush_all()
+
+    def _handle_fork_server_exit(self) -> None:
+        self._handle_error(ChildProcessError("the fork server of this node's ranks has exited"))
+
+    def _handle_task_error(self, error: BaseException) -> None:
+        """A node without disk or memory stays until its bundles are saved elsewhere."""
+        is_disk_error = isinstance(error, OSError) and error.errno in DISK_ERRNOS
+        if is_disk_error or isinstance(error, CacheError):
+            message = f"{self._settings.node_id} cannot work: {error}"
+            self._submit(events.NodeFaulted(NodeFault(message)))
+        else:
+            self._handle_error(error)
+
+    def _handle_error(self, error: BaseException) -> None:
+        """An error in the program or its data stops the job. Any other one ends only this node."""
+        if isinstance(error, TideoverError) and not isinstance(error, ConfigurationError):
+            self._submit(events.ErrorRaised(str(error)))
+        elif not self._outcome.done():
+            if not isinstance(error, TideoverError):
+                text = "".join(traceback.format_exception(error)).rstrip()
+                self._record(history.Problem(message=f"the agent failed:\n{text}"))
+            self._outcome.set_exception(error)

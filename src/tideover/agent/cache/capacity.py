@@ -1,0 +1,147 @@
+"""How much memory and disk the piece cache may use, and whether a state fits."""
+
+import shutil
+from collections.abc import Sequence
+
+from tideover.agent.cache.buffers import CacheError, get_capacity
+from tideover.agent.context import NodeContext
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.file_systems import is_in_memory
+from tideover.memory import read_memory
+from tideover.units import format_size
+
+# Left to the operating system and to the growth of the ranks.
+MEMORY_RESERVE_SHARE = 0.15
+# The reserve shrinks to this if that keeps a capture off the disk, or if the disk is too small.
+MIN_MEMORY_RESERVE_SHARE = 0.05
+OWN_BUNDLE_COUNT = 2
+
+
+def count_cached_copies(replica_count: int) -> int:
+    """Return how many times its state a node caches while a checkpoint is in flight."""
+    return 2 * replica_count
+
+
+def count_pinned_copies(replica_count: int) -> int:
+    """Return how many more it keeps, in memory or on disk, while a flush outlasts a commit."""
+    return replica_count
+
+
+def get_free_memory(settings: NodeSettings) -> int:
+    """Return this node's share of the memory that is available now."""
+    return int(read_memory().available_bytes * settings.memory_share)
+
+
+def get_initial_budget(settings: NodeSettings) -> int:
+    """Return the cache's memory budget for the time in which the size of the state is unknown."""
+    if settings.cache_memory_bytes is not None:
+        return settings.cache_memory_bytes
+    return compute_budget(get_free_memory(settings), 0, 0, settings.parameters.replica_count)
+
+
+def count_initial_bundles(context: NodeContext, piece_byte_counts: Sequence[int]) -> int:
+    """Return how many bundles' buffers to allocate in set-up, where that slows no step."""
+    parameters = context.settings.parameters
+    used_count = count_cached_copies(min(parameters.replica_count, parameters.group_count))
+    fitting_count = context.cache.pool.memory_budget_bytes // sum(
+        map(get_capacity, piece_byte_counts)
+    )
+    # A partner's pieces may fit none of these buffers, and must not spill to disk because of that.
+    return max(
+        1,
+        min(OWN_BUNDLE_COUNT, fitting_count),
+        min(used_count, fitting_count - OWN_BUNDLE_COUNT),
+    )
+
+
+def belongs_on_disk(context: NodeContext, group: int, byte_counts: Sequence[int]) -> bool:
+    """Return whether a fetched bundle must leave the memory to this node's own captures."""
+    cache = context.cache
+    if not cache.local_groups or group in cache.local_groups:
+        return False
+    copy_count = count_cached_copies(context.settings.parameters.replica_count)
+    return copy_count * sum(map(get_capacity, byte_counts)) > cache.pool.memory_budget_bytes
+
+
+def check_replica_room(context: NodeContext, bundle_bytes: int) -> None:
+    """Raise `CacheError` if another node's bundle would take the room of this node's captures."""
+    cache = context.cache
+    required_bytes = bundle_bytes + sum(cache.incoming_bytes.values())
+    own_bytes = dict.fromkeys(cache.local_groups, 0)
+    for (_, group), bundle in cache.bundles.items():
+        capacity = sum(map(get_capacity, bundle.byte_counts))
+        if group in own_bytes:
+            own_bytes[group] = max(own_bytes[group], capacity)
+        else:
+            required_bytes += capacity
+    required_bytes += OWN_BUNDLE_COUNT * (sum(own_bytes.values()) if own_bytes else bundle_bytes)
+    excess_bytes = required_bytes - cache.pool.memory_budget_bytes
+    if excess_bytes > 0 and excess_bytes > cache.pool.disk_budget_bytes:
+        raise CacheError(
+            f"a copy of {format_size(bundle_bytes)} would leave the piece cache no room for this "
+            "node's own checkpoints; see --cache-memory and --cache-directory"
+        )
+
+
+def measure_disk_budget(context: NodeContext) -> int:
+    """Return the room for buffers on disk, with those that exist. Blocks."""
+    pool = context.cache.pool
+    try:
+        if is_in_memory(pool.spill_directory):
+            return 0  # It is part of the memory that the budget counts.
+        free_bytes = shutil.disk_usage(pool.spill_directory).free
+    except OSError:
+        return 0
+    return pool.disk_bytes + int(free_bytes * context.settings.memory_share)
+
+
+def compute_default_budget(
+    cached_bytes: int, free_bytes: int, bundle_bytes: int, required_bytes: int = 0
+) -> int:
+    """Return the budget of a cache that has `cached_bytes`, with `free_bytes` left beside it."""
+    usual_bytes, max_bytes = (
+        cached_bytes + int(free_bytes * (1 - share))
+        for share in (MEMORY_RESERVE_SHARE, MIN_MEMORY_RESERVE_SHARE)
+    )
+    is_short = usual_bytes // bundle_bytes < min(OWN_BUNDLE_COUNT, max_bytes // bundle_bytes)
+    return max_bytes if is_short or usual_bytes < required_bytes else usual_bytes
+
+
+def compute_budget(
+    usable_bytes: int, bundle_bytes: int, disk_bytes: int, replica_count: int
+) -> int:
+    """Return the cache's part of the `usable_bytes` that the ranks leave at their peak.
+
+    `bundle_bytes` is 0 until the node has ranks of a known size, which then get a third.
+    """
+    if not bundle_bytes:
+        return int(usable_bytes * (1 - MEMORY_RESERVE_SHARE) * 2 / 3)
+    copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
+    required_bytes = copy_count * bundle_bytes - disk_bytes
+    return compute_default_budget(0, usable_bytes, bundle_bytes, required_bytes)
+
+
+def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int]) -> str | None:
+    """Fit the default budget to the memory that the ranks leave. Return why it is too small.
+
+    Blocks.
+    """
+    settings, pool = context.settings, context.cache.pool
+    state_bytes = sum(piece_byte_counts)
+    replica_count = settings.parameters.replica_count
+    copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
+    disk_bytes = measure_disk_budget(context)
+    if settings.cache_memory_bytes is None:
+        pool.own_bundle_bytes = max(
+            pool.own_bundle_bytes, sum(map(get_capacity, piece_byte_counts))
+        )
+        pool.update_budget()
+    if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
+        return None
+    return (
+        f"the state does not fit on {settings.node_id}: its ranks hold {format_size(state_bytes)}, "
+        f"and {copy_count} copies during a checkpoint and a flush need "
+        f"{format_size(copy_count * state_bytes)}, but the cache has "
+        f"{format_size(pool.memory_budget_bytes)} of memory and {format_size(disk_bytes)} of disk "
+        f"in {pool.spill_directory}; use more nodes, --cache-memory or --cache-directory"
+    )

@@ -1,0 +1,185 @@
+"""Copies bundles between the cache and the store, in threads."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Callable, Sequence
+
+from tideover.agent.cache.buffers import Buffer
+from tideover.agent.cache.bundles import Bundle, split_indices
+from tideover.agent.context import NodeContext
+from tideover.agent.tasks import gather_all, run_in_thread
+from tideover.errors import StoreError
+from tideover.protocol.identifiers import BundleKey
+from tideover.store.checkpoints import CheckpointStore, PieceEntry
+from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
+from tideover.store.throttle import TokenBucket
+from tideover.store.upload_window import UploadWindow
+
+STREAM_COUNT = 4
+# How soon a waiting upload notices a higher rate or its cancellation.
+PACING_POLL_SECONDS = 0.25
+# The most that an upload has passed to its clients and the store has not confirmed: in each
+# stream the concurrent parts, one that waits for them, and one that is being assembled.
+MAX_IN_FLIGHT_BYTES = STREAM_COUNT * (CONCURRENT_PART_COUNT + 2) * PART_SIZE
+# A rate is reported once this share of the bundle, and `MAX_IN_FLIGHT_BYTES`, have moved at it.
+MIN_MEASURED_SHARE = 0.05
+
+
+class TransferCancelledError(Exception):
+    """The transfer is no longer needed."""
+
+
+class StoreFetch:
+    """Downloads one bundle.
+
+    A `StoreError` before the first byte ends it, so that another source can be tried. After a later
+    one it resumes, since a download of a large job's restore lasts as long as the whole restore.
+
+    Attributes:
+        buffers: The buffers acquired so far, by piece index. The caller owns them.
+    """
+
+    def __init__(self, context: NodeContext, key: BundleKey) -> None:
+        self.buffers: dict[int, Buffer] = {}
+        self._context = context
+        self._checkpoints = CheckpointStore(context.store, context.job_id)
+        self._key = key
+        self._loop = asyncio.get_running_loop()
+        self._is_cancelled = self._has_progress = False
+
+    def cancel(self) -> None:
+        """Make `run` raise `TransferCancelledError` soon."""
+        self._is_cancelled = True
+
+    async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
+        """Return the entries of the verified pieces."""
+        # A corrupt size must not reach the allocator.
+        entries = await run_in_thread(self._checkpoints.read_index, self._key, verify_entries)
+        shares = split_indices([entry.byte_count for entry in entries], STREAM_COUNT)
+        await gather_all(run_in_thread(self._download, share, entries) for share in shares)
+        return entries
+
+    def _download(self, indices: Sequence[int], entries: list[PieceEntry]) -> None:
+        for index in indices:
+            entry = entries[index]
+            buffer = self.buffers[index] = self._context.cache.pool.acquire(entry.byte_count)
+            view = buffer.view[: entry.byte_count]
+            self._checkpoints.download_piece(
+                self._key, index, view, entry.digest, self._pace, self._wait_for_retry
+            )
+
+    def _wait_for_retry(self, error: StoreError) -> None:
+        if self._is_cancelled or not self._has_progress:
+            raise error
+        self._loop.call_soon_threadsafe(self._context.report_store_error, error)
+        time.sleep(self._context.settings.parameters.heartbeat_seconds)
+
+    def _pace(self, byte_count: int) -> None:
+        if self._is_cancelled:
+            raise TransferCancelledError
+        self._has_progress = True
+        self._context.inbound.consume(byte_count)
+
+
+class UploadMeter:
+    """Measures the rate at which the store takes a bundle. Thread-safe.
+
+    The clients' buffers fill at once, so the measurement starts after `MAX_IN_FLIGHT_BYTES`.
+    """
+
+    def __init__(self, bundle_bytes: int) -> None:
+        self._bundle_bytes = bundle_bytes
+        self._lock = threading.Lock()
+        self._measured_bytes = -MAX_IN_FLIGHT_BYTES
+        self._started_at = 0.0
+
+    def add_bytes(self, byte_count: int, now: float) -> None:
+        """Count bytes that were passed to a client."""
+        with self._lock:
+            if self._measured_bytes <= 0:
+                self._started_at = now
+            self._measured_bytes += byte_count
+
+    def project_seconds(self, now: float) -> float:
+        """Return the time for the bytes in flight and one more bundle, or 0 if that is unknown."""
+        if self._measured_bytes < max(MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE * self._bundle_bytes):
+            return 0.0
+        byte_count = MAX_IN_FLIGHT_BYTES + self._bundle_bytes
+        return byte_count * (now - self._started_at) / self._measured_bytes
+
+
+class Upload:
+    """Uploads one pinned bundle, retrying each piece until the store takes it.
+
+    It follows the rate of `flush_bucket`, or without one the store's latency.
+    """
+
+    def __init__(self, context: NodeContext, bundle: Bundle, flush_bucket: TokenBucket) -> None:
+        self._context = context
+        self.meter = UploadMeter(sum(bundle.byte_counts))
+        self._checkpoints = CheckpointStore(context.store, context.job_id)
+        self._bundle = bundle
+        self._flush_bucket = flush_bucket
+        self._window = UploadWindow(lambda: self._checkpoints.write_probe(bundle.key))
+        self._cpus: list[int] = []
+        self._is_cancelled = False
+
+    def cancel(self) -> None:
+        """Make `run` raise `TransferCancelledError` soon."""
+        self._is_cancelled = True
+
+    async def run(self) -> None:
+        """Return when the bundle is durable."""
+        bundle, call_store = self._bundle, self._context.call_store
+        entries = await bundle.entries
+
+        async def upload_share(indices: Sequence[int]) -> None:
+            for index in indices:
+                self._cpus = self._context.cache.cores.list_cpus()
+                await call_store(self._upload_piece, index, entries[index].digest)
+
+        shares = split_indices(bundle.byte_counts, STREAM_COUNT)
+        # `UploadStarted` is durable before the index, from which a new coordinator may commit.
+        await gather_all([self._context.save_events(), *map(upload_share, shares)])
+        # The next node's upload starts after this one, so the last parts' time must pass too.
+        end_time = time.monotonic() + self._flush_bucket.get_backlog_seconds()
+        while (
+            seconds := min(end_time - time.monotonic(), self._flush_bucket.get_backlog_seconds())
+        ) > 0:
+            await asyncio.sleep(min(seconds, PACING_POLL_SECONDS))
+            self._check_cancellation()
+        await call_store(self._write_index, entries)
+
+    def _upload_piece(self, index: int, digest: str) -> None:
+        view = self._bundle.get_view(index)
+        offset = 0
+
+        def pace(byte_count: int) -> None:
+            """Wait for the start of a whole part's time, since a client sends only whole parts."""
+            nonlocal offset
+            self._check_cancellation()
+            start_seconds = 0.0
+            if offset % PART_SIZE == 0:
+                part_bytes = min(PART_SIZE, len(view) - offset)
+                if (rate := self._flush_bucket.bytes_per_second) is None:
+                    self._window.admit(part_bytes)
+                else:
+                    start_seconds = self._flush_bucket.reserve(part_bytes) - part_bytes / rate
+            self._context.cache.cores.rotate_thread(self._cpus)
+            time.sleep(max(start_seconds, self._context.outbound.reserve(byte_count)))
+            offset += byte_count
+            self.meter.add_bytes(byte_count, time.monotonic())
+
+        self._check_cancellation()
+        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)
+
+    def _write_index(self, entries: list[PieceEntry]) -> None:
+        self._check_cancellation()
+        if self._window.has_probed:
+            self._checkpoints.delete_probe(self._bundle.key)
+        self._checkpoints.write_index(self._bundle.key, entries)
+
+    def _check_cancellation(self) -> None:
+        if self._is_cancelled:
+            raise TransferCancelledError

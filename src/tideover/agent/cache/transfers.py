@@ -1,0 +1,143 @@
+"""Executes the instructions that fetch and upload bundles."""
+
+import time
+from collections import defaultdict, deque
+
+from tideover.agent.cache.buffers import CacheError
+from tideover.agent.cache.bundles import Bundle
+from tideover.agent.cache.peer_transfer import BundleMissingError, PeerFetch
+from tideover.agent.cache.store_transfer import StoreFetch, TransferCancelledError, Upload
+from tideover.agent.context import NodeContext
+from tideover.agent.tasks import run_in_thread
+from tideover.errors import CorruptDataError, StoreError
+from tideover.protocol import events, history, instructions
+from tideover.protocol.identifiers import BundleKey
+from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
+from tideover.store.throttle import TokenBucket
+
+Fetch = PeerFetch | StoreFetch
+
+TRANSFER_SAMPLE_COUNT = 3
+
+
+class Transfers:
+    """The running fetches and uploads.
+
+    Attributes:
+        flush_bucket: Paces everything that this node writes to the store in bulk.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self.flush_bucket = TokenBucket(None)
+        self._context = context
+        self._samples_by_group: dict[int, deque[float]] = defaultdict(
+            lambda: deque(maxlen=TRANSFER_SAMPLE_COUNT)
+        )
+        self._fetches: dict[BundleKey, Fetch] = {}
+        self._uploads: dict[BundleKey, Upload] = {}
+
+    @property
+    def transfer_seconds(self) -> float:
+        """The time for the largest held group's bundle: the shortest of its recent transfers."""
+        groups = self._samples_by_group.keys() & {key[1] for key in self._context.cache.bundles}
+        return max((min(self._samples_by_group[group]) for group in groups), default=0.0)
+
+    @property
+    def upload_seconds(self) -> float:
+        """See `Measurements.upload_seconds`. It is 0 while an upload has measured no rate."""
+        times = [item.meter.project_seconds(time.monotonic()) for item in self._uploads.values()]
+        return max(times) if times and all(times) else 0.0
+
+    def start_fetch(self, instruction: instructions.StartFetch, *, is_bootstrap: bool) -> None:
+        """Fetch in the background."""
+        context, key, source = self._context, instruction.key, instruction.source
+        fetch = (
+            PeerFetch(context, key, source, has_base=not is_bootstrap)
+            if source
+            else StoreFetch(context, key)
+        )
+        self._fetches[key] = fetch
+        context.tasks.start(self._run_fetch(fetch, instruction, is_bootstrap))
+
+    def cancel_fetch(self, key: BundleKey) -> None:
+        """Stop a fetch, with no further event."""
+        if fetch := self._fetches.pop(key, None):
+            fetch.cancel()
+
+    def start_upload(self, key: BundleKey) -> None:
+        """Upload in the background."""
+        bundle = self._context.cache.pin(key)
+        upload = self._uploads[key] = Upload(self._context, bundle, self.flush_bucket)
+        self._context.tasks.start(self._run_upload(upload, bundle))
+
+    def cancel_upload(self, key: BundleKey) -> None:
+        """Stop an upload, with no further event."""
+        if upload := self._uploads.pop(key, None):
+            upload.cancel()
+
+    async def _run_fetch(
+        self, fetch: Fetch, instruction: instructions.StartFetch, is_bootstrap: bool
+    ) -> None:
+        context, key, start_time = self._context, instruction.key, time.monotonic()
+        start_bytes = context.received_bytes
+
+        def verify_entries(entries: list[PieceEntry]) -> None:
+            is_complete = len(entries) == context.settings.piece_count
+            digest = compute_bundle_digest(key, entries)
+            if not is_complete or instruction.digest not in (None, digest):
+                raise CorruptDataError("its list of pieces does not match the commit record")
+
+        failure = None
+        try:
+            entries = await fetch.run(verify_entries)
+            for buffer in fetch.buffers.values():
+                if not buffer.is_in_memory:
+                    await run_in_thread(buffer.sync_to_disk)
+        except CacheError as error:
+            failure = events.FetchFailed(key, "cache", str(error))
+        except BundleMissingError as error:
+            failure = events.FetchFailed(key, "missing", str(error))
+        except CorruptDataError as error:
+            failure = events.FetchFailed(key, "corrupt", str(error))
+        except (OSError, StoreError, TransferCancelledError) as error:
+            if isinstance(error, StoreError):
+                context.report_store_error(error)
+            failure = events.FetchFailed(key, "unreachable", str(error))
+        is_current = self._fetches.get(key) is fetch
+        if is_current:
+            del self._fetches[key]
+        if is_current and failure is None:
+            byte_counts = [entry.byte_count for entry in entries]
+            buffers = [fetch.buffers[index] for index in range(len(entries))]
+            bundle = Bundle(key, buffers, byte_counts)
+            if isinstance(fetch, PeerFetch) and not is_bootstrap:
+                bundle.part_digests = fetch.part_digests
+                # Concurrent fetches share the link, and reused parts do not cross it.
+                link_share = (context.received_bytes - start_bytes) / sum(byte_counts)
+                if link_share >= 0.5:  # Otherwise the time says little about the link.
+                    seconds = (time.monotonic() - start_time) / link_share
+                    self._samples_by_group[key[1]].append(seconds)
+            context.cache.add_verified(bundle, entries)
+            return
+        for buffer in fetch.buffers.values():
+            context.cache.pool.release(buffer)
+        if is_current and failure is not None:
+            context.submit(failure)
+
+    async def _run_upload(self, upload: Upload, bundle: Bundle) -> None:
+        with self._context.cache.unpinning(bundle):
+            event: events.Event
+            try:
+                await upload.run()
+                digest = compute_bundle_digest(bundle.key, bundle.entries.result())
+                # Also after a late cancellation: a coordinator may find the bundle in the store.
+                self._context.record(history.BundleStored(*bundle.key, digest=digest))
+                await self._context.save_events()
+                event = events.UploadDone(bundle.key, digest)
+            except TransferCancelledError:
+                return
+            except CorruptDataError:
+                event = events.BundleCorrupt(bundle.key)
+        if self._uploads.get(bundle.key) is upload:
+            del self._uploads[bundle.key]
+            self._context.submit(event)

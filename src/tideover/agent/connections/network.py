@@ -1,0 +1,112 @@
+"""Opens and accepts authenticated connections. A node has one port for all kinds of them."""
+
+import asyncio
+import contextlib
+import ipaddress
+import socket
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from tideover.agent.connections.framing import encode_frame, receive_frame
+from tideover.agent.connections.handshake import Credentials
+from tideover.agent.connections.partition import Partition
+from tideover.agent.connections.requests import AnyRequest
+from tideover.agent.tasks import Tasks
+
+Decoded = TypeVar("Decoded")
+
+_request_decoder: msgspec.msgpack.Decoder[AnyRequest] = msgspec.msgpack.Decoder(AnyRequest)
+_ACCEPT_RETRY_SECONDS = 0.05
+
+
+class Network:
+    """Connections between the nodes of one job. Failures are `OSError`s, timeouts included."""
+
+    def __init__(self, credentials: Credentials, timeout_seconds: float) -> None:
+        self.timeout_seconds = timeout_seconds
+        self.partition = Partition()
+        self._credentials = credentials
+
+    async def connect(self, node_id: str, address: str, request: AnyRequest) -> socket.socket:
+        """Return a non-blocking connection to the agent `node_id`, on which `request` was sent."""
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(self.timeout_seconds):
+            await self.partition.is_healed.wait()
+            family, socket_address = await _resolve(address)
+            with contextlib.ExitStack() as cleanup:
+                connection = cleanup.enter_context(socket.socket(family))
+                self._configure(connection)
+                await loop.sock_connect(connection, socket_address)
+                await self._credentials.authenticate_server(connection, node_id)
+                await loop.sock_sendall(connection, encode_frame(request))
+                cleanup.pop_all()
+        return connection
+
+    async def call(
+        self,
+        node_id: str,
+        address: str,
+        request: AnyRequest,
+        decoder: "msgspec.msgpack.Decoder[Decoded]",
+    ) -> Decoded:
+        """Send a request that is answered by one frame."""
+        with await self.connect(node_id, address, request) as connection:
+            async with asyncio.timeout(self.timeout_seconds):
+                return await receive_frame(connection, decoder)
+
+    async def reply(self, connection: socket.socket, answer: object) -> None:
+        """Send one frame and close."""
+        with connection:
+            async with asyncio.timeout(self.timeout_seconds):
+                await asyncio.get_running_loop().sock_sendall(connection, encode_frame(answer))
+
+    async def serve(
+        self,
+        listener: socket.socket,
+        node_id: str,
+        tasks: Tasks,
+        handle: Callable[[socket.socket, AnyRequest], Awaitable[None]],
+    ) -> None:
+        """Pass each authenticated connection to `handle`, which owns it unless it raises."""
+
+        async def accept(connection: socket.socket) -> None:
+            try:
+                self._configure(connection)
+                async with asyncio.timeout(self.timeout_seconds):
+                    await self._credentials.authenticate_client(connection, node_id)
+                    request = await receive_frame(connection, _request_decoder)
+                await handle(connection, request)
+            except OSError:  # The peer is gone or is no peer. A real one notices and reports it.
+                connection.close()
+
+        self.partition.add(listener)
+        while True:
+            try:
+                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError:  # accept(2) passes on the errors of single connections.
+                await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+            else:
+                tasks.start(accept(connection))
+
+    def _configure(self, connection: socket.socket) -> None:
+        connection.setblocking(False)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # BBR paces a fast link to a quarter of its rate. Reno is the one that every user may set.
+        for algorithm in (b"reno", b"cubic"):
+            with contextlib.suppress(OSError):
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+        self.partition.add(connection)
+
+
+async def _resolve(address: str) -> tuple[int, tuple[str, int]]:
+    host, _, port = address.rpartition(":")
+    try:
+        family = socket.AF_INET6 if ipaddress.ip_address(host).version == 6 else socket.AF_INET
+    except ValueError:
+        loop = asyncio.get_running_loop()
+        results = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        family, *_, socket_address = min(results, key=lambda result: result[0] != socket.AF_INET)
+        host = str(socket_address[0])
+    return family, (host, int(port))

@@ -1,0 +1,198 @@
+"""Executes `PublishOutput` for a job that runs in sandboxes.
+
+Each group stores its manifest of a commit. While the job runs, the node of the first group then
+publishes all files. At the finish, each group waits for all manifests and publishes its share.
+"""
+
+import contextlib
+import os
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+
+from tideover.agent.cache.bundles import Bundle
+from tideover.agent.context import NodeContext
+from tideover.agent.files.pacing import consume_in_background
+from tideover.agent.files.store_requests import PollDelay
+from tideover.checkpoint.piece import PieceLabel
+from tideover.errors import CorruptDataError
+from tideover.filesystem.content.piece import read_piece
+from tideover.filesystem.content.stored_records import get_record_prefix
+from tideover.filesystem.publication.manifests import read_manifests, upload_piece
+from tideover.filesystem.publication.output_tree import OutputTree
+from tideover.filesystem.publication.publishers import (
+    FinalPublisher,
+    RunningPublisher,
+    SupersededError,
+)
+from tideover.protocol import events, history
+from tideover.protocol.identifiers import Ballot, parse_epoch
+from tideover.protocol.messages import LogPosition
+from tideover.store.commit_log import CommitLog
+from tideover.store.throttle import TokenBucket
+
+# A running job's manifests are decoded for at most this share of the time.
+MAX_CPU_SHARE = 0.05
+MAX_LISTED_COUNT = 10
+
+
+class FilePublications:
+    """The publications of one node."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        log: CommitLog,
+        get_log_position: Callable[[], LogPosition | None],
+        flush_bucket: TokenBucket,
+    ) -> None:
+        self._context = context
+        self._log = log
+        self._get_log_position = get_log_position
+        self._flush_bucket = flush_bucket
+        self._final_bucket: TokenBucket | None = None
+        self._may_transfer = threading.Event()
+        self._may_transfer.set()
+        self._settings = context.server_settings
+        self._running_prefix = f"{get_record_prefix(context.job_id)}/commits"
+        self._running_publisher = RunningPublisher(context.store, context.job_id)
+        self._segments: dict[bytes, bytes] = {}
+        self._next_running_time = 0.0
+
+    def set_paused(self, is_paused: bool) -> None:
+        """While `is_paused`, publications wait before their next chunk."""
+        if is_paused:
+            self._may_transfer.clear()
+        else:
+            self._may_transfer.set()
+
+    async def publish(self, bundle: Bundle, is_final: bool, ballot: Ballot) -> None:
+        """Publish the files of a pinned bundle of a recorded commit."""
+        context, (checkpoint_id, group) = self._context, bundle.key
+        directory = (
+            f"{get_record_prefix(context.job_id)}/final" if is_final else self._running_prefix
+        )
+        if is_final and self._final_bucket is None:
+            self._final_bucket = TokenBucket(None)
+        if not await self._upload_piece(bundle, f"{directory}/{checkpoint_id}"):
+            return
+        with contextlib.suppress(SupersededError):
+            if is_final:
+                await self._publish_final(f"{directory}/{checkpoint_id}", checkpoint_id, group)
+            elif group == 0:
+                await self._publish_running(checkpoint_id, ballot)
+        context.submit(events.PublishDone(bundle.key))
+
+    async def _upload_piece(self, bundle: Bundle, prefix: str) -> bool:
+        """Unpin the bundle. Return False if it is corrupt, which the protocol then knows."""
+        context, index = self._context, len(bundle.buffers) - 1
+        label = PieceLabel(context.job_id, *bundle.key, index)
+
+        def upload() -> None:
+            self._log.read_job()  # It raises if the job has been deleted.
+            piece = read_piece(bundle.get_view(index), label)
+            upload_piece(context.store, piece, prefix, label.group, self._pace)
+
+        with context.cache.unpinning(bundle):
+            if self._final_bucket and not await context.cache.verify(bundle):
+                return False
+            try:
+                await context.call_store(upload)
+            except CorruptDataError:
+                if await context.cache.verify(bundle):
+                    raise
+                return False
+        return True
+
+    async def _publish_final(self, prefix: str, output_id: str, group: int) -> None:
+        def is_current() -> bool:
+            """Only a later record supersedes the output commit. An old tail does not."""
+            tail = self._log.read_tail()
+            if tail is None or tail.kind == "finish":
+                return False
+            newest_id = tail.output.checkpoint_id if tail.output else output_id
+            return parse_epoch(newest_id) <= parse_epoch(output_id)
+
+        context, delay = self._context, PollDelay(self._context)
+        while (tree := await context.call_store(self._read_tree, prefix)) is None:
+            if not await context.call_store(is_current):
+                return
+            await delay.sleep()
+        if group == 0 and (links := tree.omitted_links):
+            message = (
+                f"output/ lacks {len(links)} symbolic links that lead to no output file or small "
+                f"input: {', '.join(ascii(os.fsdecode(path)) for path in links[:MAX_LISTED_COUNT])}"
+            )
+            context.record(history.Problem(message=message))
+        publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
+        await context.call_store(publisher.publish, group, self._settings.group_count)
+
+    async def _publish_running(self, checkpoint_id: str, ballot: Ballot) -> None:
+        """Wait for the other groups until the next commit, and publish the newest complete one."""
+
+        def is_current() -> bool:
+            position = self._get_log_position()
+            if position and position.ballot <= ballot and self._log.is_tail(position.index):
+                return True
+            tail = self._log.read_tail()
+            return tail is not None and tail.output is None and tail.ballot <= ballot
+
+        def is_newest() -> bool:
+            tail = self._log.read_tail()
+            commit = tail.newest_commit if tail else None
+            return commit is not None and commit.checkpoint_id == checkpoint_id and is_current()
+
+        context, delay = self._context, PollDelay(self._context)
+        while time.monotonic() < self._next_running_time:
+            if not await context.call_store(is_newest):
+                return
+            await delay.sleep()
+        while checkpoint_id not in (
+            complete_ids := await context.call_store(self._list_complete_ids)
+        ):
+            if not await context.call_store(is_newest):
+                break
+            await delay.sleep()
+        earlier_ids = [
+            item for item in complete_ids if parse_epoch(item) <= parse_epoch(checkpoint_id)
+        ]
+        if earlier_ids:
+            await context.call_store(
+                self._write_files, max(earlier_ids, key=parse_epoch), is_current
+            )
+
+    def _list_complete_ids(self) -> list[str]:
+        keys = self._context.store.list_keys(self._running_prefix)
+        counts = Counter(key.split("/")[-2] for key in keys)
+        return [item for item, count in counts.items() if count >= self._settings.group_count]
+
+    def _write_files(self, checkpoint_id: str, guard: Callable[[], bool]) -> None:
+        store, start_seconds = self._context.store, time.thread_time()
+        tree = self._read_tree(f"{self._running_prefix}/{checkpoint_id}")
+        cpu_seconds = time.thread_time() - start_seconds
+        self._next_running_time = time.monotonic() + cpu_seconds / MAX_CPU_SHARE
+        if tree is not None:
+            self._running_publisher.publish(tree, guard)
+        for name in store.list_directories(self._running_prefix):
+            if parse_epoch(name) <= parse_epoch(checkpoint_id):
+                store.delete_prefix(f"{self._running_prefix}/{name}")
+
+    def _read_tree(self, prefix: str) -> OutputTree | None:
+        store = self._context.store
+        if (manifests := read_manifests(store, prefix, self._settings.group_count)) is None:
+            return None
+        tree = OutputTree(store, self._settings, manifests, self._segments, self._pace)
+        self._segments = tree.segments
+        return tree
+
+    def _pace(self, byte_count: int) -> None:
+        if self._final_bucket is None:
+            self._flush_bucket.consume(byte_count)
+        else:
+            # The final output delays the flush, and does not queue behind its reservations.
+            self._flush_bucket.reserve(byte_count)
+            self._final_bucket.bytes_per_second = self._flush_bucket.bytes_per_second
+            self._final_bucket.consume(byte_count)
+        consume_in_background(self._context.outbound, byte_count)
+        self._may_transfer.wait()

@@ -1,0 +1,261 @@
+"""The agent's side of one instance's file servers: their pieces, their peers and the store."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable, Container
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from tideover.agent.cache.buffers import Buffer, CacheError
+from tideover.agent.connections.requests import FileRequest
+from tideover.agent.context import NodeContext
+from tideover.agent.files.evidence import upload_evidence
+from tideover.agent.files.server_link import Result, ServerLink
+from tideover.agent.files.store_requests import StoreRequests
+from tideover.agent.tasks import run_in_thread
+from tideover.checkpoint.piece import PieceLabel
+from tideover.errors import CorruptDataError
+from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.piece import read_piece
+from tideover.filesystem.references import FileReference
+from tideover.filesystem.settings import FileServerSettings
+from tideover.protocol import events, history
+from tideover.protocol.identifiers import Epoch
+from tideover.protocol.messages import Failure, LinkFailure, Plan, Route
+
+EVIDENCE_ID = "evidence"  # In place of a checkpoint id.
+
+
+class FileService:
+    """Runs on the agent's event loop, which it never blocks. It has one server at a time."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        instance_id: str,
+        group: int,
+        plan: Plan,
+        fail: Callable[[Failure], None],
+    ) -> None:
+        self._context = context
+        self._instance_id = instance_id
+        self._group = group
+        self._plan = plan
+        self._fail = fail
+        self._settings = replace(context.server_settings, group=group)
+        self._requests = StoreRequests(context, self._settings)
+        self._link: ServerLink | None = None
+        self._load_result: asyncio.Future[Result | None] | None = None
+        self._generation: Epoch | None = None
+        self._snapshot_lock = asyncio.Lock()
+        # By group and direction. With them, only the loss of a node or a link ends a connection.
+        self._connections: dict[tuple[int, bool], socket.socket] = {}
+
+    def start_server(
+        self, piece: tuple[Buffer, int] | None, checkpoint_id: str = ""
+    ) -> tuple[FileServerSettings, int]:
+        """Return a new server's settings, and its end of the channel, which the caller closes.
+
+        `piece` is the files' piece of `checkpoint_id`. It is read until `wait_until_ready` ends.
+        """
+        self.close()
+        self._link = link = ServerLink(self._context, self._requests, self._handle_event)
+        if piece is None:
+            self._load_result = link.call(messages.Load())
+        else:
+            load = messages.Load(self._create_label(checkpoint_id), piece[1])
+            self._load_result = link.call(load, [piece[0].descriptor])
+        return self._settings, link.server_descriptor
+
+    async def wait_until_ready(self) -> None:
+        """Raise `CorruptDataError` for a bad piece, and `ConnectionError` if the server ends."""
+        assert self._load_result is not None
+        result = await asyncio.shield(self._load_result)
+        if not isinstance(result, messages.Loaded):
+            self._raise_ended()
+        if result.corruption is not None:
+            raise CorruptDataError(result.corruption)
+
+    def attach(self, generation: Epoch) -> None:
+        """Start a generation with no connection."""
+        self._close_connections(range(self._settings.group_count))
+        self._generation = generation
+        self._send(messages.Attach(generation))
+
+    def detach(self) -> None:
+        """Close all connections, and open no more."""
+        if self._generation is not None:
+            self._generation = None
+            self._send(messages.Detach())
+            self._close_connections(range(self._settings.group_count))
+
+    def apply_plan(self, plan: Plan) -> None:
+        """Close the connections to the groups that moved. The ranks hold while that happens."""
+        previous, self._plan = self._plan, plan
+        if self._generation != plan.header.generation:
+            self.detach()
+            return
+        pairs = enumerate(zip(previous.routes, plan.routes, strict=True))
+        if moved_groups := tuple(group for group, (old, new) in pairs if old != new):
+            self._send(messages.DropConnections(moved_groups))
+            self._close_connections(moved_groups)
+
+    def is_expected(self, request: FileRequest) -> bool:
+        """Return whether the request fits this instance's generation and routes."""
+        route = self._plan.routes[request.source_group]
+        is_routed = route is not None and route.instance_id == request.source_instance_id
+        return is_routed and request.generation == self._generation
+
+    def accept(self, connection: socket.socket, request: FileRequest) -> None:
+        """Hand an expected connection to the server."""
+        self._hand_over(
+            connection, messages.AddConnection(request.source_group, request.generation, False)
+        )
+
+    async def take_snapshot(
+        self, label: PieceLabel, step: int, references: list[FileReference]
+    ) -> tuple[Buffer, int]:
+        """Return the files' piece and its size. All groups are frozen.
+
+        Raises:
+            ConnectionError: The server has ended, or has stopped the job.
+        """
+        async with self._snapshot_lock:
+            if (link := self._link) is None:
+                self._raise_ended()
+            snapshot = await link.call(
+                messages.TakeSnapshot(references, label.checkpoint_id == EVIDENCE_ID)
+            )
+            if isinstance(snapshot, messages.SnapshotRefused):
+                self._fail(Failure("error", snapshot.message))
+            if not isinstance(snapshot, messages.SnapshotTaken):
+                self._raise_ended()
+            buffer = await self._acquire_buffer(link, label, snapshot.byte_bound)
+            call = link.call(messages.WritePiece(label, step), [buffer.descriptor])
+            with contextlib.ExitStack() as cleanup:
+                # After a cancellation, the server still writes until it answers or ends.
+                cleanup.callback(
+                    call.add_done_callback, lambda _: self._release_buffer(buffer, call)
+                )
+                if not isinstance(written := await asyncio.shield(call), messages.PieceWritten):
+                    self._raise_ended()
+                cleanup.pop_all()
+            return buffer, written.byte_count
+
+    async def save_evidence(self) -> None:
+        """Upload this group's share of a failed run's files. Every instance must call it.
+
+        Raises:
+            ConnectionError: The server has ended.
+            TideoverError: The store, or another group, has failed.
+        """
+        route = self._plan.routes[self._group]
+        is_loaded = self._load_result is not None and self._load_result.done()
+        if not is_loaded or (route is not None and route.instance_id != self._instance_id):
+            return
+        label = self._create_label(EVIDENCE_ID)
+        buffer, byte_count = await self.take_snapshot(label, 0, [])
+        try:
+            piece = read_piece(buffer.view[:byte_count], label)
+            await upload_evidence(self._context, self._settings, piece)
+        finally:
+            self._context.cache.pool.release(buffer)
+
+    def close(self) -> None:
+        """End the server, if there is one."""
+        if self._link is not None:
+            self._link.close()
+        self._link = self._generation = None
+        self._close_connections(range(self._settings.group_count))
+
+    def _create_label(self, checkpoint_id: str) -> PieceLabel:
+        index = self._context.settings.parameters.group_size
+        return PieceLabel(self._context.job_id, checkpoint_id, self._group, index)
+
+    def _raise_ended(self) -> NoReturn:
+        raise ConnectionError(f"the file server of group {self._group} has ended")
+
+    def _send(self, message: messages.ToServer) -> None:
+        if self._link is not None:
+            self._link.send(message)
+
+    def _handle_event(self, event: messages.ToAgent) -> None:
+        assert self._link is not None
+        match event:
+            case messages.RequestConnection():
+                route = self._plan.routes[event.group]
+                # Without a route, the server asks again after the next `DropConnections`.
+                if route is not None:
+                    self._context.tasks.start(self._connect(self._link, route, event))
+            case messages.LinkLost():
+                self._report_link_failure(self._plan.routes[event.group])
+            case messages.Failed():
+                self._fail(Failure("error", event.message))
+            case messages.Problem():
+                self._context.record(history.Problem(message=event.message))
+
+    async def _connect(
+        self, link: ServerLink, route: Route, event: messages.RequestConnection
+    ) -> None:
+        def is_current() -> bool:
+            is_routed = self._plan.routes[event.group] == route
+            return is_routed and self._link is link and self._generation == event.generation
+
+        request = FileRequest(event.generation, self._instance_id, self._group, route.instance_id)
+        while is_current():
+            try:
+                connection = await self._context.network.connect(
+                    route.node_id, route.address, request
+                )
+            except OSError:
+                if is_current():
+                    self._report_link_failure(route)
+                await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
+                continue
+            if is_current():
+                self._hand_over(
+                    connection, messages.AddConnection(event.group, event.generation, True)
+                )
+            else:
+                connection.close()
+            return
+
+    def _hand_over(self, connection: socket.socket, message: messages.AddConnection) -> None:
+        assert self._link is not None
+        if previous := self._connections.get(key := (message.group, message.is_outgoing)):
+            previous.close()
+        self._connections[key] = connection
+        self._link.send(message, [connection.fileno()])
+
+    def _close_connections(self, groups: Container[int]) -> None:
+        for key in [key for key in self._connections if key[0] in groups]:
+            self._connections.pop(key).close()
+
+    def _report_link_failure(self, route: Route | None) -> None:
+        if route is not None and self._generation is not None:
+            failure = LinkFailure(
+                route.node_id, self._generation, route.instance_id, self._instance_id
+            )
+            self._context.submit(events.LinkFailed(failure))
+
+    async def _acquire_buffer(self, link: ServerLink, label: PieceLabel, byte_count: int) -> Buffer:
+        context, user = self._context, (self._instance_id, label.index)
+        while self._link is link:
+            try:
+                pool = context.cache.pool
+                return pool.take_free(byte_count, user) or await run_in_thread(
+                    pool.acquire, byte_count, user
+                )
+            except CacheError as error:
+                context.submit(
+                    events.AllocationFailed((label.checkpoint_id, label.group), str(error))
+                )
+                await asyncio.sleep(context.settings.parameters.heartbeat_seconds)
+        self._raise_ended()
+
+    def _release_buffer(self, buffer: Buffer, call: "asyncio.Future[Result | None]") -> None:
+        """A server whose channel has closed may still write, so its buffer is not reused."""
+        pool = self._context.cache.pool
+        (pool.destroy if call.result() is None else pool.release)(buffer)

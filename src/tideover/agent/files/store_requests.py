@@ -1,0 +1,79 @@
+"""Executes a file server's requests to the store."""
+
+import asyncio
+import functools
+
+import msgspec
+
+from tideover.agent.context import NodeContext
+from tideover.agent.files.pacing import consume_in_background
+from tideover.errors import ConfigurationError
+from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunks import download_chunk, upload_chunk, verify_chunk
+from tideover.filesystem.inputs.registry import InputRegistry, list_inbox
+from tideover.filesystem.settings import FileServerSettings
+from tideover.store.commit_log import CommitLog
+
+FIRST_POLL_SECONDS = 0.02
+
+
+class PollDelay:
+    """A delay that grows to the heartbeat's period."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._seconds = FIRST_POLL_SECONDS
+        self._max_seconds = context.settings.parameters.heartbeat_seconds
+
+    async def sleep(self) -> None:
+        await asyncio.sleep(self._seconds)
+        self._seconds = min(1.5 * self._seconds, self._max_seconds)
+
+
+class StoreRequests:
+    """The requests of one instance's servers."""
+
+    def __init__(self, context: NodeContext, settings: FileServerSettings) -> None:
+        self._context = context
+        self._settings = settings
+        self._consume = functools.partial(consume_in_background, context.outbound)
+        self._get_registry = functools.lru_cache(1)(
+            lambda scope: InputRegistry(context.store, settings, scope, self._consume)
+        )
+
+    async def execute(self, request: messages.StoreRequest) -> bytes:
+        """Return the reply, after any outage. A `TideoverError` must stop the job."""
+        if isinstance(request, messages.StartInputs):
+            return b"%d" % await self._start_inputs()
+        return await self._context.call_store(self._execute_blocking, request)
+
+    async def _start_inputs(self) -> int:
+        """Return once the launch directory is recorded. Only the first group walks it."""
+        context, delay = self._context, PollDelay(self._context)
+        if (tail := await context.call_store(CommitLog(context.store).read_tail)) is None:
+            raise ConfigurationError("the job was deleted from the store")
+        registry = self._get_registry(tail.run_index)
+        if self._settings.group == 0:
+            await context.call_store(registry.create_index, context.settings.input_files)
+        while not await context.call_store(registry.has_index):
+            await delay.sleep()
+        return tail.run_index
+
+    def _execute_blocking(self, request: messages.StoreRequest) -> bytes:
+        context = self._context
+        match request:
+            case messages.StoreChunk(digest, data):
+                verify_chunk(digest, data, "the file server's message")
+                upload_chunk(context.store, digest, data, self._consume)
+            case messages.FetchChunk(digest):
+                data = download_chunk(context.store, digest)
+                context.inbound.consume(len(data))
+                return data
+            case messages.GetDirectory(scope, path, name):
+                return self._get_registry(scope).get_directory(path, name)
+            case messages.GetSpan(scope, path, entry, index, may_store):
+                return self._get_registry(scope).get_span(path, entry, index, may_store=may_store)
+            case messages.ListInbox():
+                return msgspec.msgpack.encode(list_inbox(context.store, self._settings))
+            case messages.GetInboxEntry(scope, path):
+                return self._get_registry(scope).get_inbox_entry(path)
+        return b""

@@ -1,0 +1,223 @@
+"""Where an agent's log entries, status and ranks' lines go: to a launcher, or directly out."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from tideover.agent import supervisor_messages as messages
+from tideover.agent.connections.framing import encode_frame, receive_frame_blocking
+from tideover.agent.context import NodeContext
+from tideover.agent.logs.descriptions import describe_entry
+from tideover.agent.logs.line_writer import LineWriter, write_all
+from tideover.agent.logs.lines import LineFilter
+from tideover.agent.logs.log_recorder import LogRecorder
+from tideover.agent.tasks import run_in_thread
+from tideover.errors import StoreError
+from tideover.protocol.history import AnyEntry, Entry, Phase, PhaseStarted
+from tideover.protocol.records import JobDescription
+from tideover.protocol.status import JobStatus
+from tideover.store.base import Store
+from tideover.store.event_log import MERGE_PERIOD_SECONDS, EventLogWriter
+from tideover.ticks import wait_for_tick
+
+EVENT_FLUSH_SECONDS = 1.0
+MAX_LINE_BATCH_BYTES = 1 << 20
+LINES_OVERHEAD_BYTES = 64
+
+_decoder: msgspec.msgpack.Decoder[messages.FromSupervisor] = msgspec.msgpack.Decoder(
+    messages.FromSupervisor
+)
+
+
+class Reporter(Protocol):
+    """The destination of everything that an agent tells the user.
+
+    Attributes:
+        logs: The writer of the ranks' logs, unless that is the launcher.
+    """
+
+    logs: LogRecorder | None
+
+    def record(self, entry: AnyEntry) -> None:
+        """Add an entry to the event log."""
+
+    def has_breakpoint(self, entry: Entry) -> bool:
+        """Return whether `record` would wait for the launcher to inject a fault."""
+
+    def print_lines(self, lines: messages.LinesPrinted) -> None:
+        """Pass on a rank's lines."""
+
+    def flush_lines(self) -> None:
+        """Return when the lines so far have left this node."""
+
+    def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
+        """Pass on a rank's standard error."""
+
+    def report_status(self, status: JobStatus) -> None:
+        """Pass on the coordinator's status."""
+
+    async def run(self) -> None:
+        """Do the background work."""
+
+    async def save_events(self, context: NodeContext) -> None:
+        """Return when the entries so far would outlast the loss of this node."""
+
+    async def flush(self) -> None:
+        """Finish the background work before the agent exits."""
+
+
+class SupervisedReporter:
+    """Reports to the launcher, and passes its requests to `handle_request`."""
+
+    def __init__(
+        self, connection: socket.socket, handle_request: Callable[[messages.FromSupervisor], None]
+    ) -> None:
+        connection.setblocking(True)
+        self._connection = connection
+        self._handle_request = handle_request
+        self.logs: LogRecorder | None = None
+        self._breakpoints: tuple[Phase, ...] = ()
+        self._lines: list[messages.LinesPrinted] = []
+        self._line_bytes = 0
+
+    def record(self, entry: AnyEntry) -> None:
+        self._send(messages.EntryRecorded(entry))
+        if isinstance(entry, PhaseStarted) and self.has_breakpoint(entry):
+            self._send(messages.BreakpointReached(entry.phase))
+            while not isinstance(self._receive(), messages.Continue):
+                pass
+
+    def has_breakpoint(self, entry: Entry) -> bool:
+        return isinstance(entry, PhaseStarted) and entry.phase in self._breakpoints
+
+    def print_lines(self, lines: messages.LinesPrinted) -> None:
+        if not self._lines:
+            asyncio.get_running_loop().call_soon(self.flush_lines)
+        self._lines.append(lines)
+        self._line_bytes += sum(map(len, lines.lines)) + len(lines.lines) + LINES_OVERHEAD_BYTES
+        if self._line_bytes >= MAX_LINE_BATCH_BYTES:
+            self.flush_lines()
+
+    def flush_lines(self) -> None:
+        if self._lines:
+            batch, self._lines, self._line_bytes = messages.LinesBatch(self._lines), [], 0
+            self._send(batch)
+
+    def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
+        self._send(text)
+
+    def report_status(self, status: JobStatus) -> None:
+        self._send(messages.StatusChanged(status))
+
+    async def run(self) -> None:
+        asyncio.get_running_loop().add_reader(self._connection.fileno(), self._receive_available)
+        self._connection.setblocking(True)  # uvloop makes a polled descriptor non-blocking.
+
+    async def save_events(self, context: NodeContext) -> None:
+        pass  # The launcher has them.
+
+    async def flush(self) -> None:
+        self.flush_lines()
+
+    def _receive_available(self) -> None:
+        # A breakpoint may have consumed the message that made the socket readable.
+        with contextlib.suppress(BlockingIOError):
+            with contextlib.suppress(ConnectionError):
+                self._connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            self._receive()
+
+    def _receive(self) -> messages.FromSupervisor:
+        try:
+            message = receive_frame_blocking(self._connection, _decoder)
+        except ConnectionError:
+            self._kill_node()
+            raise
+        if isinstance(message, messages.SetBreakpoints):
+            self._breakpoints = message.phases
+        else:
+            self._handle_request(message)
+        return message
+
+    def _send(self, message: messages.ToSupervisor) -> None:
+        self.flush_lines()
+        try:
+            self._connection.sendall(encode_frame(message))
+        except ConnectionError:
+            self._kill_node()
+
+    def _kill_node(self) -> None:
+        """The launcher is gone. It made this process the leader of the node's process group."""
+        os.killpg(os.getpid(), signal.SIGKILL)
+
+
+class StandaloneReporter:
+    """Writes the logs to the store, and lines and messages to the standard streams."""
+
+    def __init__(self, store: Store, node_id: str, job: JobDescription) -> None:
+        self._writer = EventLogWriter(store, node_id, job.job_id)
+        self._logs = LogRecorder(store, job.job_id, job.group_count)
+        self.logs: LogRecorder | None = self._logs
+        self._filter = LineFilter()
+        self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
+        self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))
+
+    def record(self, entry: AnyEntry) -> None:
+        self._writer.add(entry)
+        self._logs.handle_entry(entry)
+        if description := describe_entry(entry):
+            self._messages.add(f"tideover: {description}\n".encode(errors="backslashreplace"))
+
+    def has_breakpoint(self, entry: Entry) -> bool:
+        return False
+
+    def print_lines(self, lines: messages.LinesPrinted) -> None:
+        self._logs.add_lines(lines)
+        self._output.add(b"\n".join([*self._filter.filter(lines), b""]))
+
+    def flush_lines(self) -> None:
+        pass
+
+    def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
+        self._logs.add_error_text(text)
+        self._messages.add(text.text)
+
+    def report_status(self, status: JobStatus) -> None:
+        pass
+
+    async def run(self) -> None:
+        await asyncio.gather(
+            self._flush_events_periodically(), self._merge_events_periodically(), self._logs.run()
+        )
+
+    async def save_events(self, context: NodeContext) -> None:
+        await context.call_store(self._writer.flush)
+
+    async def flush(self) -> None:
+        try:
+            await asyncio.gather(self._flush_events(), self._logs.flush())
+        finally:
+            self._output.close()
+            self._messages.close()
+
+    async def _flush_events_periodically(self) -> None:
+        while True:
+            await wait_for_tick(EVENT_FLUSH_SECONDS)
+            if self._writer.is_flush_due:
+                await self._flush_events()
+
+    async def _merge_events_periodically(self) -> None:
+        while True:
+            await wait_for_tick(MERGE_PERIOD_SECONDS)
+            await run_in_thread(self._writer.merge_segments)
+
+    async def _flush_events(self) -> None:
+        with contextlib.suppress(StoreError):  # The writer keeps the entries.
+            await run_in_thread(self._writer.flush)

@@ -1,0 +1,150 @@
+"""Keeps the piece cache within the memory that the ranks leave, and explains their failures."""
+
+import asyncio
+import contextlib
+import math
+import time
+
+from msgspec.structs import replace
+
+from tideover.agent.cache import capacity
+from tideover.agent.cache.buffers import get_capacity
+from tideover.agent.cache.spill import shrink_cache
+from tideover.agent.context import NodeContext
+from tideover.agent.local_faults import find_local_fault
+from tideover.agent.process_usage import (
+    ActivityMeter,
+    GrowthEstimator,
+    raise_oom_score,
+    read_descendants,
+)
+from tideover.agent.startup.file_systems import is_in_memory
+from tideover.agent.tasks import run_in_thread
+from tideover.memory import count_oom_kills, read_memory
+from tideover.protocol import events, history
+from tideover.protocol.messages import NodeFault
+from tideover.units import format_size
+
+SAMPLE_SECONDS = 2.0
+IDLE_SAMPLE_SECONDS = 10.0
+# The period while the cache is larger than the memory that is still free.
+SHORTAGE_SAMPLE_SECONDS = 0.5
+# The cache shrinks only if it exceeds its budget by this share, since the budget fluctuates.
+TOLERATED_EXCESS_SHARE = 0.03
+# A smaller cache, as a share of the node's memory, does not explain a kill.
+MIN_BLAMED_CACHE_SHARE = 0.05
+
+
+class NodeResources:
+    """Samples the node's memory, disk and processes in threads.
+
+    Attributes:
+        free_bytes: This node's share of the available memory.
+        is_restoring: Some ranks of this node have yet to load their pieces.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self.free_bytes = capacity.get_free_memory(context.settings)
+        self.is_restoring = False
+        self.activity = ActivityMeter()
+        self._context, self._pool = context, context.cache.pool
+        self._is_budget_fixed = context.settings.cache_memory_bytes is not None
+        self._growth = GrowthEstimator()
+        self._known_pids: set[int] = set()
+        self._max_budget_bytes = math.inf
+        self._oom_kill_count = count_oom_kills()
+        self._pool.measure_budget = self._measure_budget
+        self._pool.disk_budget_bytes = capacity.measure_disk_budget(context)
+        if not self._is_budget_fixed and is_in_memory(self._pool.spill_directory):
+            self._pool.has_disk = False
+
+    async def run(self) -> None:
+        """Sample until cancelled."""
+        context, pool = self._context, self._pool
+        while True:
+            pool.own_bundle_bytes = self._get_own_bundle_bytes() or pool.own_bundle_bytes
+            await run_in_thread(pool.update_budget)
+            max_bytes = int(pool.memory_budget_bytes * (1 + TOLERATED_EXCESS_SHARE))
+            if not self._is_budget_fixed and pool.memory_bytes > max_bytes:
+                await shrink_cache(context)
+            seconds = IDLE_SAMPLE_SECONDS if context.ticker.is_idle else SAMPLE_SECONDS
+            is_short = pool.memory_bytes > self.free_bytes
+            await context.ticker.wait(SHORTAGE_SAMPLE_SECONDS if is_short else seconds)
+
+    async def explain_failure(self, event: events.InstanceFailed) -> events.InstanceFailed:
+        """Return `event` with its diagnosis. Report a fault of this node that explains it."""
+        context, settings, message = self._context, self._context.settings, event.failure.message
+        directories = filter(None, (settings.work_directory, settings.restart_directory))
+        fault = None
+        with contextlib.suppress(TimeoutError):  # The disk hangs.
+            async with asyncio.timeout(context.network.timeout_seconds):
+                kill_count = await run_in_thread(count_oom_kills)
+                is_killed, self._oom_kill_count = kill_count > self._oom_kill_count, kill_count
+                if is_killed and _may_be_killed(message):
+                    message, fault = await self._handle_oom_kill(message)
+                fault = fault or await run_in_thread(find_local_fault, message, directories)
+        if fault:
+            context.submit(events.NodeFaulted(fault))
+        return replace(event, failure=replace(event.failure, message=message))
+
+    async def _handle_oom_kill(self, message: str) -> tuple[str, NodeFault | None]:
+        """The next attempt has the cache's memory too. If that is little, no attempt is made."""
+        context, cached_bytes = self._context, self._pool.memory_bytes
+        total_bytes = (await run_in_thread(read_memory)).total_bytes
+        message += (
+            f". The kernel has killed a process on {context.settings.node_id} for lack of memory: "
+            f"the node has {format_size(total_bytes)}, of which the piece cache takes "
+            f"{format_size(cached_bytes)}"
+        )
+        if cached_bytes < MIN_BLAMED_CACHE_SHARE * total_bytes * context.settings.memory_share:
+            message += ". Use more nodes, or nodes with more memory"
+        elif self._is_budget_fixed:
+            message += ". Lower --cache-memory, or use more nodes"
+        elif self._max_budget_bytes and self._pool.has_disk:
+            self._max_budget_bytes = self._pool.memory_budget_bytes = 0
+            note = f"the piece cache of {context.settings.node_id} moves to its disk"
+            context.record(history.Problem(message=note))
+            context.tasks.start(shrink_cache(context))
+            return message, None
+        else:
+            message += ". Use more nodes, or a --cache-directory on a disk"
+        return message, NodeFault(message, is_certain=False)
+
+    def _get_own_bundle_bytes(self) -> int:
+        cache = self._context.cache
+        sizes = dict.fromkeys(cache.local_groups, 0)
+        for (_, group), bundle in cache.bundles.items():
+            if group in sizes and not bundle.is_wave:
+                sizes[group] = max(sizes[group], sum(map(get_capacity, bundle.byte_counts)))
+        return sum(sizes.values())
+
+    def _measure_budget(self) -> int:
+        """The pool calls this in a thread, while it allocates nothing."""
+        context, pool = self._context, self._pool
+        pool.disk_budget_bytes = capacity.measure_disk_budget(context)
+        # A step may free or allocate an array between two reads, so the larger growth counts.
+        usages, restored_bytes = read_descendants(), pool.own_bundle_bytes * self.is_restoring
+        self.free_bytes = capacity.get_free_memory(context.settings)
+        growth_bytes = max(
+            self._growth.estimate_growth(item, restored_bytes)
+            for item in (usages, read_descendants())
+        )
+        self.activity.add_sample(usages, time.monotonic())
+        for pid in usages.keys() - self._known_pids:
+            raise_oom_score(pid)
+        self._known_pids = set(usages)
+        if self._is_budget_fixed:
+            return pool.memory_budget_bytes
+        usable_bytes = max(0, pool.memory_bytes + self.free_bytes - growth_bytes)
+        budget_bytes = capacity.compute_budget(
+            usable_bytes,
+            pool.own_bundle_bytes,
+            int(pool.disk_budget_bytes),
+            context.settings.parameters.replica_count,
+        )
+        return int(min(budget_bytes, self._max_budget_bytes))
+
+
+def _may_be_killed(message: str) -> bool:
+    """A shell reports its command's SIGKILL as the exit code 137."""
+    return "killed by signal 9 " in message or "exited with code 137" in message

@@ -1,0 +1,137 @@
+"""Everything that one agent process is started with."""
+
+import os
+
+import msgspec
+
+from tideover.agent.startup.program import Program
+from tideover.agent.startup.rank_environment import NATIVE_LEVEL
+from tideover.checks import Check
+from tideover.protocol.parameters import Parameters
+
+
+class NoticeSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """A cloud's metadata service.
+
+    Attributes:
+        source: A key of `notices.sources.SOURCES`.
+        url: None for the cloud's own address.
+        preemption_seconds: The length of a notice that carries no deadline.
+    """
+
+    source: str
+    url: str | None
+    preemption_seconds: float
+
+
+class ProvisioningSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """The commands that start and delete machines. `fallback_command` may be empty."""
+
+    request_command: tuple[str, ...]
+    release_command: tuple[str, ...]
+    fallback_command: tuple[str, ...]
+    fallback_delay_seconds: float
+    boot_timeout_seconds: float
+    spare_count: int
+    max_node_count: int
+
+
+class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """The settings of one agent.
+
+    Attributes:
+        input_files: Files that are part of the program's identity.
+        log_paths: The real paths that the command writes: its logs, its summary and its store.
+        input_names: The `--input` files of a compiled model's job. Set like `seed`.
+        unchecked_input_names: Those of them that may change or vanish. Set like `seed`.
+        cpu_level: `native`, or the x86-64 level to which the ranks' libraries are pinned.
+        cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
+        store_location: A directory, `s3://bucket/prefix` or the file server's URL.
+        restart_from: The name of the job, in the same store, from which a new job starts.
+        restart_step: The step of that job's checkpoint; None for its newest.
+        output_umask: The umask of the published output; None leaves it as it is.
+        seed: The job's `JobDescription.seed`, once the agent has joined it.
+        imported_step: The step of the job's imported checkpoint, or 0. Set like `seed`.
+        node_id: Unique in the job's whole history.
+        failure_domain: Empty for the one that `notice_source` reports.
+        advertised_host: The name or address under which other nodes reach this one.
+        work_directory: An existing, private, node-local directory for the ranks' output.
+        restart_directory: A private directory, normally in memory, for the files of `--exec`.
+        cache_memory_bytes: The cache's memory budget; None to derive it from free memory.
+        cache_directory: Where the cache spills beyond its budget; None for `work_directory`.
+        memory_share: The fraction of this machine's memory and disk that the node may use.
+        link_bytes_per_second: A cap on the node's piece transfers, in each direction.
+        start_index: An outcome in the commit log up to this index belongs to an earlier run. None
+            for the tail at the time when the agent starts.
+        may_bind: Ranks may bind themselves to cores.
+        run_id: Agents with the same id share the `start_index` of the first of them.
+        notify_command: The words of `--notify-command`, or none.
+        resume_command: The command line that `tideover status` shows for a resume.
+    """
+
+    program: Program
+    input_files: tuple[str, ...] = ()
+    log_paths: tuple[str, ...] = ()
+    input_names: tuple[str, ...] = ()
+    unchecked_input_names: tuple[str, ...] = ()
+    cpu_level: str = NATIVE_LEVEL
+    cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
+    parameters: Parameters
+    store_location: str
+    job_name: str
+    restart_from: str | None = None
+    restart_step: int | None = None
+    output_umask: int | None = None
+    seed: str = ""
+    imported_step: int = 0
+    token: str
+    node_id: str
+    failure_domain: str
+    listen_host: str = "127.0.0.1"
+    listen_port: int = 0
+    advertised_host: str = "127.0.0.1"
+    notice_seconds: float = 120.0
+    work_directory: str
+    restart_directory: str | None = None
+    cache_memory_bytes: int | None = None
+    cache_directory: str | None = None
+    memory_share: float = 1.0
+    link_bytes_per_second: float | None = None
+    start_index: int | None = None
+    is_divergence_fatal: bool = True
+    may_bind: bool = True
+    ignored_checks: frozenset[Check] = frozenset()
+    ignored_files: tuple[str, ...] = ()
+    run_id: str | None = None
+    notice_source: NoticeSettings | None = None
+    provisioning: ProvisioningSettings | None = None
+    notify_command: tuple[str, ...] = ()
+    notify_delay_seconds: float = 600.0
+    resume_command: str = ""
+
+    @property
+    def is_loopback(self) -> bool:
+        """Whether all nodes of the job are on this machine."""
+        return self.advertised_host in ("127.0.0.1", "localhost", "::1")
+
+    @property
+    def piece_count(self) -> int:
+        """The number of pieces in a bundle. A sandbox has one more, for the group's files."""
+        return self.parameters.group_size + (self.program.sandbox is not None)
+
+    @property
+    def hidden_paths(self) -> tuple[str, ...]:
+        """The real paths that the ranks in a sandbox must not see."""
+        directories = filter(None, (self.work_directory, self.cache_directory))
+        secret_paths = self.program.sandbox.secret_paths if self.program.sandbox else ()
+        return (*self.log_paths, *map(os.path.realpath, directories), *secret_paths)
+
+    @property
+    def job_location(self) -> str:
+        """The job's directory or prefix in the store."""
+        return f"{self.store_location.rstrip('/')}/{self.job_name}"
+
+    @property
+    def output_location(self) -> str:
+        """Where the store holds the job's output files."""
+        return f"{self.job_location}/output/"

@@ -1,0 +1,92 @@
+"""Decides which files of an `--input` directory a node must have as the job's first node had them.
+
+With `--input .` that directory also gets logs, and whatever the user puts there later.
+"""
+
+import contextlib
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.program import (
+    INPUT_KEY_PATTERN,
+    describe_differences,
+    format_input_key,
+    list_input_names,
+)
+from tideover.output.comparison import compute_file_digest
+from tideover.protocol.records import JobDescription
+from tideover.rank.compiled.inputs import is_generated_name
+from tideover.rank.files.scope import FileScope
+
+
+def list_log_names(settings: NodeSettings) -> tuple[str, ...]:
+    """Return the names that the command's logs have in its `--input` directories."""
+    prefixes = [os.path.join(os.path.realpath(path), "") for path in settings.input_files]
+    return tuple(
+        path.removeprefix(prefix)
+        for path in settings.log_paths
+        for prefix in prefixes
+        if path.startswith(prefix)
+    )
+
+
+def list_unchecked_names(
+    job: JobDescription, names: Iterable[str], settings: NodeSettings
+) -> set[str]:
+    """Return those of the inputs `names` that may differ from the job's identity."""
+    log_names = {*job.log_names, *list_log_names(settings)}
+    log_patterns = set(map(_derive_log_pattern, log_names))
+    is_exempt = FileScope([], []).exclude([], [], settings.ignored_files).is_exempt
+    directories = list(filter(os.path.isdir, settings.input_files))
+    explicit_names = set(map(os.path.basename, set(settings.input_files) - set(directories)))
+    matches = filter(None, map(INPUT_KEY_PATTERN.fullmatch, job.identity))
+    digests = {match["name"]: job.identity[match.string] for match in matches}
+    empty_digest = compute_file_digest(Path(os.devnull))
+
+    def is_unchecked(name: str) -> bool:
+        # A model's working directory gets only the files of the identity.
+        if name not in digests and settings.program.model:
+            return True
+        paths = [os.path.join(directory, name) for directory in directories]
+        # An input may be named like a log, as with `fort.10` and `> fort.6`.
+        if _derive_log_pattern(name) in log_patterns and (
+            digests.get(name, empty_digest) == empty_digest or any(map(_has_message, paths))
+        ):
+            return True
+        is_ignored = any(map(is_exempt, map(os.fsencode, paths)))
+        return name in log_names or is_generated_name(name) or is_ignored
+
+    return set(filter(is_unchecked, set(names) - explicit_names)) if directories else set()
+
+
+def compare_identities(
+    job: JobDescription, identity: dict[str, str], settings: NodeSettings
+) -> list[str]:
+    """Return one line for each difference of a node's `identity` that can affect the job."""
+    names = (*list_input_names(job.identity), *list_input_names(identity))
+    unchecked_names = list_unchecked_names(job, names, settings)
+
+    def select_items(items: dict[str, str]) -> dict[str, str]:
+        matches = filter(None, map(INPUT_KEY_PATTERN.fullmatch, items))
+        selected = {key: items[key] for key in items if not INPUT_KEY_PATTERN.fullmatch(key)}
+        inputs = [match for match in matches if match["name"] not in unchecked_names]
+        for index, match in enumerate(sorted(inputs, key=lambda item: int(item["index"])), start=1):
+            selected[format_input_key(index, match["name"])] = items[match.string]
+        return selected
+
+    return describe_differences(select_items(job.identity), select_items(identity))
+
+
+def _has_message(path: str) -> bool:
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        return b"tideover: " in file.read(1 << 16)
+    return False
+
+
+def _derive_log_pattern(name: str) -> str:
+    """The logs of several agents or runs differ in a number, a host name or the stream."""
+    is_log = re.search(r"(\A|[-_./])(logs?|out|err|stdout|stderr)([-_./0-9]|\Z)", name)
+    return "" if is_log else re.sub(r"\d+", "0", name)

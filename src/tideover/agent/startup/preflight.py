@@ -1,0 +1,124 @@
+"""Refuses a machine that cannot run its nodes, before any rank starts."""
+
+import os
+import platform
+import resource
+import shutil
+import socket
+
+from tideover.agent.settings import NodeSettings
+from tideover.console import print_message
+from tideover.errors import ConfigurationError
+from tideover.listener import create_listener
+from tideover.memory import read_memory
+from tideover.rank.files.system_call_filter import read_kernel_version
+from tideover.system_calls import open_process_descriptor
+from tideover.units import format_size
+
+# Measured in journal/preflight.md. Memory is a lower bound, for a program without state.
+_BYTES_PER_PROCESS = 5_000_000
+_PROCESSES_PER_NODE = 2
+_BASE_DESCRIPTOR_COUNT = 64
+_DESCRIPTORS_PER_RANK = 14
+_DESCRIPTORS_PER_NODE = 2
+CONNECT_TIMEOUT_SECONDS = 3.0
+SHARED_MEMORY_DIRECTORY = "/dev/shm"
+# MPICH's segments, measured in journal/deployment.md.
+_SHARED_BYTES_PER_RANK = 5 << 20
+
+
+def check_kernel(settings: NodeSettings) -> None:
+    """Only `--exec` needs more than Linux 4.18. The call is tried, since vendors backport it."""
+    if settings.program.model is None:
+        return
+    try:
+        os.close(open_process_descriptor(os.getpid()))
+    except OSError as error:
+        raise ConfigurationError(
+            "--exec needs the system call pidfd_open, which Linux has from 5.3 on and a "
+            f"container's seccomp profile must allow. On this Linux {platform.release()} it "
+            f"fails: {error.strerror}"
+        ) from error
+
+
+def check_verification_kernel() -> None:
+    """Without the filter, `verify` could not keep the program from changing files."""
+    try:
+        read_kernel_version()
+    except OSError as error:
+        raise ConfigurationError(
+            f"verify needs Linux 5.5 or later on x86_64 or aarch64, and {error.strerror}"
+        ) from error
+
+
+def check_shared_memory(settings: NodeSettings, local_node_count: int) -> None:
+    """MPICH crashes when its segments fill /dev/shm. An image needs no MPI library."""
+    model = settings.program.model
+    if model is None or model.uses_images:
+        return
+    total_bytes = shutil.disk_usage(SHARED_MEMORY_DIRECTORY).total
+    parameters = settings.parameters
+    rank_count = parameters.group_size * min(local_node_count, parameters.group_count)
+    required_bytes = rank_count * _SHARED_BYTES_PER_RANK
+    if 0 < total_bytes < required_bytes:  # An unlimited tmpfs reports 0.
+        raise ConfigurationError(
+            f"{SHARED_MEMORY_DIRECTORY} has only {format_size(total_bytes)}, and with --exec the "
+            f"MPI library needs at least {format_size(required_bytes)} there for {rank_count} "
+            "ranks. Enlarge it with `docker run --shm-size`, or in Kubernetes mount an emptyDir "
+            "with `medium: Memory` there"
+        )
+
+
+def check_memory(settings: NodeSettings, local_node_count: int) -> None:
+    """Compare with the total, not the free memory: a replacement must survive a passing load."""
+    process_count = local_node_count * (settings.parameters.group_size + _PROCESSES_PER_NODE)
+    process_bytes = process_count * _BYTES_PER_PROCESS
+    cache_bytes = local_node_count * (settings.cache_memory_bytes or 0)
+    total_bytes = read_memory().total_bytes
+    if process_bytes + cache_bytes > total_bytes:
+        raise ConfigurationError(
+            f"not enough memory for {local_node_count} node(s) on this machine: {process_count} "
+            f"processes need at least {format_size(process_bytes)} and --cache-memory reserves "
+            f"{format_size(cache_bytes)} in all, but the machine or its control group has "
+            f"{format_size(total_bytes)}"
+        )
+
+
+def check_descriptor_limit(settings: NodeSettings, node_count: int) -> None:
+    """Any node may become the coordinator. Agents raise their soft limit to the hard one."""
+    rank_count = settings.parameters.group_size
+    required_count = (
+        _BASE_DESCRIPTOR_COUNT
+        + _DESCRIPTORS_PER_RANK * rank_count
+        + _DESCRIPTORS_PER_NODE * node_count
+    )
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if hard_limit < required_count:
+        raise ConfigurationError(
+            f"{node_count} nodes with --ranks-per-node {rank_count} need {required_count} file "
+            f"descriptors per agent, but the hard limit (`ulimit -Hn`) is {hard_limit}"
+        )
+
+
+def check_address(settings: NodeSettings) -> None:
+    """Listen briefly, and connect to that socket by the advertised host."""
+    host = settings.advertised_host
+    advice = "set --advertise to a name or address of this machine that --listen covers"
+    if host in ("0.0.0.0", "::"):
+        raise ConfigurationError(f"other nodes cannot connect to {host}; {advice}")
+    with create_listener(settings.listen_host, settings.listen_port) as listener:
+        port = listener.getsockname()[1]
+        problem = (
+            f"this node listens on {settings.listen_host}:{port}, but cannot reach itself at the "
+            f"advertised host {host!r}"
+        )
+        listener.settimeout(CONNECT_TIMEOUT_SECONDS)
+        try:
+            with socket.create_connection((host, port), CONNECT_TIMEOUT_SECONDS):
+                listener.accept()[0].close()
+        except (OSError, UnicodeError) as error:
+            # Peers may reach an address that a NAT does not loop back, and DNS may recover.
+            if isinstance(error, TimeoutError) or error.args[0] == socket.EAI_AGAIN:
+                print_message(f"warning: {problem}: {error}")
+            else:
+                raise ConfigurationError(f"{problem}: {error}; {advice}") from error

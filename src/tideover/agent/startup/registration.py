@@ -1,0 +1,208 @@
+"""Creates a job in the store, or checks that a program may resume it."""
+
+import contextlib
+import os
+import re
+import secrets
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tideover.agent.files.software import check_software, list_packages
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.cpu_features import LEVEL_KEY, RECIPROCAL_KEY
+from tideover.agent.startup.input_comparison import compare_identities, list_log_names
+from tideover.agent.startup.preflight import check_address
+from tideover.agent.startup.program import compute_identity, describe_differences
+from tideover.agent.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
+from tideover.checks import Check
+from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.output.comparison import compute_file_digest
+from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
+from tideover.rank.compiled.settings import IMAGE_KEY
+from tideover.store.base import Store, refuse_rejected_requests
+from tideover.store.commit_log import CommitLog
+from tideover.store.heartbeats import STATUS_KEY, read_status
+from tideover.store.keys import InvalidKeyError, get_digest_prefix, get_search_prefix
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
+from tideover.store.rank_logs import RERUN_MARKER_PREFIX, Marker, RankLogWriter
+
+# What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
+_LEFTOVER_KEY = re.compile(
+    r"(checkpoints|chunks|claims|digests|events|launchers|log|options|provisioning|rank-logs"
+    r"|receipts|runs)/([^/]+/)?[0-9a-f]{32}(/.+)?|heartbeats/[^/]+-[0-9a-f]+|imports/[0-9-]+/\w+"
+)
+
+
+def describe_job(settings: NodeSettings) -> JobDescription:
+    """Return the description of a new job. This reads the program and every input file.
+
+    Raises:
+        ConfigurationError: A file is missing, or the node is unreachable at its own address.
+    """
+    check_address(settings)
+    model = settings.program.model
+    input_paths = [Path(path) for path in settings.input_files]
+    return JobDescription(
+        format_version=FORMAT_VERSION,
+        initial_format_version=FORMAT_VERSION,
+        job_id=secrets.token_hex(16),
+        secret_seed=secrets.token_hex(32),
+        group_count=settings.parameters.group_count,
+        group_size=settings.parameters.group_size,
+        identity=compute_identity(settings.program, input_paths, settings.log_paths),
+        log_names=list_log_names(settings),
+        cpu_features=settings.cpu_features,
+        shared_directory=model.shared_directory if model else None,
+        stdin_digest=_hash_stdin(model.stdin_path if model else None),
+    )
+
+
+def _hash_stdin(path: str | None) -> str | None:
+    """Return None if the file has been removed since the launcher's start."""
+    if path and not os.path.exists(path):
+        return None
+    return compute_file_digest(Path(path)) if path and os.path.isfile(path) else ""
+
+
+@refuse_rejected_requests()
+def register_job(
+    store: Store, proposed: JobDescription, settings: NodeSettings | None = None
+) -> JobDescription:
+    """Create record 0 from `proposed` if it is absent, and return the job's description.
+
+    A job from `--restart-from` that has ended before it saved a step takes the proposed program.
+    With the node's `settings`, logs and the like in an `--input` directory may differ.
+
+    Raises:
+        ConfigurationError: The job has another origin, program, rank layout or CPU features,
+            its prefix holds files that are not a job's, or the store cannot be used.
+        StoreError: The store is unavailable for now.
+    """
+    log = CommitLog(store)
+    job = log.read_job()
+    if job is None:
+        list_leftover_keys(store)
+        check_output_directory(store)
+        store.check_access()
+        job = log.append(Record(index=0, kind="job", job=proposed)).job
+    else:
+        # A store that is merely full or slow must not keep a replacement from its takeover.
+        with contextlib.suppress(StoreError), refuse_rejected_requests():
+            store.check_access()
+    if job is None:
+        raise CorruptDataError("record 0 of the commit log does not describe a job")
+    if proposed.origin not in (None, job.origin):
+        raise ConfigurationError(
+            "the job exists in the store, and was not started with this --restart-from; nothing "
+            "was changed. Choose another --job, or discard its state with --fresh."
+        )
+    tail = log.read_tail() if job.origin else None
+    identity = tail.identity if tail and tail.identity else job.identity
+    is_correctable = proposed.origin is not None and tail is not None and is_unstarted(log, tail)
+    job = replace(job, identity=identity)
+    if is_correctable:
+        differences = []
+    elif settings:
+        differences = compare_identities(job, proposed.identity, settings)
+    else:
+        differences = describe_differences(identity, proposed.identity)
+    if job.group_count != proposed.group_count:
+        differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
+    if job.group_size != proposed.group_size:
+        differences.append(
+            f"--ranks-per-node was {job.group_size} and is now {proposed.group_size}"
+        )
+    if IMAGE_KEY in identity and bool(job.shared_directory) != bool(proposed.shared_directory):
+        differences.append(f"--shared-directory was {job.shared_directory or 'not set'}")
+    if len({job.stdin_digest, proposed.stdin_digest} - {None}) > 1:
+        differences.append("the file of the model's standard input (< FILE) differs")
+    if differences:
+        advice = "A new --job can continue from its checkpoint with --restart-from."
+        raise ConfigurationError(
+            "the job in the store was started with a different program or rank layout:\n"
+            + "".join(f"  {difference}\n" for difference in differences)
+            + "Undo the change to resume it, choose another --job, or discard its state with "
+            + "--fresh."
+            + ("" if IMAGE_KEY in identity else f" {advice}")
+        )
+    _check_cpu_features(job.cpu_features, proposed.cpu_features)
+    if settings and settings.program.sandbox and Check.SOFTWARE not in settings.ignored_checks:
+        check_software(store, job.job_id, list_packages())
+    if tail and is_correctable:  # A correction need not change the identity.
+        store.delete_prefix(get_digest_prefix(job.job_id))
+        store.delete_prefix(get_search_prefix(job.job_id))
+        logs = RankLogWriter(store, job.job_id)
+        logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
+        logs.flush()
+        if identity != proposed.identity:
+            log.append(tail.with_identity(proposed.identity))
+            # Another node's record may have taken the slot.
+            return register_job(store, proposed, settings)
+    return job
+
+
+def is_unstarted(log: CommitLog, tail: Record) -> bool:
+    """Return whether the job has stopped or failed with only its imported checkpoint."""
+    if tail.kind != "stop" or tail.revoked or tail.output:
+        return False
+    imported = log.read(1)
+    return imported is not None and imported.commits == tail.commits
+
+
+def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
+    if RECIPROCAL_KEY not in expected:  # Format version 1 does not record it.
+        actual = {key: value for key, value in actual.items() if key != RECIPROCAL_KEY}
+    differences = describe_differences(expected, actual)
+    if not differences:
+        return
+    job_level = expected.get(LEVEL_KEY, NATIVE_LEVEL)
+    advice = "Use a machine with the job's CPU type, system libraries and environment variables."
+    if job_level != actual.get(LEVEL_KEY, NATIVE_LEVEL):
+        advice = f"Pass the job's --cpu-level {job_level}."
+    elif expected.get(RECIPROCAL_KEY) != actual.get(RECIPROCAL_KEY):
+        advice = "Use a CPU of the job's vendor. No --cpu-level makes two vendors' results equal."
+    elif job_level == NATIVE_LEVEL and (levels := list_supported_levels()):
+        advice += (
+            " To mix CPU types, start a new job (another --job, or --fresh) with the same "
+            f"--cpu-level on every node. This machine supports {', '.join(levels)}."
+        )
+    raise ConfigurationError(
+        "the job in the store was started with different CPU features, so this machine's results "
+        "might not be bit-identical:\n"
+        + "".join(f"  {difference}\n" for difference in differences)
+        + advice
+    )
+
+
+def check_output_directory(store: Store) -> None:
+    """Raise `ConfigurationError` if it is a link, whose files no job can replace or delete."""
+    try:
+        store.get_size(OUTPUT_DIRECTORY_NAME)
+    except InvalidKeyError as error:
+        raise ConfigurationError(f"{error}; nothing was changed. Remove the link.") from error
+
+
+def list_leftover_keys(store: Store) -> list[str]:
+    """Return what deleted jobs have left in a prefix that has no job.
+
+    Raises:
+        ConfigurationError: The prefix holds other files, which discarding a job would delete.
+    """
+    log = CommitLog(store, accepts_deleted=True)
+    keys = [] if log.read_job() else store.list_keys("")
+    other_keys = [
+        key
+        for key in keys
+        if not (_LEFTOVER_KEY.fullmatch(key) or (key == STATUS_KEY and read_status(store)))
+    ]
+    # Record 0 is a job's first object, so a concurrent start is visible on the second read.
+    if not keys or log.read_job():
+        return []
+    if other_keys:
+        raise ConfigurationError(
+            f"the job's directory in the store is not a tideover job, but holds other files such "
+            f"as {other_keys[0]!r}; nothing was changed. Choose another --store or --job."
+        )
+    return keys

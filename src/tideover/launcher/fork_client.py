@@ -1,0 +1,71 @@
+"""The launcher's interface to the fork server."""
+
+import asyncio
+import socket
+from collections.abc import Mapping
+
+import msgspec
+
+from tideover.agent.settings import NodeSettings
+from tideover.errors import TideoverError
+from tideover.launcher.fork_messages import NodeForked, NodeReaped, StartFailed, StartNode
+from tideover.launcher.helper_process import HelperProcess
+
+_decoder: msgspec.msgpack.Decoder[NodeForked | NodeReaped | StartFailed] = msgspec.msgpack.Decoder(
+    NodeForked | NodeReaped | StartFailed
+)
+
+
+class ForkClient:
+    """Starts agents and reports their exits. `read_messages` must run meanwhile."""
+
+    def __init__(self, template: NodeSettings, environment: Mapping[str, str]) -> None:
+        self._process = HelperProcess("tideover.launcher.fork_server", template, environment)
+        # With one request outstanding, the socket's buffer never fills.
+        self._request_lock = asyncio.Lock()
+        self._replies: asyncio.Queue[NodeForked | StartFailed] = asyncio.Queue()
+        self._exit_codes: dict[str, asyncio.Future[int]] = {}
+
+    async def start_node(self, request: StartNode) -> tuple[NodeForked, socket.socket]:
+        """Fork an agent, and return it with the non-blocking socket that leads to it."""
+        async with self._request_lock:
+            self._exit_codes[request.node_id] = asyncio.get_running_loop().create_future()
+            try:
+                connection, remote = socket.socketpair()
+                with remote:
+                    data = msgspec.msgpack.encode(request)
+                    socket.send_fds(self._process.control, [data], [remote.fileno()])
+            except ConnectionError:
+                pass  # The fork server has exited, and `read_messages` reports why.
+            except OSError as error:
+                raise TideoverError(f"cannot start {request.node_id}: {error}") from error
+            reply = await self._replies.get()
+        if isinstance(reply, StartFailed):
+            connection.close()
+            raise TideoverError(reply.message)
+        connection.setblocking(False)
+        return reply, connection
+
+    async def wait_for_exit(self, node_id: str) -> int:
+        """Return the agent's exit code, or the negated number of the signal that ended it."""
+        try:
+            return await self._exit_codes[node_id]
+        finally:
+            del self._exit_codes[node_id]
+
+    async def read_messages(self) -> str:
+        """Dispatch the fork server's messages. If it exits, return the reason."""
+        reason = "the fork server exited unexpectedly"
+        while data := await self._process.receive():
+            message = _decoder.decode(data)
+            if isinstance(message, NodeReaped):
+                self._exit_codes[message.node_id].set_result(message.exit_code)
+                continue
+            if isinstance(message, StartFailed):
+                reason = message.message
+            self._replies.put_nowait(message)
+        return reason
+
+    async def close(self) -> None:
+        """Kill every node, and wait until all processes and directories are gone."""
+        await self._process.close()

@@ -1,0 +1,165 @@
+"""The process that forks agents, and that cleans up after the launcher however that ends.
+
+It is single-threaded and has imported the program's modules, so a node starts in milliseconds and
+shares those pages with all others.
+"""
+
+import contextlib
+import gc
+import os
+import select
+import shutil
+import signal
+import socket
+import sys
+import tempfile
+import traceback
+from typing import NoReturn
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from tideover.agent.main import preload_modules, run_agent
+from tideover.agent.settings import NodeSettings
+from tideover.errors import TideoverError
+from tideover.launcher.fork_messages import (
+    MAX_MESSAGE_BYTES,
+    NodeForked,
+    NodeReaped,
+    StartFailed,
+    StartNode,
+)
+from tideover.launcher.helper_process import connect_to_launcher
+from tideover.notice_signals import NOTICE_SIGNALS
+from tideover.system_calls import adopt_orphans
+
+_HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS)
+
+
+class ForkServer:
+    """Serves `StartNode` requests until the launcher closes the socket."""
+
+    def __init__(self, control: socket.socket, template: NodeSettings) -> None:
+        self._control = control
+        self._template = template
+        self._node_ids: dict[int, str] = {}
+        self._directories: list[str] = []
+        self._wakeup_reader, self._wakeup_writer = socket.socketpair()
+
+    def run(self) -> None:
+        """Serve, then kill every descendant and delete the nodes' directories."""
+        # The ranks of a dead agent become children of this process, which can then reap them.
+        adopt_orphans()
+        self._wakeup_writer.setblocking(False)
+        signal.set_wakeup_fd(self._wakeup_writer.fileno(), warn_on_full_buffer=False)
+        for signal_number in _HANDLED_SIGNALS:
+            signal.signal(signal_number, lambda *_: None)
+        try:
+            with contextlib.suppress(ConnectionError):
+                self._serve()
+        finally:
+            self._kill_descendants()
+            for directory in self._directories:
+                shutil.rmtree(directory, ignore_errors=True)
+
+    def _serve(self) -> None:
+        try:
+            cache_parent = self._template.cache_directory
+            restart_parent = self._template.restart_directory
+            self._template = replace(
+                self._template,
+                work_directory=self._create_root(self._template.work_directory),
+                cache_directory=cache_parent and self._create_root(cache_parent),
+                restart_directory=restart_parent and self._create_root(restart_parent),
+            )
+            preload_modules(self._template.program)
+        except (OSError, TideoverError) as error:
+            self._send(StartFailed(f"cannot prepare the nodes: {error}"))
+            return
+        gc.freeze()
+        while True:
+            readable, _, _ = select.select([self._control, self._wakeup_reader], [], [])
+            if self._wakeup_reader in readable:
+                self._wakeup_reader.recv(4096)
+                self._reap_children()
+            if self._control in readable:
+                data, descriptors, _, _ = socket.recv_fds(self._control, MAX_MESSAGE_BYTES, 1)
+                if not data:
+                    return
+                with socket.socket(fileno=descriptors[0]) as supervisor:
+                    self._start_node(msgspec.msgpack.decode(data, type=StartNode), supervisor)
+
+    def _create_root(self, parent: str) -> str:
+        os.makedirs(parent, exist_ok=True)
+        self._directories.append(tempfile.mkdtemp(prefix="tideover-nodes-", dir=parent))
+        return self._directories[-1]
+
+    def _start_node(self, request: StartNode, supervisor: socket.socket) -> None:
+        directories = tuple(os.path.join(root, request.node_id) for root in self._directories)
+        settings = replace(
+            self._template,
+            node_id=request.node_id,
+            failure_domain=request.failure_domain,
+            work_directory=directories[0],
+            cache_directory=self._template.cache_directory and directories[1],
+            restart_directory=self._template.restart_directory and directories[-1],
+        )
+        sys.stderr.flush()
+        try:
+            for directory in directories:
+                os.mkdir(directory, 0o700)
+            pid = os.fork()
+        except OSError as error:
+            self._send(StartFailed(f"cannot start {request.node_id}: {error}"))
+            return
+        if pid == 0:
+            self._run_child(settings, supervisor)
+        # Both processes set the group, so that it exists whichever of them runs first.
+        os.setpgid(pid, pid)
+        self._node_ids[pid] = request.node_id
+        self._send(NodeForked(request.node_id, pid, directories))
+
+    def _run_child(self, settings: NodeSettings, supervisor: socket.socket) -> NoReturn:
+        exit_code = 1
+        try:
+            os.setpgid(0, 0)
+            signal.set_wakeup_fd(-1)
+            for signal_number in _HANDLED_SIGNALS:
+                signal.signal(signal_number, signal.SIG_DFL)
+            for inherited in (self._control, self._wakeup_reader, self._wakeup_writer):
+                inherited.close()
+            supervisor.set_inheritable(False)
+            exit_code = run_agent(settings, supervisor)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(exit_code)
+
+    def _reap_children(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            # An unreaped agent reserves its group's id, so the signal cannot reach another group.
+            while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                node_id = self._node_ids.pop(child.si_pid, None)
+                if node_id:
+                    os.killpg(child.si_pid, signal.SIGKILL)
+                _, wait_status = os.waitpid(child.si_pid, 0)
+                if node_id:
+                    self._send(NodeReaped(node_id, os.waitstatus_to_exitcode(wait_status)))
+
+    def _kill_descendants(self) -> None:
+        for pid in self._node_ids:
+            os.killpg(pid, signal.SIGKILL)
+        # Each round adopts the orphans of the last one, including those that left their group.
+        while children := psutil.Process().children():
+            for child in children:
+                os.kill(child.pid, signal.SIGKILL)
+            for child in children:
+                os.waitpid(child.pid, 0)
+
+    def _send(self, message: NodeForked | NodeReaped | StartFailed) -> None:
+        self._control.send(msgspec.msgpack.encode(message))
+
+
+if __name__ == "__main__":
+    ForkServer(*connect_to_launcher(NodeSettings)).run()

@@ -1,0 +1,60 @@
+"""Subprocesses that serve the launcher over a packet socket and exit when it is closed."""
+
+import asyncio
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+from collections.abc import Mapping
+from typing import Any, TypeVar
+
+import msgspec
+
+from tideover.launcher.fork_messages import MAX_MESSAGE_BYTES
+
+Settings = TypeVar("Settings")
+
+
+class HelperProcess:
+    """The launcher's end. The helper has its own session, so that Ctrl-C does not reach it."""
+
+    def __init__(self, module: str, settings: Any, environment: Mapping[str, str]) -> None:
+        self.control, remote = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self.control.setblocking(False)
+        # The settings hold the token, so they must not appear on the command line.
+        with remote, tempfile.TemporaryFile() as settings_file:
+            settings_file.write(msgspec.msgpack.encode(settings))
+            settings_file.seek(0)
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", module, str(remote.fileno())],
+                stdin=settings_file,
+                stdout=sys.__stderr__,
+                pass_fds=[remote.fileno()],
+                env={**os.environ, **environment},
+                start_new_session=True,
+            )
+
+    async def receive(self) -> bytes:
+        """Return the next packet, or no bytes if the helper has exited."""
+        try:
+            return await asyncio.get_running_loop().sock_recv(self.control, MAX_MESSAGE_BYTES)
+        except ConnectionResetError:
+            # The helper left a request unread. The packets that it sent earlier follow the error.
+            return await self.receive()
+
+    async def close(self) -> None:
+        """Tell the helper to clean up, and wait until it has exited."""
+        self.control.shutdown(socket.SHUT_RDWR)
+        await asyncio.to_thread(self._process.wait)
+        self.control.close()
+
+
+def connect_to_launcher(settings_type: type[Settings]) -> tuple[socket.socket, Settings]:
+    """In the helper, return its socket and settings. Standard input becomes /dev/null."""
+    settings = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=settings_type)
+    with open(os.devnull, "rb") as null_file:
+        os.dup2(null_file.fileno(), 0)
+    control = socket.socket(fileno=int(sys.argv[1]))
+    control.set_inheritable(False)
+    return control, settings

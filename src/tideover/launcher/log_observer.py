@@ -1,0 +1,26 @@
+"""Writes what the ranks of a local cluster print to their logs in the store."""
+
+from tideover.agent.logs.log_recorder import LogRecorder
+from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
+from tideover.launcher.cluster import Cluster, Observer
+from tideover.protocol import history
+
+
+class LogObserver(Observer):
+    """The launcher is the job's only writer, so the loss of a node loses no line."""
+
+    def __init__(self, recorder: LogRecorder) -> None:
+        self._recorder = recorder
+
+    def handle_start(self, cluster: Cluster) -> None:
+        cluster.start_task(self._recorder.run())
+
+    def handle_entry(self, entry: history.AnyEntry) -> None:
+        self._recorder.handle_entry(entry)
+
+    async def handle_lines(self, *batch: LinesPrinted) -> None:
+        for lines in batch:
+            self._recorder.add_lines(lines)
+
+    async def handle_error_text(self, text: ErrorTextPrinted) -> None:
+        self._recorder.add_error_text(text)

@@ -1,1 +1,0 @@
-"""The MPI library that ranks load in a sandbox."""

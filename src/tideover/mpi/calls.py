@@ -1,0 +1,180 @@
+"""The interface between the data plane and the supervisor's handlers and object tables.
+
+Both sides see only MPICH's C interface: its handles as signed 32-bit values, its constants, error
+classes and `MPI_Status`. The client converts those of other bindings.
+"""
+
+from typing import Protocol
+
+from msgspec import Struct
+
+from tideover.mpi.data_plane.constants import Element as Element
+
+_COLLECTIVES = (
+    *("Barrier", "Bcast", "Gather", "Gatherv", "Scatter", "Scatterv", "Allgather", "Allgatherv"),
+    *("Alltoall", "Alltoallv", "Alltoallw", "Reduce", "Allreduce", "Scan", "Exscan"),
+    *("Reduce_scatter", "Reduce_scatter_block", "Neighbor_allgather", "Neighbor_allgatherv"),
+    *("Neighbor_alltoall", "Neighbor_alltoallv", "Neighbor_alltoallw"),
+)
+_TRANSFERS = ("Send", "Rsend", "Bsend", "Ssend", "Recv")
+# The routines that the engine runs, also with the suffix "_c". All others have a handler.
+NATIVE_ROUTINES = frozenset(
+    (
+        *_COLLECTIVES,
+        *_TRANSFERS,
+        *(f"I{name.lower()}" for name in (*_COLLECTIVES, *_TRANSFERS)),
+        *(f"{name}_init" for name in (*_COLLECTIVES, *_TRANSFERS)),
+        *("Sendrecv", "Sendrecv_replace", "Isendrecv", "Isendrecv_replace"),
+        *("Probe", "Iprobe", "Mprobe", "Improbe", "Mrecv", "Imrecv"),
+        *("Wait", "Waitall", "Waitany", "Waitsome", "Test", "Testall", "Testany", "Testsome"),
+        *("Start", "Startall", "Cancel", "Request_free", "Request_get_status"),
+        *("Get_count", "Pack", "Unpack", "Reduce_local", "Mark_step"),
+    )
+)
+
+
+class CommunicatorDescriptor(Struct, frozen=True):
+    """What the engine needs of a communicator.
+
+    Attributes:
+        context: Even, from 2 to below 2**62, equal on all members and unique on each of them.
+        members: The world rank of each rank.
+        sources: The neighbours of a topology as ranks or MPI_PROC_NULL, or None without one.
+        receive_order: The indices of `sources`, in the order in which a repeated one sends.
+    """
+
+    context: int
+    members: tuple[int, ...]
+    sources: tuple[int, ...] | None = None
+    destinations: tuple[int, ...] = ()
+    receive_order: tuple[int, ...] = ()
+
+
+class DatatypeDescriptor(Struct, frozen=True):
+    """One item of a committed datatype: `runs`, repeated along `axes`, in the order of a message.
+
+    Attributes:
+        runs: The offset and the size in bytes of each. Adjacent ones should be joined.
+        axes: A count and a stride in bytes for each, outermost first.
+        element: The type of all its values, or NONE if they differ.
+    """
+
+    extent: int
+    runs: tuple[tuple[int, int], ...]
+    axes: tuple[tuple[int, int], ...] = ()
+    element: Element = Element.NONE
+
+
+class OperationDescriptor(Struct, frozen=True):
+    """A user's operation, which runs as `adapter(function, invec, inoutvec, count, datatype)`.
+
+    All five are 64-bit values. The engine knows the predefined operations by their handles.
+    """
+
+    adapter: int
+    function: int
+    is_commutative: bool
+
+
+class Memory(Protocol):
+    """The memory of the calling process. An invalid address raises `OSError`."""
+
+    def read(self, address: int, size: int) -> bytes: ...
+    def read_string(self, address: int) -> bytes: ...
+    def write(self, address: int, data: bytes) -> None: ...
+
+
+class Call(Protocol):
+    """One stage of a call.
+
+    Attributes:
+        name: As the client passed it, for example "Type_size_c".
+        stage: 0, and then the number of `Invoke` and `Callback` outcomes that have finished.
+        state: That of the previous outcome. It is kept in the rank, and so in its image.
+        scratch: That of the previous outcome, as the routine or the function has left it.
+        result: The C `int` that the previous outcome's routine or function has returned.
+    """
+
+    rank: int
+    name: str
+    binding: int
+    arguments: tuple[int, ...]
+    stage: int
+    state: bytes
+    scratch: bytes
+    result: int
+
+    @property
+    def memory(self) -> Memory: ...
+
+    def write_output(self, index: int, data: bytes) -> None:
+        """Write to the address `arguments[index]`. `Cached` repeats these writes."""
+
+    def invalidate(self, handle: int) -> None:
+        """Forget the descriptor of `handle`, and the cached queries whose first input it is.
+
+        0 selects the queries without inputs. A pending request keeps the descriptors that it uses.
+        """
+
+    def create_request(self) -> int:
+        """Return the handle of a new request that is complete."""
+
+
+class Scratch(Struct, frozen=True):
+    """An argument that is the address of byte `offset` of the outcome's `scratch`."""
+
+    offset: int
+
+
+class Cached(Struct):
+    """MPI_SUCCESS, which the engine repeats for equal first `input_count` (0 to 3) arguments."""
+
+    input_count: int
+
+
+class Invoke(Struct):
+    """Run one of `NATIVE_ROUTINES`, and then the next stage. Its error calls no error handler."""
+
+    name: str
+    arguments: tuple[int | Scratch, ...]
+    scratch: bytes = b""
+    state: bytes = b""
+
+
+class Callback(Struct):
+    """Call the C function at `function` with up to 8 integer arguments, and then the next stage."""
+
+    function: int
+    arguments: tuple[int | Scratch, ...]
+    scratch: bytes = b""
+    state: bytes = b""
+
+
+class Fatal(Struct):
+    """Stop the job with `message`. The call never returns."""
+
+    message: str
+
+
+Outcome = int | Cached | Invoke | Callback | Fatal  # An integer is the routine's error code.
+
+
+class ControlPlane(Protocol):
+    """The handlers and object tables of one rank. No method waits.
+
+    A `describe_` method returns None for an invalid handle, also before MPI_Init.
+    """
+
+    def handle_call(self, call: Call) -> Outcome:
+        """Run a routine that is not native, or any later stage that this object has asked for."""
+
+    def handle_error(
+        self, call: Call, error_class: int, communicator: int, message: str
+    ) -> Outcome:
+        """Apply the error handler after a native routine's error. `communicator` may be invalid."""
+
+    def describe_communicator(self, handle: int) -> CommunicatorDescriptor | None: ...
+    def describe_datatype(self, handle: int) -> DatatypeDescriptor | None: ...
+    def describe_operation(self, handle: int) -> OperationDescriptor | None: ...
+    def save(self) -> bytes: ...
+    def restore(self, data: bytes) -> None: ...

@@ -1,0 +1,218 @@
+"""The waits and tests, MPI_Cancel and MPI_Request_free.
+
+A `try_` function returns whether the call has ended, which a test always has.
+"""
+
+from tideover.mpi.data_plane.cache import check_pointer, set_error
+from tideover.mpi.data_plane.client import STATUS_SIZE, Call, Status
+from tideover.mpi.data_plane.constants import (
+    COUNT_ERROR,
+    ERR_TRUNCATE,
+    RECEIVE_MODE,
+    REQUEST_NULL,
+    STATUS_ERROR,
+    STATUS_IGNORE,
+    TRUNCATED_ERROR,
+    WAIT_ALL_ROUTE,
+    WAIT_ANY_ROUTE,
+)
+from tideover.mpi.data_plane.requests import (
+    abandon_request,
+    deliver_results,
+    find_request,
+    finish_request,
+    is_complete,
+    is_truncated,
+    set_empty_status,
+    set_status_error,
+)
+from tideover.mpi.data_plane.state import Plane, Request, Route
+from tideover.native.functions import native
+from tideover.native.structures import Int32Array
+from tideover.transport.engine.matching import cancel_receive
+from tideover.transport.engine.operations import release_operation
+from tideover.transport.engine.state import Operation
+from tideover.transport.messages import UNDEFINED
+
+
+@native
+def _find_active_request(plane: Plane, handle: int) -> Request:
+    request = Request(0) if handle == REQUEST_NULL else find_request(plane, handle)
+    return request if request and request.is_active else Request(0)
+
+
+@native
+def _check_truncation(plane: Plane, request: Request, error: int) -> None:
+    if not plane.error and is_truncated(request):
+        set_error(plane, error, request.receive.header.size)
+        plane.error_communicator = request.communicator.handle
+
+
+@native
+def _check_list(plane: Plane, handles: Int32Array, count: int) -> None:
+    for index in range(count):
+        request = _find_active_request(plane, handles[index])
+        if request and is_complete(request):
+            _check_truncation(plane, request, STATUS_ERROR)
+
+
+@native
+def finish_single_request(plane: Plane, request: Request, status: Status) -> None:
+    _check_truncation(plane, request, TRUNCATED_ERROR)
+    finish_request(plane, request, status)
+
+
+@native
+def _finish_listed_request(plane: Plane, request: Request, handle: int, status: Status) -> None:
+    """`handle` is the address of the program's variable."""
+    if not request.is_persistent:
+        Int32Array(handle)[0] = REQUEST_NULL
+    if plane.error == STATUS_ERROR:
+        set_status_error(status, ERR_TRUNCATE if is_truncated(request) else 0)
+    finish_single_request(plane, request, status)
+
+
+@native
+def _get_status(statuses: int, index: int) -> Status:
+    return Status(statuses + index * STATUS_SIZE if statuses > STATUS_IGNORE else 0)
+
+
+@native
+def _set_flag(call: Call, route: Route, index: int, is_set: bool) -> bool:
+    """Set a test's flag. Return whether the call has ended."""
+    if route.is_immediate:
+        Int32Array(call.arguments[index])[0] = is_set
+    return is_set or route.is_immediate
+
+
+@native
+def try_wait(plane: Plane, call: Call, route: Route) -> bool:
+    """(request, [flag], status)"""
+    arguments, status_index = call.arguments, 2 if route.is_immediate else 1
+    for index in range(status_index):
+        check_pointer(plane, call, index)
+    if plane.error:
+        return True
+    request = _find_active_request(plane, Int32Array(arguments[0])[0])
+    if request and not is_complete(request):
+        return _set_flag(call, route, 1, False)
+    if request:
+        _finish_listed_request(plane, request, arguments[0], Status(arguments[status_index]))
+    else:
+        set_empty_status(Status(arguments[status_index]))
+    return _set_flag(call, route, 1, True)
+
+
+@native
+def try_get_status(plane: Plane, call: Call) -> bool:
+    """(request, flag, status)"""
+    check_pointer(plane, call, 1)
+    request, status = _find_active_request(plane, call.arguments[0]), Status(call.arguments[2])
+    if plane.error:
+        return True
+    Int32Array(call.arguments[1])[0] = not request or is_complete(request)
+    if not request:
+        set_empty_status(status)
+    elif is_complete(request):
+        _check_truncation(plane, request, TRUNCATED_ERROR)
+        deliver_results(request, status)
+    return True
+
+
+@native
+def try_wait_for_list(plane: Plane, call: Call, route: Route) -> bool:
+    """(count, requests, ...)"""
+    count = call.arguments[0]
+    if count < 0:
+        set_error(plane, COUNT_ERROR, count)
+    elif count:
+        check_pointer(plane, call, 1)
+    if route.is_immediate or route.kind != WAIT_ALL_ROUTE:
+        check_pointer(plane, call, 2)
+    if plane.error:
+        return True
+    if route.kind == WAIT_ALL_ROUTE:
+        return _try_wait_for_all(plane, call, route)
+    if route.kind == WAIT_ANY_ROUTE:
+        return _try_wait_for_any(plane, call, route)
+    return _try_wait_for_some(plane, call) or route.is_immediate
+
+
+@native
+def _try_wait_for_all(plane: Plane, call: Call, route: Route) -> bool:
+    """(count, requests, [flag], statuses)"""
+    count, handles = call.arguments[0], Int32Array(call.arguments[1])
+    while call.completed_count < count:
+        request = _find_active_request(plane, handles[call.completed_count])
+        if plane.error:
+            return True
+        if request and not is_complete(request):
+            return _set_flag(call, route, 2, False)
+        call.completed_count += 1
+    _check_list(plane, handles, count)
+    statuses = call.arguments[3 if route.is_immediate else 2]
+    for index in range(count):
+        request, status = _find_active_request(plane, handles[index]), _get_status(statuses, index)
+        if request:
+            if not route.is_immediate:  # As MPICH does, also without an error.
+                set_status_error(status, 0)
+            _finish_listed_request(plane, request, handles + 4 * index, status)
+        else:
+            set_empty_status(status)
+    return _set_flag(call, route, 2, True)
+
+
+@native
+def _try_wait_for_any(plane: Plane, call: Call, route: Route) -> bool:
+    """(count, requests, index, [flag], status)"""
+    arguments, has_active_request = call.arguments, False
+    handles, status = Int32Array(arguments[1]), Status(arguments[4 if route.is_immediate else 3])
+    Int32Array(arguments[2])[0] = UNDEFINED
+    for index in range(arguments[0]):
+        request = _find_active_request(plane, handles[index])
+        if plane.error:
+            return True
+        if request and is_complete(request):
+            Int32Array(arguments[2])[0] = index
+            _finish_listed_request(plane, request, handles + 4 * index, status)
+            return _set_flag(call, route, 3, True)
+        has_active_request |= bool(request)
+    if not has_active_request:
+        set_empty_status(status)
+    return _set_flag(call, route, 3, not has_active_request)
+
+
+@native
+def _try_wait_for_some(plane: Plane, call: Call) -> bool:
+    """(count, requests, completed count, indices, statuses)"""
+    arguments, has_active_request, completed_count = call.arguments, False, 0
+    handles = Int32Array(arguments[1])
+    _check_list(plane, handles, arguments[0])
+    for index in range(arguments[0]):
+        request = _find_active_request(plane, handles[index])
+        has_active_request |= bool(request)
+        if request and is_complete(request):
+            Int32Array(arguments[3])[completed_count] = index
+            status = _get_status(arguments[4], completed_count)
+            _finish_listed_request(plane, request, handles + 4 * index, status)
+            completed_count += 1
+    Int32Array(arguments[2])[0] = completed_count if has_active_request else UNDEFINED
+    return completed_count > 0 or not has_active_request or plane.error != 0
+
+
+@native
+def cancel_request(plane: Plane, handle: int) -> None:
+    """Only a receive that no message has matched is cancelled. A send completes by itself."""
+    request = find_request(plane, handle)
+    is_receiving = bool(request) and request.mode == RECEIVE_MODE and bool(request.receive)
+    if is_receiving and cancel_receive(plane.engine, request.receive):
+        release_operation(plane.engine, request.receive)
+        request.receive, request.is_cancelled = Operation(0), True
+
+
+@native
+def free_request(plane: Plane, handles: Int32Array) -> None:
+    request = find_request(plane, handles[0])
+    if request:
+        handles[0] = REQUEST_NULL
+        abandon_request(plane, request)

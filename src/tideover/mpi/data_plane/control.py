@@ -1,0 +1,155 @@
+"""Talks to the supervisor: requests and reports on one socket, and its notices on another.
+
+Every message has four words. The two sockets are separate so that no notice is handled while the
+supervisor changes the arena.
+"""
+
+from errno import ECONNRESET, EINTR, EMFILE
+from fcntl import F_DUPFD_CLOEXEC
+from mmap import MADV_DONTDUMP, MADV_DONTFORK, MAP_SHARED, PROT_READ, PROT_WRITE
+from os import EFD_CLOEXEC, EFD_NONBLOCK
+from resource import RLIMIT_NOFILE
+from select import EPOLL_CLOEXEC
+from socket import MSG_CMSG_CLOEXEC, MSG_NOSIGNAL
+
+from tideover.mpi.data_plane.constants import (
+    ATTACH_REQUEST,
+    CONNECTION_NOTICE,
+    DOORBELL_NOTICE,
+    DROP_NOTICE,
+    MAPPING_NOTICE,
+)
+from tideover.mpi.data_plane.state import Plane
+from tideover.native import libc
+from tideover.native.functions import allocate_on_stack, clear_bytes, native
+from tideover.native.libc import SocketMessage
+from tideover.native.structures import Int32Array, Int64Array, get_size
+from tideover.transport.engine.messaging import add_socket, disconnect_link, drop_peer
+from tideover.transport.engine.sockets import CONTROL_KEY, DOORBELL_KEY, watch_descriptor
+from tideover.transport.engine.state import Engine, Link
+
+MESSAGE_SIZE = 32
+_SOCKET_MESSAGE_SIZE = get_size(SocketMessage)
+# A `struct cmsghdr` with one descriptor, which is its fifth 32-bit word.
+_RIGHTS_SIZE, _DESCRIPTOR_INDEX = 24, 4
+_SEND_FLAGS, _RECEIVE_FLAGS = int(MSG_NOSIGNAL), int(MSG_CMSG_CLOEXEC)
+_MAP_FIXED = 0x10
+
+
+@native
+def send_report(plane: Plane, kind: int, argument: int) -> None:
+    words = Int64Array(allocate_on_stack(MESSAGE_SIZE))
+    words[0], words[1], words[2], words[3] = kind, argument, 0, 0
+    while libc.send(plane.control_descriptor, words, MESSAGE_SIZE, _SEND_FLAGS) < 0:
+        if libc.get_errno() != EINTR:
+            libc.abort_with_error(plane.failure_message, libc.get_errno())
+
+
+@native
+def ask_supervisor(plane: Plane, kind: int, argument: int) -> int:
+    """Return the reply. The supervisor does not reply after a fatal error."""
+    words = Int64Array(allocate_on_stack(MESSAGE_SIZE))
+    send_report(plane, kind, argument)
+    _receive_message(plane, plane.control_descriptor, words)
+    return words[0]
+
+
+@native
+def _receive_message(plane: Plane, descriptor: int, words: Int64Array) -> int:
+    """Wait for a message. Return its descriptor, or -1 if it has none."""
+    message = SocketMessage(allocate_on_stack(_SOCKET_MESSAGE_SIZE))
+    clear_bytes(message, _SOCKET_MESSAGE_SIZE)
+    message.parts, message.part_count = message + _SOCKET_MESSAGE_SIZE - 32, 1
+    message.first_address, message.first_size = words, MESSAGE_SIZE
+    message.control, message.control_size = allocate_on_stack(_RIGHTS_SIZE), _RIGHTS_SIZE
+    size = libc.recvmsg(descriptor, message, _RECEIVE_FLAGS)
+    while size < 0 and libc.get_errno() == EINTR:
+        size = libc.recvmsg(descriptor, message, _RECEIVE_FLAGS)
+    if size != MESSAGE_SIZE:
+        libc.abort_with_error(plane.failure_message, ECONNRESET)
+    return Int32Array(message.control)[_DESCRIPTOR_INDEX] if message.control_size else -1
+
+
+@native
+def _move_descriptor(plane: Plane, descriptor: int) -> int:
+    """Return a number that an image omits. The program's soft limit may be below that."""
+    limits = Int64Array(allocate_on_stack(16))
+    libc.getrlimit(RLIMIT_NOFILE, limits)
+    soft_limit, limits[0] = limits[0], limits[1]
+    libc.setrlimit(RLIMIT_NOFILE, limits)
+    result = libc.fcntl(descriptor, F_DUPFD_CLOEXEC, plane.first_descriptor)
+    if result < 0:
+        libc.abort_with_error(plane.failure_message, EMFILE)
+    limits[0] = soft_limit
+    libc.setrlimit(RLIMIT_NOFILE, limits)
+    libc.close(descriptor)
+    return result
+
+
+@native
+def open_descriptors(plane: Plane, control_descriptor: int) -> None:
+    engine = plane.engine
+    plane.control_descriptor = _move_descriptor(plane, control_descriptor)
+    send_report(plane, ATTACH_REQUEST, 0)
+    words = Int64Array(allocate_on_stack(MESSAGE_SIZE))
+    notice_descriptor = _receive_message(plane, plane.control_descriptor, words)
+    plane.notice_descriptor = _move_descriptor(plane, notice_descriptor)
+    plane.interrupt = _move_descriptor(plane, libc.eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))
+    engine.epoll_descriptor = _move_descriptor(plane, libc.epoll_create1(EPOLL_CLOEXEC))
+    watch_descriptor(engine, plane.notice_descriptor, CONTROL_KEY)
+    libc.madvise(plane, plane.arena_size, MADV_DONTDUMP)
+
+
+@native
+def handle_notices(plane: Plane) -> bool:
+    """Handle every notice that the supervisor has queued. Return whether there was any."""
+    has_notices, words = False, Int64Array(allocate_on_stack(MESSAGE_SIZE))
+    while plane.handled_notice_count < plane.notice_count:
+        descriptor = _receive_message(plane, plane.notice_descriptor, words)
+        plane.handled_notice_count += 1
+        has_notices, kind = True, words[0]
+        if kind == MAPPING_NOTICE:
+            _map_memory(plane, descriptor, words[1], words[2])
+        elif kind == DOORBELL_NOTICE:
+            _add_doorbell(plane.engine, words[1], _move_descriptor(plane, descriptor))
+        elif kind == CONNECTION_NOTICE:
+            add_socket(plane.engine, words[1], _move_descriptor(plane, descriptor))
+        elif kind == DROP_NOTICE:
+            _drop_connections(plane.engine, words[1])
+    return has_notices
+
+
+@native
+def _map_memory(plane: Plane, descriptor: int, address: int, size: int) -> None:
+    flags = MAP_SHARED | _MAP_FIXED
+    if libc.mmap(address, size, PROT_READ | PROT_WRITE, flags, descriptor, 0) != address:
+        libc.abort_with_error(plane.failure_message, libc.get_errno())
+    libc.madvise(address, size, MADV_DONTFORK)
+    libc.close(descriptor)
+
+
+@native
+def _add_doorbell(engine: Engine, peer_rank: int, descriptor: int) -> None:
+    engine.peers[peer_rank].send_link.ring.peer_doorbell = descriptor
+    if peer_rank == engine.rank:
+        engine.doorbell = descriptor
+        watch_descriptor(engine, descriptor, DOORBELL_KEY)
+
+
+@native
+def close_link(engine: Engine, link: Link) -> None:
+    descriptor = link.descriptor
+    if descriptor >= 0:
+        disconnect_link(engine, link)
+        libc.close(descriptor)
+
+
+@native
+def _drop_connections(engine: Engine, peer_rank: int) -> None:
+    peer, link = engine.peers[peer_rank], engine.socket_links
+    while link:
+        if link.peer == peer:
+            close_link(engine, link)
+        link = link.next
+    if peer:
+        drop_peer(engine, peer)

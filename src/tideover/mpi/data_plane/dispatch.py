@@ -1,0 +1,331 @@
+"""The functions that the client calls. A call's stage says where it continues in any engine."""
+
+# A test for membership in a tuple would be a loop.
+
+from errno import ENOMEM
+
+from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.buffers import run_packing
+from tideover.mpi.data_plane.cache import (
+    check_pointer,
+    find_communicator,
+    find_route,
+    repeat_query,
+)
+from tideover.mpi.data_plane.client import (
+    BOUNDARY_STAGE,
+    ENTER_AGAIN,
+    FINAL_BARRIER_STAGE,
+    FLUSH_STAGE,
+    HANDLER_STAGE,
+    RETURN_RESULT,
+    RETURN_STAGE,
+    RUN_CALLBACK,
+    START_STAGE,
+    WAIT_STAGE,
+    Call,
+    Client,
+    Status,
+)
+from tideover.mpi.data_plane.collectives import (
+    prepare_barrier,
+    prepare_broadcast,
+    prepare_movement,
+)
+from tideover.mpi.data_plane.completion import (
+    cancel_request,
+    finish_single_request,
+    free_request,
+    try_get_status,
+    try_wait,
+    try_wait_for_list,
+)
+from tideover.mpi.data_plane.control import (
+    ask_supervisor,
+    handle_notices,
+    open_descriptors,
+    send_report,
+)
+from tideover.mpi.data_plane.progress import (
+    Wait,
+    advance_wait,
+    notify_sleepers,
+    poll_briefly,
+    serve_events,
+    withdraw_blocked_report,
+)
+from tideover.mpi.data_plane.reductions import (
+    begin_callback,
+    finish_callback,
+    prepare_reduction,
+    reduce_locally,
+)
+from tideover.mpi.data_plane.requests import (
+    begin_collective,
+    finish_orphans,
+    get_request,
+    is_complete,
+)
+from tideover.mpi.data_plane.state import Plane, Request, Route
+from tideover.mpi.data_plane.transfers import (
+    run_get_count,
+    start_exchange,
+    start_matched_receive,
+    start_persistent,
+    start_transfer,
+    try_probe,
+)
+from tideover.native import libc
+from tideover.native.functions import allocate_on_stack, callback, external, fence_memory, native
+from tideover.native.heap import get_heap, select_heap
+from tideover.native.structures import Int32Array, get_size
+
+_WAIT_SIZE = get_size(Wait)
+_MUTEX_ATTRIBUTES_SIZE, _PTHREAD_MUTEX_ERRORCHECK = 8, 2
+
+
+@external
+def pthread_mutexattr_init(attributes: int) -> None: ...
+@external
+def pthread_mutexattr_settype(attributes: int, kind: int) -> None: ...
+@external
+def pthread_mutex_init(mutex: int, attributes: int) -> None: ...
+
+
+@callback
+def attach_engine(plane: Plane, client: Client, control_descriptor: int) -> int:
+    """Return the address of `enter_engine`."""
+    select_heap(plane.heap)
+    plane.client = client
+    attributes = allocate_on_stack(_MUTEX_ATTRIBUTES_SIZE)
+    pthread_mutexattr_init(attributes)
+    pthread_mutexattr_settype(attributes, _PTHREAD_MUTEX_ERRORCHECK)
+    pthread_mutex_init(plane.mutex, attributes)
+    open_descriptors(plane, control_descriptor)
+    return plane.entry_address
+
+
+@callback
+def enter_engine(call: Call) -> int:
+    """Continue `call`, and return the client's next action."""
+    plane = Plane(get_heap())
+    if libc.pthread_mutex_lock(plane.mutex):  # A signal handler has interrupted the holder.
+        while True:
+            ask_supervisor(plane, constants.REENTRY_REQUEST, call.name)
+    route, action = find_route(plane, call), RETURN_RESULT
+    if call.stage == START_STAGE:
+        call.result = call.request = call.completed_count = call.combining_request = 0
+        call.scratch = call.scratch_size = call.state_size = call.handler_stage = 0
+    if call.stage != START_STAGE or not repeat_query(plane, call, route):
+        plane.error, plane.error_communicator = 0, constants.COMM_SELF
+        handle_notices(plane)
+        action = _continue_call(plane, call, route)
+        if plane.orphans:
+            finish_orphans(plane)
+        notify_sleepers(plane)
+    libc.pthread_mutex_unlock(plane.mutex)
+    return action
+
+
+@native
+def _continue_call(plane: Plane, call: Call, route: Route) -> int:
+    if call.stage == START_STAGE and route.kind < constants.FIRST_NATIVE_ROUTE:
+        call.stage = HANDLER_STAGE
+    if call.stage == HANDLER_STAGE:
+        action = _run_handler(plane, call, constants.CALL_REQUEST)
+        if action != RETURN_RESULT or call.result or route.kind != constants.FINALIZE_ROUTE:
+            return action
+        call.stage = FLUSH_STAGE
+    elif call.stage == START_STAGE:
+        call.stage = RETURN_STAGE
+        if route.kind != constants.REDUCE_LOCAL_ROUTE:
+            _start_call(plane, call, route)
+        elif reduce_locally(plane, call):
+            return RUN_CALLBACK
+    elif call.combining_request:
+        finish_callback(plane, call)
+    serve_events(plane)
+    action = RETURN_RESULT if call.stage == RETURN_STAGE else _wait_for_call(plane, call, route)
+    if action == RETURN_RESULT and plane.error:
+        call.stage = HANDLER_STAGE
+        return _run_handler(plane, call, constants.ERROR_REQUEST)
+    return action
+
+
+@native
+def _run_handler(plane: Plane, call: Call, request_kind: int) -> int:
+    """The supervisor sets the call's result, or asks for scratch memory and sets a callback."""
+    size = ask_supervisor(plane, request_kind, call)
+    libc.free(call.scratch)
+    call.scratch = 0
+    if not size:
+        return RETURN_RESULT
+    call.scratch = libc.malloc(size)
+    if not call.scratch:
+        libc.abort_with_error(plane.failure_message, ENOMEM)
+    ask_supervisor(plane, constants.SCRATCH_REQUEST, call)
+    return RUN_CALLBACK
+
+
+@native
+def _start_call(plane: Plane, call: Call, route: Route) -> None:
+    """Set the stage unless the call has ended."""
+    kind, arguments = route.kind, call.arguments
+    if kind >= constants.FIRST_POLLING_ROUTE:
+        call.stage = WAIT_STAGE
+    elif constants.SEND_ROUTE <= kind <= constants.BARRIER_ROUTE:
+        _start_communication(plane, call, route)
+    elif kind == constants.GET_COUNT_ROUTE:
+        run_get_count(plane, call, route)
+    elif kind == constants.PACK_ROUTE or kind == constants.UNPACK_ROUTE:
+        find_communicator(plane, arguments[6])
+        run_packing(plane, call, route, kind == constants.PACK_ROUTE)
+    elif kind == constants.MARK_STEP_ROUTE:
+        _count_step(plane, call)
+    elif kind == constants.START_ALL_ROUTE:
+        if arguments[0]:
+            check_pointer(plane, call, 1)
+        start_persistent(plane, Int32Array(arguments[1]), 0 if plane.error else arguments[0])
+    elif not arguments[0]:
+        check_pointer(plane, call, 0)
+    elif kind == constants.START_ROUTE:
+        start_persistent(plane, Int32Array(arguments[0]), 1)
+    elif kind == constants.CANCEL_ROUTE:
+        cancel_request(plane, Int32Array(arguments[0])[0])
+    else:
+        free_request(plane, Int32Array(arguments[0]))
+
+
+@native
+def _start_communication(plane: Plane, call: Call, route: Route) -> None:
+    """The last argument is the request, if the routine returns one."""
+    kind, last_index, request = route.kind, call.argument_count - 1, Request(0)
+    if route.is_immediate:
+        check_pointer(plane, call, last_index)
+    if kind == constants.SEND_ROUTE or kind == constants.RECEIVE_ROUTE:
+        request = start_transfer(plane, call, route)
+    elif kind == constants.EXCHANGE_ROUTE or kind == constants.REPLACE_ROUTE:
+        request = start_exchange(plane, call, route)
+    elif kind == constants.MATCHED_RECEIVE_ROUTE:
+        request = start_matched_receive(plane, call)
+    elif kind == constants.REDUCTION_ROUTE:
+        request = prepare_reduction(plane, call, route)
+    elif kind == constants.BROADCAST_ROUTE:
+        request = prepare_broadcast(plane, call, route)
+    elif kind == constants.MOVEMENT_ROUTE:
+        request = prepare_movement(plane, call, route)
+    else:
+        communicator = find_communicator(plane, call.arguments[0])
+        if not plane.error:
+            request = prepare_barrier(plane, communicator)
+    if request and request.collective:
+        if route.is_persistent:  # It keeps its tag, since ranks may start it in different orders.
+            request.is_persistent = request.is_delivered = True
+            request.is_active, request.collective.operation.is_complete = False, True
+        else:
+            begin_collective(plane, request)
+    if request and route.is_immediate:
+        Int32Array(call.arguments[last_index])[0] = request.handle
+        if request.collective:
+            poll_briefly(plane, False)
+    elif request:
+        call.request, call.stage = request.handle, WAIT_STAGE
+
+
+@native
+def _count_step(plane: Plane, call: Call) -> None:
+    """Either this rank sees a new limit, or the agent sees that the rank may have passed it."""
+    plane.step.value += 1
+    fence_memory()
+    call.stage = BOUNDARY_STAGE
+
+
+@native
+def _wait_for_call(plane: Plane, call: Call, route: Route) -> int:
+    if route.is_immediate:  # A test.
+        has_moved = poll_briefly(plane, True)
+        if plane.callback_count:
+            begin_callback(plane, call)
+            return RUN_CALLBACK
+        if not has_moved and plane.is_oversubscribed:
+            libc.sched_yield()
+    wait, reported_wake_count, action = Wait(allocate_on_stack(_WAIT_SIZE)), -1, RETURN_RESULT
+    wait.idle_start_time, wait.is_draining = (
+        0,
+        constants.PROBE_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE,
+    )
+    has_waited = False
+    while True:
+        wake_count = plane.wake_count
+        if _try_call(plane, call, route):
+            break
+        if plane.callback_count:
+            begin_callback(plane, call)
+            action = RUN_CALLBACK
+            break
+        if plane.client.is_parked:
+            action = ENTER_AGAIN
+            break
+        wait.is_expected = call.stage == BOUNDARY_STAGE
+        if wait.is_expected and wake_count != reported_wake_count:
+            reported_wake_count = wake_count
+            send_report(plane, constants.BOUNDARY_REPORT, plane.step.value)
+        if not has_waited:
+            has_waited = True
+            notify_sleepers(plane)
+        advance_wait(plane, call, wait)
+        plane.error, plane.error_communicator = 0, constants.COMM_SELF  # Another thread's.
+    if has_waited:
+        withdraw_blocked_report(plane)
+    return action
+
+
+@native
+def _try_call(plane: Plane, call: Call, route: Route) -> bool:
+    """Advance the call through its stages. Return whether it has ended."""
+    kind = route.kind
+    if kind == constants.PROBE_ROUTE or kind == constants.MATCHED_PROBE_ROUTE:
+        return try_probe(plane, call, route)
+    if kind == constants.GET_STATUS_ROUTE:
+        return try_get_status(plane, call)
+    if kind == constants.WAIT_ROUTE:
+        return try_wait(plane, call, route)
+    if kind > constants.WAIT_ROUTE:
+        return try_wait_for_list(plane, call, route)
+    if call.stage == FLUSH_STAGE:
+        if _has_queued_sends(plane):
+            return False
+        request = prepare_barrier(plane, plane.final_communicator)
+        call.request, call.stage = request.handle, FINAL_BARRIER_STAGE
+        begin_collective(plane, request)
+    if call.stage != BOUNDARY_STAGE:
+        request = get_request(plane, call.request)
+        if not is_complete(request):
+            return False
+        is_step = _is_step(plane, call, route, request)
+        has_status = constants.RECEIVE_ROUTE <= kind <= constants.MATCHED_RECEIVE_ROUTE
+        status = Status(call.arguments[call.argument_count - 1] if has_status else 0)
+        finish_single_request(plane, request, status)
+        if call.stage == FINAL_BARRIER_STAGE:
+            ask_supervisor(plane, constants.FINALIZED_REQUEST, 0)
+        if not is_step:
+            return True
+        _count_step(plane, call)
+    return plane.step.value < plane.limit.value
+
+
+@native
+def _is_step(plane: Plane, call: Call, route: Route, request: Request) -> bool:
+    """Return whether the program has called a blocking collective of all ranks."""
+    if route.kind < constants.MOVEMENT_ROUTE or call.key < 0:
+        return False
+    is_world = request.communicator.transport.size == plane.rank_count
+    return is_world and route.variant != constants.NEIGHBOR_EXCHANGE
+
+
+@native
+def _has_queued_sends(plane: Plane) -> bool:
+    peer = plane.engine.first_active_peer
+    while peer and not (peer.send_link and peer.send_link.sends.first):
+        peer = peer.next_active
+    return bool(peer)

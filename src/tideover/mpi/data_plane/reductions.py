@@ -1,0 +1,268 @@
+"""Prepares reductions, and combines their blocks with a kernel or with the user's function."""
+
+# A test for membership in a tuple would be a loop.
+
+from errno import ENOMEM
+
+from tideover.mpi.data_plane.buffers import (
+    COPIES,
+    READS,
+    WRITES,
+    check_buffer,
+    copy_items,
+    copy_stagings,
+    load_integer,
+    stage_buffer,
+)
+from tideover.mpi.data_plane.cache import (
+    check_pointer,
+    find_communicator,
+    find_datatype,
+    find_plan,
+    find_reduction,
+    set_error,
+)
+from tideover.mpi.data_plane.client import Call, Status
+from tideover.mpi.data_plane.collectives import add_collective, check_root
+from tideover.mpi.data_plane.constants import (
+    COMMUTATIVE_ORDER,
+    COUNT_ERROR,
+    IN_PLACE,
+    RANK_ORDER,
+    TREE_ORDER,
+    VECTOR_FORM,
+)
+from tideover.mpi.data_plane.kernels import combine_elements
+from tideover.mpi.data_plane.requests import (
+    create_request,
+    finish_request,
+    get_request,
+    set_buffer,
+)
+from tideover.mpi.data_plane.state import (
+    Communicator,
+    Plane,
+    Reduction,
+    Request,
+    Route,
+)
+from tideover.native import libc
+from tideover.native.functions import copy_bytes, native
+from tideover.native.heap import allocate
+from tideover.native.structures import get_size
+from tideover.transport.engine.reductions import has_kernel
+from tideover.transport.engine.schedules import (
+    ALLREDUCE,
+    EXCLUSIVE_SCAN,
+    REDUCE,
+    REDUCE_SCATTER,
+    classify_size,
+    get_operand,
+    pack_call,
+    run_collective,
+    set_block,
+    set_buffers,
+)
+from tideover.transport.engine.state import Collective, Engine
+
+_REDUCTION_SIZE = get_size(Reduction)
+_ALIGNMENT = 64
+
+
+@native
+def _get_part_count(call: Call, route: Route, rank: int) -> int:
+    """Return the items that `rank` gets."""
+    if route.receive_form == VECTOR_FORM:
+        return load_integer(call.arguments[2], rank, route.is_large)
+    return call.arguments[2]
+
+
+@native
+def _count_inputs(plane: Plane, call: Call, route: Route, rank_count: int) -> int:
+    if route.variant != REDUCE_SCATTER:
+        return call.arguments[2]
+    total_count = 0
+    for rank in range(rank_count):
+        count = _get_part_count(call, route, rank)
+        if count < 0:
+            set_error(plane, COUNT_ERROR, count)
+        total_count += count
+    return total_count
+
+
+@native
+def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
+    """(input, output, count or counts, datatype, operation, [root], communicator, ...)"""
+    arguments, algorithm = call.arguments, route.variant
+    communicator = find_communicator(plane, arguments[6 if algorithm == REDUCE else 5])
+    datatype, root = find_datatype(plane, arguments[3]), arguments[5] if algorithm == REDUCE else -1
+    reduction = find_reduction(plane, arguments[4], datatype)
+    if algorithm == REDUCE:
+        check_root(plane, communicator, root)
+    if route.receive_form == VECTOR_FORM:
+        check_pointer(plane, call, 2)
+    if plane.error:
+        return Request(0)
+    rank, source, target = communicator.transport.rank, arguments[0], arguments[1]
+    input_count = _count_inputs(plane, call, route, communicator.transport.size)
+    output_count = _get_part_count(call, route, rank)
+    if (algorithm == REDUCE and rank != root) or (algorithm == EXCLUSIVE_SCAN and not rank):
+        output_count = 0
+    if source == IN_PLACE and (algorithm != REDUCE or rank == root):
+        source = target
+    check_buffer(plane, source, input_count, datatype)
+    check_buffer(plane, target, output_count, datatype)
+    if plane.error:
+        return Request(0)
+    request, size = create_request(plane, communicator), input_count * datatype.size
+    set_buffer(request, 0, 0, datatype)
+    request.datatype_handle = arguments[3]
+    copy_bytes(request.reduction, reduction, _REDUCTION_SIZE)
+    # Only the plans of ALLREDUCE have read each input block before they write its output block.
+    use = READS | COPIES if source == target and algorithm != ALLREDUCE else READS
+    source = stage_buffer(request, source, input_count, datatype, use)
+    target = stage_buffer(request, target, output_count, datatype, WRITES)
+    collective = _add_reduction(plane, request, route, size, root)
+    if algorithm == REDUCE_SCATTER:
+        _assign_parts(call, route, request, source, target)
+    else:
+        set_buffers(collective, source, target, size, max(datatype.element_size, 1))
+    return request
+
+
+@native
+def _add_reduction(
+    plane: Plane, request: Request, route: Route, size: int, root: int
+) -> Collective:
+    datatype, code, algorithm = request.datatype, request.reduction.code, route.variant
+    order = COMMUTATIVE_ORDER if request.reduction.is_commutative else RANK_ORDER
+    if plane.uses_tree_order or (code and datatype.has_exact_operations):
+        order = TREE_ORDER
+    # Class 0 has no segments, which would split the items that a user's operation gets.
+    size_class = classify_size(size) if code or algorithm == REDUCE_SCATTER else 0
+    is_block_scatter = algorithm == REDUCE_SCATTER and route.receive_form != VECTOR_FORM
+    if is_block_scatter and route.is_immediate and size:  # MPICH counts its items, not its bytes.
+        size_class = classify_size(size // datatype.size)
+    plan = find_plan(plane, request.communicator, algorithm, order, size_class, max(root, 0))
+    signature = pack_call(route.call_code, -1, code, root)
+    collective = add_collective(plane, request, plan, signature, size)
+    if order == TREE_ORDER and has_kernel(datatype.numpy_element, code):
+        collective.reduction = pack_call(0, datatype.numpy_element, code, 0)
+    return collective
+
+
+@native
+def _assign_parts(call: Call, route: Route, request: Request, source: int, target: int) -> None:
+    """Set the blocks of a reduce-scatter. Each scratch block has the size of this rank's part."""
+    collective, item_size = request.collective, request.datatype.size
+    blocks, plan = collective.blocks, collective.plan
+    for rank in range(plan.input_count):
+        size = _get_part_count(call, route, rank) * item_size
+        set_block(blocks[rank], source, size, True)
+        source += size
+    size = blocks[request.communicator.transport.rank].size
+    set_block(blocks[plan.input_count], target, size, True)
+    collective.scratch = allocate(plan.scratch_count * size)
+    for index in range(plan.scratch_count):
+        set_block(
+            blocks[plan.input_count + 1 + index], collective.scratch + index * size, size, True
+        )
+
+
+@native
+def _continue_collective(engine: Engine, collective: Collective) -> None:
+    collective.instruction_index += 1
+    run_collective(engine, collective)
+
+
+@native
+def combine_blocks(plane: Plane) -> None:
+    """Continue each collective of `Engine.combining`, or mark it for a callback."""
+    engine = plane.engine
+    while engine.combining:
+        collective = engine.combining
+        engine.combining, request = collective.next_ready, Request(collective.operation.address)
+        result, left = get_operand(collective, 0), get_operand(collective, 1)
+        if request.reduction.code:
+            element, right = request.datatype.element, get_operand(collective, 2)
+            combine_elements(
+                element,
+                request.reduction.code,
+                result.address,
+                left.address,
+                right.address,
+                left.size,
+            )
+        elif left.size:
+            request.needs_callback = True
+            plane.callback_count += 1
+            continue
+        _continue_collective(engine, collective)
+
+
+@native
+def _set_callback(call: Call, reduction: Reduction, left: int, right: int, count: int) -> None:
+    values = call.callback_arguments
+    call.callback, values.first = reduction.adapter, reduction.function
+    values.second, values.third, values.fourth = left, right, count
+
+
+@native
+def begin_callback(plane: Plane, call: Call) -> None:
+    """Let `call` run the user's operation of a request. An image has the operands' memory."""
+    index = 0
+    while not (plane.requests[index].is_used and plane.requests[index].needs_callback):
+        index += 1
+    request = plane.requests[index]
+    request.needs_callback, request.is_in_callback = False, True
+    plane.callback_count -= 1
+    datatype = request.datatype
+    left, right = get_operand(request.collective, 1), get_operand(request.collective, 2)
+    count = left.size // datatype.size
+    last_offset = (count - 1) * datatype.extent
+    start, stop = datatype.lower_bound, datatype.upper_bound
+    if 0 <= start < datatype.extent:  # The function may copy the padding of the items.
+        start, stop = 0, max(stop, datatype.extent)
+    start, stop = start + min(last_offset, 0) & -_ALIGNMENT, stop + max(last_offset, 0)
+    span = stop - start + _ALIGNMENT - 1 & -_ALIGNMENT
+    call.combining_request, call.operands = request.handle, libc.calloc(2, span)
+    if not call.operands:
+        libc.abort_with_error(plane.failure_message, ENOMEM)
+    origin = call.operands - start
+    copy_items(datatype, origin, left.address, left.size, False)
+    copy_items(datatype, origin + span, right.address, left.size, False)
+    _set_callback(call, request.reduction, origin, origin + span, count)
+    call.callback_arguments.fifth = request.datatype_handle
+
+
+@native
+def finish_callback(plane: Plane, call: Call) -> None:
+    request = get_request(plane, call.combining_request)
+    result, size = get_operand(request.collective, 0), get_operand(request.collective, 1).size
+    copy_items(request.datatype, call.callback_arguments.third, result.address, size, True)
+    libc.free(call.operands)
+    call.combining_request, request.is_in_callback = 0, False
+    _continue_collective(plane.engine, request.collective)
+
+
+@native
+def reduce_locally(plane: Plane, call: Call) -> bool:
+    """(input, output, count, datatype, operation). Return whether `call` has a callback to run."""
+    arguments = call.arguments
+    count, datatype = arguments[2], find_datatype(plane, arguments[3])
+    reduction = find_reduction(plane, arguments[4], datatype)
+    check_buffer(plane, arguments[0], count, datatype)
+    check_buffer(plane, arguments[1], count, datatype)
+    if plane.error or not count:
+        return False
+    if not reduction.code:
+        _set_callback(call, reduction, arguments[0], arguments[1], count)
+        call.callback_arguments.fifth = arguments[3]
+        return True
+    request = create_request(plane, Communicator(0))
+    left = stage_buffer(request, arguments[0], count, datatype, READS)
+    right = stage_buffer(request, arguments[1], count, datatype, READS | WRITES)
+    copy_stagings(request, READS)
+    combine_elements(datatype.element, reduction.code, right, left, right, count * datatype.size)
+    finish_request(plane, request, Status(0))
+    return False

@@ -1,0 +1,205 @@
+"""The structures in a rank's arena. `libmpi.hosting.saved_state` has their stored form."""
+
+from tideover.mpi.data_plane.client import Client, Words
+from tideover.native.heap import Heap
+from tideover.native.structures import Array, Atomic, Inline, Structure
+from tideover.transport.engine import state
+from tideover.transport.engine.packing import RunTable
+from tideover.transport.engine.state import Collective, Engine, Operation, Word
+
+BUCKET_COUNT = 1 << 14
+
+
+class Route(Structure):
+    """How the engine runs the routine of one name.
+
+    Attributes:
+        variant: The mode of a transfer, or the algorithm of a collective.
+        is_immediate: The routine returns a request, or tests instead of waiting.
+        is_large: Its counts have 64 bits.
+        call_code: The routine's code in the signature of a collective call.
+        input_count: The arguments that are the key of a cached query, or -1.
+    """
+
+    kind: int
+    variant: int
+    is_immediate: bool
+    is_persistent: bool
+    is_large: bool
+    has_large_displacements: bool
+    send_form: int
+    receive_form: int
+    call_code: int
+    input_count: int
+
+
+class Communicator(Structure):
+    """`reference_count` counts requests. Without a topology, `source_count` is -1."""
+
+    transport: Inline[state.Communicator]
+    handle: int
+    reference_count: int
+    source_count: int
+    destination_count: int
+
+
+class Datatype(Structure):
+    """One item has `size` bytes, from `lower_bound` to `upper_bound`.
+
+    Attributes:
+        element_size: The packed bytes of one `element`.
+        numpy_element: The element's type in `transport.engine.reductions`, or -1.
+        operation_mask: A bit for each predefined operation that is defined for the element.
+        has_exact_operations: Their results do not depend on the order of the operands.
+    """
+
+    runs: Inline[RunTable]
+    reference_count: int
+    size: int
+    extent: int
+    lower_bound: int
+    upper_bound: int
+    is_one_run: bool
+    element: int
+    element_size: int
+    numpy_element: int
+    operation_mask: int
+    has_exact_operations: bool
+
+
+class Reduction(Structure):
+    """An `MPI_Op`. `code` is a `transport.messages.OperationCode`."""
+
+    code: int
+    adapter: int
+    function: int
+    is_commutative: bool
+
+
+class Staging(Structure):
+    """Precedes a packed copy of a buffer. `use` has the bits `buffers.READS` and `WRITES`."""
+
+    next: "Staging"
+    datatype: Datatype
+    address: int
+    count: int
+    use: int
+
+
+class Request(Structure):
+    """A send, a receive, both, or a collective. The memory is reused, and never freed.
+
+    Attributes:
+        is_active: It has started, and no wait or test has completed it.
+        is_delivered: Its results are in the program's buffers.
+        mode: `STANDARD_SEND` and so on, or 0.
+        address: With the next four fields, the arguments of a receive or of a persistent send.
+        receive: Also the receive of a synchronous send's acknowledgement.
+        datatype_handle: What a user's operation gets.
+        needs_callback: The collective waits for a thread that runs its user's operation.
+        is_in_callback: A thread runs that operation.
+    """
+
+    next: "Request"
+    handle: int
+    is_used: bool
+    is_active: bool
+    is_persistent: bool
+    is_cancelled: bool
+    is_delivered: bool
+    is_orphan: bool
+    needs_callback: bool
+    is_in_callback: bool
+    mode: int
+    communicator: Communicator
+    address: int
+    count: int
+    datatype: Datatype
+    peer: int
+    tag: int
+    send: Operation
+    receive: Operation
+    collective: Collective
+    stagings: Staging
+    reduction: Inline[Reduction]
+    datatype_handle: int
+
+
+class Requests(Array[Request]):
+    pass
+
+
+class Key(Structure):
+    kind: int
+    first: int
+    second: int
+    third: int
+    fourth: int
+
+
+class CacheEntry(Structure):
+    next: "CacheEntry"
+    key: Inline[Key]
+    value: int
+
+
+class Buckets(Array[CacheEntry]):
+    pass
+
+
+class Plane(Structure):
+    """The data plane of one process.
+
+    Attributes:
+        mutex: A `pthread_mutex_t`. `condition` is a `pthread_cond_t`.
+        first_descriptor: The engine moves each of its descriptors to this number or above.
+        notice_count: The notices that the supervisor has queued.
+        wake_count: Rises when the supervisor has changed `limit`.
+        missing_key: What a `CACHE_REQUEST` asks for.
+        orphans: Active requests that the program no longer has.
+        callback_count: The requests with `needs_callback`.
+        synchronous_count: The synchronous sends so far, which numbers their acknowledgements.
+        error: The first error of the running call, with `error_value`.
+        error_communicator: The handle whose error handler applies.
+        has_sleeper: A thread sleeps on the epoll set, until `interrupt` is written.
+        waiter_count: The other sleeping threads, which wait for `condition`.
+        final_communicator: Carries the barrier of MPI_Finalize.
+    """
+
+    heap: Inline[Heap]
+    engine: Inline[Engine]
+    mutex: Inline[Words]
+    condition: Inline[Words]
+    client: Client
+    entry_address: int
+    arena_size: int
+    first_descriptor: int
+    failure_message: int
+    control_descriptor: int
+    notice_descriptor: int
+    notice_count: Atomic[int]
+    handled_notice_count: int
+    wake_count: Atomic[int]
+    handled_wake_count: int
+    buckets: Buckets
+    missing_key: Inline[Key]
+    requests: Requests
+    request_count: int
+    unused_request: Request
+    orphans: Request
+    callback_count: int
+    synchronous_count: int
+    error: int
+    error_value: int
+    error_communicator: int
+    rank_count: int
+    uses_tree_order: bool
+    is_oversubscribed: bool
+    is_blocked: bool
+    has_sleeper: bool
+    is_interrupted: bool
+    interrupt: int
+    waiter_count: int
+    step: Word
+    limit: Word
+    final_communicator: Communicator

@@ -1,0 +1,147 @@
+"""The engine's code and state for one process, at one address in it and in the supervisor."""
+
+import ctypes
+import errno
+import mmap
+import os
+import struct
+from typing import TypeVar
+
+from tideover.alignment import round_up
+from tideover.errors import ProgramError
+from tideover.mpi.data_plane.state import BUCKET_COUNT, Buckets, Plane
+from tideover.mpi.hosting.loader import read_engine_image
+from tideover.mpi.settings import MpiSettings
+from tideover.native import heap
+from tideover.native.structures import Int32Array, Int64Array, Structure, get_size
+from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
+from tideover.support.libc import PAGE_SIZE, Call, call_kernel
+from tideover.system_calls import create_memory_file
+from tideover.transport.engine import rings, sockets, state
+from tideover.transport.engine.messaging import create_ring
+from tideover.transport.shared_memory import ChannelLayout
+
+Created = TypeVar("Created", bound=Structure)
+
+_GIB = 1 << 30
+# The lower half of the runtime's addresses. A query arena serves a process that is not the rank's.
+_ARENAS = RUNTIME_ADDRESSES[: 384 * _GIB]
+_QUERY_ARENAS = RUNTIME_ADDRESSES[384 * _GIB : 416 * _GIB]
+CHANNELS_ADDRESS = _QUERY_ARENAS.stop
+WORDS_ADDRESS = RUNTIME_ADDRESSES.start + 511 * _GIB
+_QUERY_ARENA_SIZE = 32 << 20
+_MAP_FIXED_NOREPLACE = 0x100000
+
+_POLL_NANOSECONDS = 10_000_000
+# If ranks outnumber cores, a wait yields for this long, and then sleeps.
+_OVERSUBSCRIBED_POLL_NANOSECONDS = 100_000
+_BLOCKED_NANOSECONDS = 1_000_000_000
+
+
+def create_structure(structure_class: type[Created]) -> Created:
+    """Return a zeroed structure from the selected heap."""
+    return structure_class(heap.allocate_zeros(get_size(structure_class)))
+
+
+def store_bytes(data: bytes) -> int:
+    """Return the address of a copy of `data` in the selected heap."""
+    address = heap.allocate(len(data))
+    ctypes.memmove(address, data, len(data))
+    return address
+
+
+def _map_file(descriptor: int, addresses: range, size: int) -> int:
+    access, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED_NOREPLACE
+    for address in range(addresses.start, addresses.stop - size + 1, size):
+        try:
+            call_kernel(Call.MMAP, address, size, access, flags, descriptor, 0)
+        except OSError as error:
+            if error.errno != errno.EEXIST:
+                raise
+        else:
+            call_kernel(Call.MADVISE, address, size, mmap.MADV_DONTFORK)
+            call_kernel(Call.MADVISE, address, size, mmap.MADV_DONTDUMP)
+            return address
+    raise ProgramError(
+        f"More than {len(addresses) // size} processes of one node use MPI at the same time."
+    )
+
+
+class Arena:
+    """A sparse memory file with the library, then `plane`, then its heap."""
+
+    def __init__(self, settings: MpiSettings, rank: int, communicates: bool) -> None:
+        image, addresses, self.size = read_engine_image(), _QUERY_ARENAS, _QUERY_ARENA_SIZE
+        if communicates:
+            share_count = max(settings.local_rank_count, min(settings.rank_count, 32))
+            addresses, self.size = _ARENAS, 256 * _GIB // share_count & -PAGE_SIZE
+        self.descriptor = create_memory_file(f"tideover-mpi-{rank}")
+        os.ftruncate(self.descriptor, self.size)
+        self.address = _map_file(self.descriptor, addresses, self.size)
+        image.load(self.address)
+        self.plane = plane = Plane(self.address + round_up(len(image.memory), PAGE_SIZE))
+        plane.entry_address = self.address + image.entry_offset
+        plane.arena_size = self.address + self.size - plane
+        plane.heap.free_lists = Int64Array(plane + get_size(Plane))
+        plane.heap.top = plane.heap.free_lists + 8 * heap.SIZE_CLASS_COUNT
+        plane.heap.end = self.address + self.size
+        self.select()
+        self._fill_plane(settings, rank)
+        if communicates:
+            self._add_rings(settings, rank)
+
+    def select(self) -> None:
+        """Make interpreted code allocate from this arena."""
+        heap.select_heap(self.plane.heap)
+
+    def _fill_plane(self, settings: MpiSettings, rank: int) -> None:
+        plane, engine = self.plane, self.plane.engine
+        prefix = f"tideover: the MPI library of rank {rank}"
+        plane.failure_message = store_bytes(f"{prefix} cannot continue\0".encode())
+        plane.heap.exhaustion_message = store_bytes(
+            f"{prefix} needs more than {self.size >> 20} MiB for unreceived messages and "
+            "packed buffers\0".encode()
+        )
+        plane.first_descriptor = get_first_runtime_descriptor()
+        plane.buckets = Buckets(heap.allocate(8 * BUCKET_COUNT))  # New memory is zeroed.
+        plane.rank_count = settings.rank_count
+        plane.uses_tree_order = settings.reduction_order == "pairwise"
+        plane.is_oversubscribed = settings.local_rank_count > len(os.sched_getaffinity(0))
+        engine.rank, engine.accepts_long_messages = rank, True
+        engine.peers = state.Peers(heap.allocate_zeros(8 * settings.rank_count))
+        calls_size = state.HEADER_SIZE * state.RECENT_CALL_COUNT
+        engine.recent_calls = state.Headers(heap.allocate(calls_size))
+        engine.staging, engine.blocked_time = (
+            heap.allocate(sockets.STAGING_SIZE),
+            _BLOCKED_NANOSECONDS,
+        )
+        engine.poll_time = (
+            _OVERSUBSCRIBED_POLL_NANOSECONDS if plane.is_oversubscribed else _POLL_NANOSECONDS
+        )
+
+    def _add_rings(self, settings: MpiSettings, rank: int) -> None:
+        plane, engine, own = self.plane, self.plane.engine, rank - settings.first_rank
+        layout = ChannelLayout(settings.local_rank_count)
+        plane.step = state.Word(WORDS_ADDRESS + settings.step_offsets[own])
+        plane.limit = state.Word(WORDS_ADDRESS + settings.limit_offset)
+        engine.sleep_flag = state.Word(CHANNELS_ADDRESS + layout.get_sleep_flag_offset(own))
+        pool = engine.pool
+        pool.memory = CHANNELS_ADDRESS + layout.get_cells_offset(own)
+        pool.cells = state.Cells(heap.allocate_zeros(get_size(state.Cell) * rings.CELL_COUNT))
+        pool.multicast_cells = Int32Array(heap.allocate_zeros(4 * rings.CELL_COUNT))
+        for peer in range(settings.local_rank_count):
+            ring = create_ring(engine, settings.first_rank + peer)
+            layout.locate_ring(ring, CHANNELS_ADDRESS, own, peer)
+
+    def encode_attachment(self) -> bytes:
+        """Return the client's `Attachment`."""
+        image, address = read_engine_image(), self.address
+        code = address + image.code_pages.start, len(image.code_pages)
+        entries = address + image.imports_offset, self.plane, address + image.attach_offset
+        return struct.pack("<7q", address, self.size, *code, *entries)
+
+    def close(self) -> None:
+        """Free the memory, also if a process still maps it."""
+        call_kernel(Call.MUNMAP, self.address, self.size)
+        os.ftruncate(self.descriptor, 0)
+        os.close(self.descriptor)

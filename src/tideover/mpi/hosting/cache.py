@@ -1,0 +1,212 @@
+"""Fills and invalidates the cache of one engine. Its arena is selected during every method."""
+
+import struct
+from collections import defaultdict
+from collections.abc import Sequence
+
+from tideover.alignment import round_up
+from tideover.mpi.calls import CommunicatorDescriptor, ControlPlane, DatatypeDescriptor
+from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.cache import compute_bucket
+from tideover.mpi.data_plane.state import (
+    CacheEntry,
+    Communicator,
+    Datatype,
+    Plane,
+    Reduction,
+    Route,
+)
+from tideover.mpi.hosting.arena import create_structure, store_bytes
+from tideover.mpi.hosting.communicators import HostedCommunicator
+from tideover.mpi.hosting.datatypes import PREDEFINED_OPERATIONS, create_datatype, free_datatype
+from tideover.mpi.hosting.routes import fill_route
+from tideover.mpi.settings import MpiSettings
+from tideover.native import heap
+
+Key = tuple[int, int, int, int, int]
+
+# Its collectives have context 1, and no communicator of the program has a context below 2.
+_FINAL_CONTEXT = 0
+_FINAL_HANDLE = 0
+
+
+class Cache:
+    """A communicator or a datatype is *retired* while only requests refer to it.
+
+    Attributes:
+        communicators: Every one, by address.
+        datatypes: The descriptor of every one, by address.
+    """
+
+    def __init__(self, plane: Plane, control_plane: ControlPlane, settings: MpiSettings) -> None:
+        self._plane, self._control_plane, self._settings = plane, control_plane, settings
+        self.communicators: dict[Communicator, HostedCommunicator] = {}
+        self.datatypes: dict[Datatype, DatatypeDescriptor] = {}
+        self._routes: dict[str, Route] = {}
+        self._names: dict[int, str] = {}  # By `Call.key`.
+        self._entries: dict[Key, CacheEntry] = {}
+        self._keys_by_handle: defaultdict[int, list[Key]] = defaultdict(list)
+        self._plan_keys: defaultdict[int, list[Key]] = defaultdict(list)
+        self._live_communicators: dict[int, Communicator] = {}
+        self._invalidated_handles: set[int] = set()
+        self._retired: list[Communicator | Datatype] = []
+
+    def get_name(self, call_key: int) -> str:
+        return self._names[call_key]
+
+    def add_route(self, call_key: int, name: str) -> Route:
+        if name not in self._routes:
+            self._routes[name] = create_structure(Route)
+            fill_route(self._routes[name], name)
+        self._names[call_key] = name
+        self._insert((constants.ROUTE_KEY, call_key, 0, 0, 0), self._routes[name])
+        return self._routes[name]
+
+    def fill_miss(self) -> int:
+        """Return the value of `Plane.missing_key`, or 0 for an invalid handle."""
+        missing = self._plane.missing_key
+        kind, handle = missing.kind, missing.first
+        if kind == constants.PLAN_KEY:
+            key = (kind, handle, missing.second, missing.third, missing.fourth)
+            communicator = self.communicators[Communicator(handle)]
+            plan = communicator.create_plan(*divmod(missing.second, 4), *key[3:])
+            self._plan_keys[handle].append(key)
+            self._insert(key, plan)
+            return plan
+        describe = {
+            constants.COMMUNICATOR_KEY: self.find_communicator,
+            constants.DATATYPE_KEY: self._create_datatype,
+            constants.OPERATION_KEY: self._create_reduction,
+        }[kind]
+        if value := describe(handle):
+            self._keys_by_handle[handle].append((kind, handle, 0, 0, 0))
+            self._insert((kind, handle, 0, 0, 0), value)
+        return value
+
+    def find_communicator(self, handle: int) -> int:
+        """A communicator keeps its structure, which numbers its collectives, until it is freed."""
+        if handle not in self._live_communicators:
+            if (descriptor := self._control_plane.describe_communicator(handle)) is None:
+                return 0
+            self._live_communicators[handle] = self._add_communicator(handle, descriptor)
+        return self._live_communicators[handle]
+
+    def is_live(self, communicator: Communicator) -> bool:
+        handle = communicator.handle
+        descriptor = self._control_plane.describe_communicator(handle)
+        is_same = descriptor is not None and descriptor.context == communicator.transport.context
+        return is_same and self._live_communicators.get(handle) == communicator
+
+    def _add_communicator(self, handle: int, descriptor: CommunicatorDescriptor) -> Communicator:
+        hosted = HostedCommunicator(
+            self._plane.engine, handle, descriptor, self._settings.group_size
+        )
+        self.communicators[hosted.structure] = hosted
+        return hosted.structure
+
+    def add_retired_communicator(
+        self, handle: int, descriptor: CommunicatorDescriptor
+    ) -> Communicator:
+        communicator = self._add_communicator(handle, descriptor)
+        if descriptor.context == _FINAL_CONTEXT:
+            self._plane.final_communicator = communicator
+        else:
+            self._retired.append(communicator)
+        return communicator
+
+    def add_final_communicator(self) -> None:
+        members = tuple(range(self._settings.rank_count))
+        self.add_retired_communicator(
+            _FINAL_HANDLE, CommunicatorDescriptor(_FINAL_CONTEXT, members)
+        )
+
+    def add_retired_datatype(self, descriptor: DatatypeDescriptor) -> Datatype:
+        datatype = create_datatype(descriptor)
+        self.datatypes[datatype] = descriptor
+        self._retired.append(datatype)
+        return datatype
+
+    def _create_datatype(self, handle: int) -> int:
+        if (descriptor := self._control_plane.describe_datatype(handle)) is None:
+            return 0
+        datatype = create_datatype(descriptor)
+        self.datatypes[datatype] = descriptor
+        return datatype
+
+    def _create_reduction(self, handle: int) -> int:
+        if handle in PREDEFINED_OPERATIONS:
+            reduction = create_structure(Reduction)
+            reduction.code, reduction.is_commutative = PREDEFINED_OPERATIONS[handle], True
+            return reduction
+        if (descriptor := self._control_plane.describe_operation(handle)) is None:
+            return 0
+        reduction = create_structure(Reduction)
+        reduction.adapter, reduction.function = descriptor.adapter, descriptor.function
+        reduction.is_commutative = descriptor.is_commutative
+        return reduction
+
+    def add_query(
+        self, name: str, binding: int, inputs: Sequence[int], outputs: list[tuple[int, bytes]]
+    ) -> None:
+        """`outputs` has the index of an argument and the bytes to write there."""
+        route = self._routes[name]
+        first, second, third = (*inputs, 0, 0, 0)[:3]
+        route.input_count, key = len(inputs), (route, first, second, third, binding)
+        if key in self._entries:  # The engine has found a null pointer among the outputs.
+            return
+        parts = (
+            struct.pack("<qq", index, len(data)) + data.ljust(round_up(len(data), 8), b"\0")
+            for index, data in outputs
+        )
+        self._insert(key, store_bytes(struct.pack("<q", len(outputs)) + b"".join(parts)))
+        self._keys_by_handle[first].append(key)
+
+    def invalidate(self, handle: int) -> None:
+        """The caller ends with `free_unused`."""
+        self._invalidated_handles.add(handle)
+        for key in self._keys_by_handle.pop(handle, ()):
+            value = self._remove(key)
+            if key[0] == constants.DATATYPE_KEY:
+                self._retired.append(Datatype(value))
+            elif key[0] != constants.COMMUNICATOR_KEY:
+                heap.free(value)
+
+    def invalidate_all(self) -> None:
+        for handle in {*self._keys_by_handle, *self._live_communicators}:
+            self.invalidate(handle)
+
+    def free_unused(self) -> None:
+        for handle in self._invalidated_handles & self._live_communicators.keys():
+            if not self.is_live(self._live_communicators[handle]):
+                self._retired.append(self._live_communicators.pop(handle))
+        self._invalidated_handles.clear()
+        retired, self._retired = self._retired, []
+        for item in retired:
+            if item.reference_count:
+                self._retired.append(item)
+            elif isinstance(item, Datatype):
+                del self.datatypes[item]
+                free_datatype(item)
+            else:
+                for key in self._plan_keys.pop(item, ()):
+                    self._remove(key)
+                self.communicators.pop(item).free()
+
+    def _insert(self, key: Key, value: int) -> None:
+        self._entries[key] = entry = create_structure(CacheEntry)
+        stored, buckets, index = entry.key, self._plane.buckets, compute_bucket(*key)
+        stored.kind, stored.first, stored.second, stored.third, stored.fourth = key
+        entry.value, entry.next, buckets[index] = value, buckets[index], entry
+
+    def _remove(self, key: Key) -> int:
+        """Return the value."""
+        entry, buckets, index = self._entries.pop(key), self._plane.buckets, compute_bucket(*key)
+        if (previous := buckets[index]) == entry:
+            buckets[index] = entry.next
+        else:
+            while previous.next != entry:
+                previous = previous.next
+            previous.next = entry.next
+        value = entry.value
+        heap.free(entry)
+        return value

@@ -1,0 +1,109 @@
+"""One process whose client has attached: its engine, its sockets and its words."""
+
+import errno
+import os
+import socket
+import struct
+from collections import deque
+
+from tideover.mpi.calls import ControlPlane
+from tideover.mpi.data_plane.client import Client
+from tideover.mpi.data_plane.constants import CONNECTION_NOTICE
+from tideover.mpi.hosting.arena import Arena
+from tideover.mpi.hosting.cache import Cache
+from tideover.mpi.hosting.stages import ProcessMemory
+from tideover.mpi.settings import MpiSettings
+
+MESSAGE = struct.Struct("<4q")
+
+
+class Process:
+    """Only one process of a rank `communicates`. Others, such as its children, make queries.
+
+    Attributes:
+        control: The socket of its requests, while it is attached to this incarnation.
+    """
+
+    def __init__(
+        self,
+        settings: MpiSettings,
+        rank: int,
+        control_plane: ControlPlane,
+        identity: tuple[int, int, int],
+        communicates: bool,
+    ) -> None:
+        """`identity` is the pid, the address of the client's variables and their token."""
+        self.rank, self.communicates = rank, communicates
+        self.pid, self.client_address, self.token = identity
+        self.memory = ProcessMemory(self.pid)
+        self.arena = Arena(settings, rank, communicates)
+        self.plane = self.arena.plane
+        self.cache = Cache(self.plane, control_plane, settings)
+        self.control: socket.socket | None = None
+        self._notice_socket: socket.socket | None = None
+        self._notices: deque[tuple[bytes, int | None]] = deque()
+
+    def read_client(self) -> Client | None:
+        """Return a copy of the client's variables, or None after an exit or an exec."""
+        try:
+            client = self.memory.read_structure(Client, self.client_address)
+        except OSError as error:
+            if error.errno not in (errno.ESRCH, errno.EFAULT):
+                raise
+            return None
+        return client if client.token == self.token else None
+
+    def write_client(self, field: str, value: int) -> None:
+        """Do nothing if the process has ended."""
+        try:
+            if self.read_client() is not None:
+                self.memory.write_word(Client, self.client_address, field, value)
+        except ProcessLookupError:
+            pass
+
+    def send_reply(self, value: int = 0, descriptors: tuple[int, ...] = ()) -> None:
+        assert self.control is not None
+        socket.send_fds(self.control, [MESSAGE.pack(value, 0, 0, 0)], descriptors)
+
+    def open_notice_socket(self) -> None:
+        """Reply to `ATTACH_REQUEST`."""
+        self._notice_socket, other_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self._notice_socket.setblocking(False)
+        with other_end:
+            self.send_reply(0, (other_end.fileno(),))
+
+    def queue_notice(
+        self, kind: int, first: int, second: int = 0, descriptor: int | None = None
+    ) -> None:
+        """Take ownership of a connection's `descriptor`. The caller ends with `flush_notices`."""
+        self._notices.append((MESSAGE.pack(kind, first, second, 0), descriptor))
+        self.plane.notice_count += 1
+
+    def flush_notices(self) -> bool:
+        """Return False if the socket, or the user's limit of descriptors in flight, is full."""
+        while self._notices and self._notice_socket is not None:
+            message, descriptor = self._notices[0]
+            descriptors = [] if descriptor is None else [descriptor]
+            try:
+                socket.send_fds(self._notice_socket, [message], descriptors)
+            except ConnectionError:
+                pass  # The process has ended.
+            except OSError as error:
+                if error.errno not in (errno.EAGAIN, errno.ETOOMANYREFS):
+                    raise
+                return False
+            self._discard_notice()
+        return True
+
+    def _discard_notice(self) -> None:
+        message, descriptor = self._notices.popleft()
+        if descriptor is not None and MESSAGE.unpack(message)[0] == CONNECTION_NOTICE:
+            os.close(descriptor)
+
+    def close(self) -> None:
+        while self._notices:
+            self._discard_notice()
+        for connection in (self.control, self._notice_socket):
+            if connection is not None:
+                connection.close()
+        self.arena.close()

@@ -1,0 +1,249 @@
+"""Serves the processes of one rank."""
+
+import os
+import secrets
+from collections.abc import Callable, Collection
+
+from tideover.mpi import calls
+from tideover.mpi.data_plane import client, constants
+from tideover.mpi.hosting import messages
+from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS
+from tideover.mpi.hosting.process import Process
+from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
+from tideover.mpi.hosting.saving import iterate_peers, restore_engine, save_engine
+from tideover.mpi.hosting.stages import ProcessMemory, Stage
+from tideover.mpi.settings import MpiHost, MpiSettings
+from tideover.transport.diagnosis import find_mismatch
+from tideover.transport.shared_memory import GroupChannels
+
+# The handlers that change no table, and that another process of the rank may therefore call.
+_QUERY_ROUTINES = frozenset(
+    (
+        *("Initialized", "Finalized", "Abort", "Query_thread", "Get_version", "Error_string"),
+        *("Get_library_version", "Get_processor_name", "Error_class", "Comm_rank", "Comm_size"),
+        *("Comm_test_inter", "Comm_get_name", "Comm_compare", "Topo_test", "Cartdim_get"),
+        *("Cart_get", "Cart_rank", "Cart_coords", "Cart_shift", "Group_rank", "Group_size"),
+        *("Type_size", "Type_get_extent", "Type_get_true_extent", "Type_get_envelope"),
+    )
+)
+
+
+class Rank:
+    """The first process that attaches is the `owner`, which alone may communicate."""
+
+    def __init__(
+        self,
+        settings: MpiSettings,
+        rank: int,
+        control_plane: calls.ControlPlane,
+        channels: GroupChannels,
+        host: MpiHost,
+    ) -> None:
+        self._settings, self.rank, self._control_plane = settings, rank, control_plane
+        self._channels, self._host = channels, host
+        self.processes: list[Process] = []
+        self.owner: Process | None = None
+        self.is_initialized = self._is_finalizing = self.is_finalized = self.has_failed = False
+        self._peer_ranks: set[int] = set()
+        self._early_connections: list[tuple[int, int]] = []
+        self._callbacks: dict[Process, tuple[Stage, calls.Invoke | calls.Callback]] = {}
+
+    def attach_process(
+        self, pid: int, client_address: int, discard: Callable[[Process], None]
+    ) -> Process:
+        """Return the restored process, or a new one. `discard` gets each one that has ended."""
+        for process in list(self.processes):
+            if process.read_client() is None:
+                if process is not self.owner or not self.is_initialized:
+                    self.processes.remove(process)
+                    self.owner = None if process is self.owner else self.owner
+                    discard(process)
+            elif (process.pid, process.client_address) == (pid, client_address):
+                return process
+        token = secrets.randbits(62) + 1
+        ProcessMemory(pid).write_word(client.Client, client_address, "token", token)
+        return self._add_process(
+            (pid, client_address, token), not self.owner and not self.is_initialized
+        )
+
+    def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
+        settings, channels = self._settings, self._channels
+        process = Process(settings, self.rank, self._control_plane, identity, is_owner)
+        self.processes.append(process)
+        if not is_owner:
+            return process
+        self.owner = process
+        files = {
+            CHANNELS_ADDRESS: channels.file_descriptors[0],
+            WORDS_ADDRESS: settings.words_descriptor,
+        }
+        for address, descriptor in files.items():
+            size = os.fstat(descriptor).st_size
+            process.queue_notice(constants.MAPPING_NOTICE, address, size, descriptor)
+        for index in range(settings.local_rank_count):
+            peer_rank, doorbell = settings.first_rank + index, channels.get_doorbell(index)
+            process.queue_notice(constants.DOORBELL_NOTICE, peer_rank, 0, doorbell)
+        return process
+
+    def add_connection(self, peer_rank: int, descriptor: int) -> None:
+        self._peer_ranks.add(peer_rank)
+        if self.owner is not None and self.is_initialized:
+            self.owner.queue_notice(constants.CONNECTION_NOTICE, peer_rank, 0, descriptor)
+        else:
+            self._early_connections.append((peer_rank, descriptor))
+
+    def drop_connections(self, groups: Collection[int]) -> None:
+        """The rank is parked. Its messages with those groups leave `count_unsaved_messages`."""
+        dropped = {peer for peer in self._peer_ranks if peer // self._settings.group_size in groups}
+        self._peer_ranks -= dropped
+        for connection in [item for item in self._early_connections if item[0] in dropped]:
+            self._early_connections.remove(connection)
+            os.close(connection[1])
+        if self.owner is None:
+            return
+        for peer_rank in sorted(dropped):
+            self.owner.queue_notice(constants.DROP_NOTICE, peer_rank)
+            if peer := self.owner.plane.engine.peers[peer_rank]:
+                peer.sent_count = peer.arrived_count = 0
+
+    def count_unsaved_messages(self) -> int:
+        peers = iterate_peers(self.owner.plane.engine) if self.owner else ()
+        return sum(peer.sent_count - peer.arrived_count for peer in peers)
+
+    def handle_message(self, process: Process, kind: int, argument: int) -> None:
+        process.arena.select()
+        engine = process.plane.engine
+        match kind:
+            case constants.ATTACH_REQUEST:
+                process.open_notice_socket()
+            case constants.CACHE_REQUEST if process.plane.missing_key.kind == constants.ROUTE_KEY:
+                self._add_route(process, process.memory.read_string(argument).decode())
+            case constants.CACHE_REQUEST:
+                process.send_reply(process.cache.fill_miss())
+            case constants.CALL_REQUEST | constants.ERROR_REQUEST:
+                stage = Stage(process.plane, process.cache, process.memory, argument)
+                self._apply_outcome(process, stage, self._run_handler(process, stage, kind))
+            case constants.SCRATCH_REQUEST:
+                stage, outcome = self._callbacks.pop(process)
+                variables = process.memory.read_structure(client.Client, process.client_address)
+                stage.write_callback(outcome, variables.run_call)
+                process.send_reply()
+            case constants.FAILURE_REQUEST:
+                self.fail(messages.describe_failure(engine))
+            case constants.REENTRY_REQUEST:
+                name = process.memory.read_string(argument).decode()
+                self.fail(
+                    f"Rank {self.rank} called MPI_{name} in the handler of a signal that "
+                    "interrupted another MPI call. An invalid buffer causes such a signal."
+                )
+            case constants.BLOCKED_REQUEST:
+                self._report_blocked(process, process.memory.read_structure(client.Call, argument))
+            case constants.FINALIZED_REQUEST:
+                self.is_finalized = True
+                process.send_reply()
+            case constants.CONNECTION_REPORT:
+                self._peer_ranks.add(argument)
+                self._host.request_connection(self.rank, argument)
+            case constants.LOST_LINK_REPORT if not self._is_finalizing:  # Else the peer may exit.
+                self._host.report_link_lost(self.rank, argument)
+            case constants.UNBLOCKED_REPORT:
+                self._host.report_blocked(self.rank, None)
+            case constants.BOUNDARY_REPORT:
+                self._host.report_boundary(self.rank, argument)
+
+    def fail(self, message: str) -> None:
+        """The calling thread gets no reply."""
+        self.has_failed = True
+        self._host.report_failure(self.rank, message)
+
+    def _add_route(self, process: Process, name: str) -> None:
+        route = process.cache.add_route(process.plane.missing_key.first, name)
+        is_local = constants.FIRST_NATIVE_ROUTE <= route.kind < constants.FIRST_COMMUNICATING_ROUTE
+        if process.communicates or is_local or name.removesuffix("_c") in _QUERY_ROUTINES:
+            process.send_reply(route)
+        else:
+            self.fail(
+                f"Process {process.pid} of rank {self.rank} called MPI_{name}, but another process "
+                "of that rank has used MPI. A child process, or a second program, may only make "
+                "queries such as MPI_Comm_rank."
+            )
+
+    def _run_handler(self, process: Process, stage: Stage, kind: int) -> calls.Outcome:
+        try:
+            if kind == constants.CALL_REQUEST:
+                return self._control_plane.handle_call(stage)
+            error_class, text = messages.describe_error(process.plane)
+            if stage.is_nested:
+                return error_class
+            communicator = process.plane.error_communicator
+            return self._control_plane.handle_error(stage, error_class, communicator, text)
+        except ProcessLookupError:
+            raise
+        except OSError as error:
+            return calls.Fatal(
+                f"Rank {self.rank} passed an invalid address to MPI_{stage.name}: {error.strerror}."
+            )
+
+    def _apply_outcome(self, process: Process, stage: Stage, outcome: calls.Outcome) -> None:
+        if isinstance(outcome, calls.Cached):
+            if process.communicates and not stage.stage:
+                inputs = stage.arguments[: outcome.input_count]
+                process.cache.add_query(stage.name, stage.binding, inputs, stage.outputs)
+            outcome = 0
+        if outcome == 0 and stage.name in ("Init", "Init_thread"):
+            self.is_initialized = True
+            while self._early_connections:
+                self.add_connection(*self._early_connections.pop(0))
+        elif outcome == 0 and stage.name == "Finalize":
+            self._is_finalizing = True
+            process.cache.invalidate_all()
+            process.cache.add_final_communicator()
+        process.cache.free_unused()
+        if isinstance(outcome, calls.Fatal):
+            self.fail(outcome.message)
+        elif isinstance(outcome, int):
+            stage.write_result(outcome)
+            process.send_reply()
+        else:
+            self._callbacks[process] = stage, outcome
+            process.send_reply(stage.measure_scratch(outcome))
+
+    def _report_blocked(self, process: Process, call: client.Call) -> None:
+        plane = process.plane
+        if mismatch := find_mismatch(plane.engine):
+            self.fail(messages.describe_mismatch(plane.engine, *mismatch))
+            return
+        description = messages.describe_wait(plane, process.cache.get_name(call.key), call.request)
+        process.send_reply()
+        self._host.report_blocked(self.rank, description)
+
+    def save(self) -> SavedRank:
+        processes = [
+            SavedProcess(
+                process.pid,
+                process.client_address,
+                process.token,
+                save_engine(process.plane, process.cache) if process.communicates else None,
+            )
+            for process in self.processes
+            if process.read_client() is not None
+        ]
+        flags = self.is_initialized, self._is_finalizing, self.is_finalized
+        return SavedRank(*flags, self._control_plane.save(), processes)
+
+    def restore(self, saved: SavedRank) -> None:
+        self.is_initialized, self.is_finalized = saved.is_initialized, saved.is_finalized
+        self._is_finalizing = saved.is_finalizing
+        self._control_plane.restore(saved.tables)
+        for item in saved.processes:
+            identity = item.pid, item.client_address, item.token
+            process = self._add_process(identity, item.engine is not None)
+            if item.engine is not None:
+                restore_engine(process.plane, process.cache, item.engine)
+            process.write_client("engine", 0)
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.close()
+        for _, descriptor in self._early_connections:
+            os.close(descriptor)

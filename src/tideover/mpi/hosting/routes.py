@@ -1,0 +1,121 @@
+"""Tells the engine how to run the routine of each name."""
+
+from typing import NamedTuple
+
+from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.constants import (
+    EQUAL_FORM,
+    MOVEMENT_ROUTE,
+    NEIGHBOR_EXCHANGE,
+    RECEIVE_MODE,
+    REDUCTION_ROUTE,
+    REPEATED_FORM,
+    SEND_ROUTE,
+    SINGLE_FORM,
+    TYPED_FORM,
+    VECTOR_FORM,
+)
+from tideover.mpi.data_plane.state import Route
+from tideover.transport.engine import schedules
+from tideover.transport.messages import CALL_CODES
+
+
+class _Row(NamedTuple):
+    kind: int
+    variant: int = 0
+    send_form: int = SINGLE_FORM
+    receive_form: int = SINGLE_FORM
+    is_immediate: bool = False
+    is_persistent: bool = False
+    call_code: int = 0
+
+
+_COLLECTIVES = {
+    "Barrier": _Row(constants.BARRIER_ROUTE),
+    "Bcast": _Row(constants.BROADCAST_ROUTE),
+    "Gather": _Row(MOVEMENT_ROUTE, schedules.GATHER, SINGLE_FORM, EQUAL_FORM),
+    "Gatherv": _Row(MOVEMENT_ROUTE, schedules.GATHER, SINGLE_FORM, VECTOR_FORM),
+    "Scatter": _Row(MOVEMENT_ROUTE, schedules.SCATTER, EQUAL_FORM, SINGLE_FORM),
+    "Scatterv": _Row(MOVEMENT_ROUTE, schedules.SCATTER, VECTOR_FORM, SINGLE_FORM),
+    "Allgather": _Row(MOVEMENT_ROUTE, schedules.ALLGATHER, SINGLE_FORM, EQUAL_FORM),
+    "Allgatherv": _Row(MOVEMENT_ROUTE, schedules.ALLGATHER, SINGLE_FORM, VECTOR_FORM),
+    "Alltoall": _Row(MOVEMENT_ROUTE, schedules.ALLTOALL, EQUAL_FORM, EQUAL_FORM),
+    "Alltoallv": _Row(MOVEMENT_ROUTE, schedules.ALLTOALL, VECTOR_FORM, VECTOR_FORM),
+    "Alltoallw": _Row(MOVEMENT_ROUTE, schedules.ALLTOALL, TYPED_FORM, TYPED_FORM),
+    "Neighbor_allgather": _Row(MOVEMENT_ROUTE, NEIGHBOR_EXCHANGE, REPEATED_FORM, EQUAL_FORM),
+    "Neighbor_allgatherv": _Row(MOVEMENT_ROUTE, NEIGHBOR_EXCHANGE, REPEATED_FORM, VECTOR_FORM),
+    "Neighbor_alltoall": _Row(MOVEMENT_ROUTE, NEIGHBOR_EXCHANGE, EQUAL_FORM, EQUAL_FORM),
+    "Neighbor_alltoallv": _Row(MOVEMENT_ROUTE, NEIGHBOR_EXCHANGE, VECTOR_FORM, VECTOR_FORM),
+    "Neighbor_alltoallw": _Row(MOVEMENT_ROUTE, NEIGHBOR_EXCHANGE, TYPED_FORM, TYPED_FORM),
+    "Reduce": _Row(REDUCTION_ROUTE, schedules.REDUCE),
+    "Allreduce": _Row(REDUCTION_ROUTE, schedules.ALLREDUCE),
+    "Scan": _Row(REDUCTION_ROUTE, schedules.SCAN),
+    "Exscan": _Row(REDUCTION_ROUTE, schedules.EXCLUSIVE_SCAN),
+    "Reduce_scatter": _Row(REDUCTION_ROUTE, schedules.REDUCE_SCATTER, receive_form=VECTOR_FORM),
+    "Reduce_scatter_block": _Row(REDUCTION_ROUTE, schedules.REDUCE_SCATTER),
+}
+_TRANSFERS = {
+    "Send": _Row(SEND_ROUTE, constants.STANDARD_SEND),
+    "Rsend": _Row(SEND_ROUTE, constants.STANDARD_SEND),
+    "Bsend": _Row(SEND_ROUTE, constants.BUFFERED_SEND),
+    "Ssend": _Row(SEND_ROUTE, constants.SYNCHRONOUS_SEND),
+    "Recv": _Row(constants.RECEIVE_ROUTE, RECEIVE_MODE),
+}
+_OTHER_BLOCKING_KINDS = {
+    "Sendrecv": constants.EXCHANGE_ROUTE,
+    "Sendrecv_replace": constants.REPLACE_ROUTE,
+    "Mrecv": constants.MATCHED_RECEIVE_ROUTE,
+    "Probe": constants.PROBE_ROUTE,
+    "Mprobe": constants.MATCHED_PROBE_ROUTE,
+}
+_WAIT_KINDS = {
+    "": constants.WAIT_ROUTE,
+    "all": constants.WAIT_ALL_ROUTE,
+    "any": constants.WAIT_ANY_ROUTE,
+    "some": constants.WAIT_SOME_ROUTE,
+}
+
+
+def _get_call_code(name: str) -> int:
+    if name.startswith("Neighbor_"):
+        return CALL_CODES["Neighbor_alltoall"]
+    return CALL_CODES[name.removesuffix("_block")]
+
+
+def _list_rows() -> dict[str, _Row]:
+    rows = {
+        "Finalize": _Row(constants.FINALIZE_ROUTE),
+        "Get_count": _Row(constants.GET_COUNT_ROUTE),
+        "Pack": _Row(constants.PACK_ROUTE),
+        "Unpack": _Row(constants.UNPACK_ROUTE),
+        "Reduce_local": _Row(constants.REDUCE_LOCAL_ROUTE),
+        "Start": _Row(constants.START_ROUTE),
+        "Startall": _Row(constants.START_ALL_ROUTE),
+        "Cancel": _Row(constants.CANCEL_ROUTE),
+        "Request_free": _Row(constants.FREE_ROUTE),
+        "Request_get_status": _Row(constants.GET_STATUS_ROUTE, is_immediate=True),
+        "Mark_step": _Row(constants.MARK_STEP_ROUTE),
+    }
+    for suffix, kind in _WAIT_KINDS.items():
+        rows[f"Wait{suffix}"], rows[f"Test{suffix}"] = _Row(kind), _Row(kind, is_immediate=True)
+    blocking_rows = _TRANSFERS | {
+        name: row._replace(call_code=_get_call_code(name)) for name, row in _COLLECTIVES.items()
+    }
+    for name, row in blocking_rows.items():
+        rows[f"{name}_init"] = row._replace(is_immediate=True, is_persistent=True)
+    blocking_rows |= {name: _Row(kind) for name, kind in _OTHER_BLOCKING_KINDS.items()}
+    for name, row in blocking_rows.items():
+        rows[name], rows[f"I{name.lower()}"] = row, row._replace(is_immediate=True)
+    return rows
+
+
+_ROWS = _list_rows()
+
+
+def fill_route(route: Route, name: str) -> None:
+    row = _ROWS.get(name.removesuffix("_c"), _Row(constants.HANDLER_ROUTE))
+    for field, value in row._asdict().items():
+        setattr(route, field, value)
+    route.is_large, route.input_count = name.endswith("_c"), -1
+    has_addresses = row.variant == NEIGHBOR_EXCHANGE and row.send_form == TYPED_FORM
+    route.has_large_displacements = route.is_large or has_addresses

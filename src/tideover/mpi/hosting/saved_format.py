@@ -1,0 +1,166 @@
+"""The stored state of a group's MPI, as MessagePack. It has no structure of an engine.
+
+An address in `RUNTIME_ADDRESSES` lies in a `Region` of the same request. Any other address is the
+program's. `VERSION` also covers the plans, since ranks that had not begun a saved collective
+continue it with the plan of the release that resumes them.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from tideover.errors import CorruptDataError
+from tideover.mpi.calls import CommunicatorDescriptor, DatatypeDescriptor
+from tideover.mpi.settings import ReductionOrder
+from tideover.transport.plans.builder import PlanDescription
+
+VERSION = 1
+
+
+class Region(Struct):
+    address: int
+    data: bytes
+
+
+class SavedMessage(Struct):
+    """A receive, or a message that has arrived before its receive.
+
+    Attributes:
+        peer_rank: A world rank, or MPI_ANY_SOURCE.
+        call: With `call_size`, the signature of a collective or the number of a synchronous send.
+        order: The position among the rank's receives and messages.
+        payload: What has arrived in the engine's memory instead of at `address`.
+        instruction_index: The step of its collective's plan.
+    """
+
+    peer_rank: int
+    context: int
+    tag: int
+    size: int
+    call: int
+    call_size: int
+    order: int
+    is_complete: bool
+    address: int
+    capacity: int
+    payload: Region | None
+    instruction_index: int | None = None
+
+
+class SavedStaging(Struct):
+    """The packed copy of `count` items at `address`. `datatype` is an index, as in a request."""
+
+    datatype: int
+    address: int
+    count: int
+    use: int
+    packed: Region
+
+
+class SavedCollective(Struct):
+    """The fields of `transport.engine.state.Collective`.
+
+    Attributes:
+        receives: Those that are posted, and then those that are complete and not yet processed.
+        retained: The messages that blocks refer to.
+    """
+
+    tag: int
+    call: int
+    call_size: int
+    is_complete: bool
+    plan: PlanDescription
+    instruction_index: int
+    blocks: list[tuple[int, int, bool]]
+    input_address: int
+    output_address: int
+    size: int
+    item_size: int
+    segment_offset: int
+    reduction: int
+    scratch: Region | None
+    receives: list[SavedMessage]
+    retained: list[Region]
+
+
+class SavedRequest(Struct):
+    """The fields of `data_plane.state.Request`. Every send of a saved request is complete.
+
+    Attributes:
+        communicator: An index in `SavedEngine.communicators`. `datatype` is one in `datatypes`.
+        reduction: The code, the adapter, the function and whether it is commutative.
+    """
+
+    handle: int
+    is_active: bool
+    is_persistent: bool
+    is_cancelled: bool
+    is_delivered: bool
+    is_orphan: bool
+    is_in_callback: bool
+    mode: int
+    address: int
+    count: int
+    peer: int
+    tag: int
+    datatype_handle: int
+    communicator: int | None
+    datatype: int | None
+    reduction: tuple[int, int, int, bool]
+    stagings: list[SavedStaging]
+    receive: SavedMessage | None
+    collective: SavedCollective | None
+
+
+class SavedCommunicator(Struct):
+    """`descriptor` is None if the object tables still describe `handle`."""
+
+    handle: int
+    call_count: int
+    descriptor: CommunicatorDescriptor | None
+
+
+class SavedEngine(Struct):
+    synchronous_count: int
+    communicators: list[SavedCommunicator]
+    datatypes: list[DatatypeDescriptor]
+    requests: list[SavedRequest]
+    messages: list[SavedMessage]
+
+
+class SavedProcess(Struct):
+    """A process whose client has attached. `engine` is None if it only makes queries."""
+
+    pid: int
+    client_address: int
+    token: int
+    engine: SavedEngine | None
+
+
+class SavedRank(Struct):
+    is_initialized: bool
+    is_finalizing: bool
+    is_finalized: bool
+    tables: bytes
+    processes: list[SavedProcess]
+
+
+class _Version(Struct):
+    version: int
+
+
+class SavedGroup(_Version):
+    first_rank: int
+    rank_count: int
+    reduction_order: ReductionOrder
+    ranks: list[SavedRank]
+
+
+def decode_group(data: bytes) -> SavedGroup:
+    try:
+        if (version := msgspec.msgpack.decode(data, type=_Version).version) != VERSION:
+            raise CorruptDataError(
+                f"The saved MPI state has version {version}, but this release reads {VERSION}."
+            )
+        return msgspec.msgpack.decode(data, type=SavedGroup)
+    except msgspec.DecodeError as error:
+        raise CorruptDataError(f"The saved MPI state is invalid: {error}") from None

@@ -1,0 +1,303 @@
+"""Copies the requests and messages of a parked engine to their stored form, and back."""
+
+import bisect
+import ctypes
+from collections import defaultdict
+from collections.abc import Iterator
+
+from tideover.errors import CorruptDataError, RetryError
+from tideover.mpi.data_plane.buffers import STAGING_SIZE
+from tideover.mpi.data_plane.constants import FIRST_REQUEST
+from tideover.mpi.data_plane.requests import create_request, release_request, set_buffer
+from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request, Staging
+from tideover.mpi.hosting.arena import store_bytes
+from tideover.mpi.hosting.cache import Cache
+from tideover.mpi.hosting.saved_format import (
+    Region,
+    SavedCollective,
+    SavedCommunicator,
+    SavedEngine,
+    SavedMessage,
+    SavedRequest,
+    SavedStaging,
+)
+from tideover.native import heap
+from tideover.native.structures import get_size
+from tideover.support.address_space import RUNTIME_ADDRESSES
+from tideover.transport.diagnosis import iterate_operations
+from tideover.transport.engine import state
+from tideover.transport.engine.matching import queue_receive
+from tideover.transport.engine.operations import append_operation, create_operation, get_peer
+from tideover.transport.engine.schedules import create_collective, set_block
+from tideover.transport.engine.state import Collective, Engine, Header, Operation, Peer, Queue
+
+# The fields that have equal names and meanings in the engine and in the stored form.
+_REQUEST_FIELDS = (
+    *("is_active", "is_persistent", "is_cancelled", "is_delivered", "is_orphan", "is_in_callback"),
+    *("mode", "address", "count", "peer", "tag", "datatype_handle"),
+)
+_COLLECTIVE_FIELDS = ("instruction_index", "size", "item_size", "segment_offset", "reduction")
+_HEADER_FIELDS = ("context", "tag", "size", "call", "call_size")
+_INSTRUCTION_SIZE = get_size(state.Instruction)
+
+
+def iterate_peers(engine: Engine) -> Iterator[Peer]:
+    peer = engine.first_peer
+    while peer:
+        yield peer
+        peer = peer.next
+
+
+def _iterate_queue(queue: Queue) -> Iterator[Operation]:
+    operation = queue.first
+    while operation:
+        yield operation
+        operation = operation.next
+
+
+def _read_region(address: int, size: int) -> Region:
+    # `string_at` takes a size of 32 bits.
+    return Region(int(address), bytes((ctypes.c_char * size).from_address(address)))
+
+
+def _read_allocation(address: int) -> Region:
+    return _read_region(address, heap.get_allocation_size(address))
+
+
+def save_engine(plane: Plane, cache: Cache) -> SavedEngine:
+    """Raise `RetryError` if a message has only partly left or arrived."""
+    return _Writer(plane, cache).save_engine()
+
+
+class _Writer:
+    def __init__(self, plane: Plane, cache: Cache) -> None:
+        self._plane, self._cache = plane, cache
+        self._communicator_indices = {item: index for index, item in enumerate(cache.communicators)}
+        self._datatype_indices: dict[Datatype, int] = {}
+        self._posted_receives: defaultdict[int, list[Operation]] = defaultdict(list)
+        kinds = state.SEND, state.RECEIVE, state.UNEXPECTED_MESSAGE
+        for operation in iterate_operations(plane.engine, *kinds):
+            if operation.link or (operation.kind == state.SEND and not operation.is_complete):
+                raise RetryError(
+                    f"A message between ranks {plane.engine.rank} and {operation.peer_rank} is in "
+                    "flight."
+                )
+            if operation.kind == state.RECEIVE and not operation.is_complete:
+                self._posted_receives[operation.parent].append(operation)
+
+    def save_engine(self) -> SavedEngine:
+        plane, cache = self._plane, self._cache
+        all_requests = (plane.requests[index] for index in range(plane.request_count))
+        requests = [self._save_request(request) for request in all_requests if request.is_used]
+        communicators = [
+            SavedCommunicator(
+                item.handle,
+                item.transport.call_count,
+                None if cache.is_live(item) else hosted.descriptor,
+            )
+            for item, hosted in cache.communicators.items()
+        ]
+        messages = [
+            _save_message(message)
+            for peer in iterate_peers(plane.engine)
+            for message in _iterate_queue(peer.unexpected)
+        ]
+        datatypes = [cache.datatypes[datatype] for datatype in self._datatype_indices]
+        return SavedEngine(plane.synchronous_count, communicators, datatypes, requests, messages)
+
+    def _add_datatype(self, datatype: Datatype) -> int:
+        return self._datatype_indices.setdefault(datatype, len(self._datatype_indices))
+
+    def _save_request(self, request: Request) -> SavedRequest:
+        stagings, staging, reduction = [], request.stagings, request.reduction
+        while staging:
+            datatype, count = staging.datatype, staging.count
+            packed = _read_region(staging + STAGING_SIZE, count * datatype.size)
+            index = self._add_datatype(datatype)
+            stagings.append(SavedStaging(index, staging.address, count, staging.use, packed))
+            staging = staging.next
+        return SavedRequest(
+            handle=request.handle,
+            **{name: getattr(request, name) for name in _REQUEST_FIELDS},
+            communicator=self._communicator_indices.get(request.communicator),
+            datatype=self._add_datatype(request.datatype) if request.datatype else None,
+            reduction=(
+                reduction.code,
+                reduction.adapter,
+                reduction.function,
+                reduction.is_commutative,
+            ),
+            stagings=stagings,
+            receive=_save_message(request.receive) if request.receive else None,
+            collective=self._save_collective(request) if request.collective else None,
+        )
+
+    def _save_collective(self, request: Request) -> SavedCollective:
+        collective = request.collective
+        plan, header = collective.plan, collective.operation.header
+        block_count = plan.input_count + plan.output_count + plan.scratch_count
+        blocks = (collective.blocks[index] for index in range(block_count))
+        finished = (
+            item for item in _iterate_queue(collective.finished) if item.kind == state.RECEIVE
+        )
+        return SavedCollective(
+            **{name: getattr(collective, name) for name in _COLLECTIVE_FIELDS},
+            tag=header.tag,
+            call=header.call,
+            call_size=header.call_size,
+            is_complete=collective.operation.is_complete,
+            plan=self._cache.communicators[request.communicator].plans[plan],
+            blocks=[(block.address, block.size, block.is_fixed) for block in blocks],
+            input_address=collective.input_address,
+            output_address=collective.output_address,
+            scratch=_read_allocation(collective.scratch) if collective.scratch else None,
+            receives=list(map(_save_message, (*self._posted_receives[collective], *finished))),
+            retained=[
+                _read_allocation(item.address) for item in _iterate_queue(collective.retained)
+            ],
+        )
+
+
+def _save_message(operation: Operation) -> SavedMessage:
+    message = SavedMessage(
+        **{name: getattr(operation.header, name) for name in _HEADER_FIELDS},
+        peer_rank=operation.peer_rank,
+        order=operation.order,
+        is_complete=operation.is_complete,
+        address=operation.address,
+        capacity=operation.capacity,
+        payload=_read_allocation(operation.address) if operation.owns_memory else None,
+    )
+    if operation.parent:
+        offset = operation.instruction - operation.parent.plan.instructions
+        message.instruction_index = offset // _INSTRUCTION_SIZE
+    return message
+
+
+def restore_engine(plane: Plane, cache: Cache, saved: SavedEngine) -> None:
+    """Fill a new engine, whose arena is selected."""
+    _Reader(plane, cache, saved).restore_engine()
+
+
+class _Reader:
+    def __init__(self, plane: Plane, cache: Cache, saved: SavedEngine) -> None:
+        self._plane, self._engine, self._cache, self._saved = plane, plane.engine, cache, saved
+        self._communicators = list(map(self._restore_communicator, saved.communicators))
+        self._datatypes = list(map(cache.add_retired_datatype, saved.datatypes))
+        self._regions: list[tuple[int, int, int]] = []  # The old start and end, and the new start.
+        self._posted_receives: list[Operation] = []
+
+    def restore_engine(self) -> None:
+        plane, engine, saved = self._plane, self._engine, self._saved
+        plane.synchronous_count = saved.synchronous_count
+        count = max((item.handle - FIRST_REQUEST + 1 for item in saved.requests), default=0)
+        requests = [create_request(plane, Communicator(0)) for _ in range(count)]
+        requests_by_handle = {request.handle: request for request in requests}
+        for item in saved.requests:
+            self._restore_request(requests_by_handle.pop(item.handle), item)
+        for request in requests_by_handle.values():
+            release_request(plane, request)
+        for receive in sorted(self._posted_receives, key=lambda item: item.order):
+            queue_receive(engine, receive)
+        for message in saved.messages:
+            operation = self._restore_message(state.UNEXPECTED_MESSAGE, message)
+            append_operation(get_peer(engine, message.peer_rank).unexpected, operation)
+        engine.unexpected_count = len(saved.messages)
+
+    def _restore_communicator(self, saved: SavedCommunicator) -> Communicator:
+        if saved.descriptor is not None:
+            communicator = self._cache.add_retired_communicator(saved.handle, saved.descriptor)
+        elif not (communicator := Communicator(self._cache.find_communicator(saved.handle))):
+            raise CorruptDataError(f"The saved MPI state lacks communicator {saved.handle:#x}.")
+        communicator.transport.call_count = saved.call_count
+        return communicator
+
+    def _restore_region(self, region: Region, header_size: int = 0) -> int:
+        """Return a new allocation that has the data after `header_size` bytes."""
+        address = store_bytes(bytes(header_size) + region.data)
+        end = region.address + len(region.data)
+        bisect.insort(self._regions, (region.address, end, address + header_size))
+        return address
+
+    def _relocate(self, address: int) -> int:
+        """An address of the old arena that is in no region is never used again."""
+        if address not in RUNTIME_ADDRESSES:
+            return address
+        index = bisect.bisect(self._regions, address, key=lambda region: region[0]) - 1
+        start, end, new_start = self._regions[index] if index >= 0 else (0, 0, 0)
+        return new_start + address - start if address <= end else 0
+
+    def _restore_request(self, request: Request, saved: SavedRequest) -> None:
+        self._regions.clear()
+        if saved.communicator is not None:
+            request.communicator = self._communicators[saved.communicator]
+            request.communicator.reference_count += 1
+        if saved.datatype is not None:
+            set_buffer(request, saved.address, saved.count, self._datatypes[saved.datatype])
+        for name in _REQUEST_FIELDS:
+            setattr(request, name, getattr(saved, name))
+        reduction = request.reduction
+        reduction.code, reduction.adapter, reduction.function, reduction.is_commutative = (
+            saved.reduction
+        )
+        for item in reversed(saved.stagings):
+            staging = Staging(self._restore_region(item.packed, STAGING_SIZE))
+            staging.address, staging.count, staging.use = item.address, item.count, item.use
+            staging.datatype = self._datatypes[item.datatype]
+            staging.datatype.reference_count += 1
+            staging.next, request.stagings = request.stagings, staging
+        if saved.receive is not None:
+            request.receive = self._restore_message(state.RECEIVE, saved.receive)
+        if saved.collective is not None:
+            self._restore_collective(request, saved.collective)
+        if saved.is_orphan:
+            request.next, self._plane.orphans = self._plane.orphans, request
+
+    def _restore_message(self, kind: int, saved: SavedMessage) -> Operation:
+        engine, header = self._engine, Header.create()
+        for name in _HEADER_FIELDS:
+            setattr(header, name, getattr(saved, name))
+        operation = create_operation(engine, kind, saved.peer_rank, header)
+        operation.order, engine.serial = saved.order, max(engine.serial, saved.order)
+        operation.capacity, operation.is_complete = saved.capacity, saved.is_complete
+        if saved.payload is None:
+            operation.address = self._relocate(saved.address)
+        else:
+            operation.address, operation.owns_memory = self._restore_region(saved.payload), True
+        if saved.is_complete:
+            operation.offset = saved.size
+        else:
+            self._posted_receives.append(operation)
+        return operation
+
+    def _restore_collective(self, request: Request, saved: SavedCollective) -> None:
+        engine, header = self._engine, Header.create()
+        header.context, header.tag = request.communicator.transport.context + 1, saved.tag
+        header.call, header.call_size = saved.call, saved.call_size
+        plan = self._cache.communicators[request.communicator].add_plan(saved.plan)
+        request.collective = collective = create_collective(engine, header, plan)
+        collective.operation.address, collective.operation.is_complete = request, saved.is_complete
+        for name in _COLLECTIVE_FIELDS:
+            setattr(collective, name, getattr(saved, name))
+        collective.scratch = self._restore_region(saved.scratch) if saved.scratch else 0
+        for region in saved.retained:
+            holder = create_operation(engine, state.UNEXPECTED_MESSAGE, 0, header)
+            holder.address, holder.owns_memory = self._restore_region(region), True
+            append_operation(collective.retained, holder)
+        for message in saved.receives:
+            self._restore_part(collective, message)
+        collective.input_address = self._relocate(saved.input_address)
+        collective.output_address = self._relocate(saved.output_address)
+        for index, (address, size, is_fixed) in enumerate(saved.blocks):
+            set_block(collective.blocks[index], self._relocate(address), size, is_fixed)
+        if not (saved.is_complete or request.is_in_callback):  # It repeats its waiting instruction.
+            collective.next_ready, engine.ready = engine.ready, collective
+
+    def _restore_part(self, collective: Collective, saved: SavedMessage) -> None:
+        receive = self._restore_message(state.RECEIVE, saved)
+        receive.parent = collective
+        receive.instruction = collective.plan.instructions[saved.instruction_index or 0]
+        if saved.is_complete:
+            append_operation(collective.finished, receive)
+        else:
+            collective.pending_count += 1

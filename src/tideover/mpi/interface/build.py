@@ -1,0 +1,83 @@
+"""Compiles the client libraries with Zig's C compiler, which is a build dependency.
+
+A wheel holds the libraries, so a node needs no compiler. A checkout builds them on first use. The
+compiler's version and the target are fixed, so every build of one source gives the same bytes.
+"""
+
+import fcntl
+import hashlib
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from tideover.mpi.interface.abi import ABIS, Abi
+from tideover.mpi.interface.generator import generate_source
+
+SELECTOR_NAME = "selector.so"
+DIRECTORY_VARIABLE = "TIDEOVER_MPI_LIBRARIES"
+COMPILE_COMMAND = (
+    *(sys.executable, "-m", "ziglang", "cc", "-target", "x86_64-linux-gnu.2.17", "-mcpu=x86_64"),
+    *("-shared", "-fPIC", "-O2", "-s", "-fvisibility=hidden", "-Wall", "-Werror", "-Wl,-z,now"),
+)
+_PACKAGE_DIRECTORY = Path(__file__).parent
+_CORE_DIRECTORY = _PACKAGE_DIRECTORY.parent / "client"
+
+
+def build_libraries() -> Path:
+    """Return the directory with `SELECTOR_NAME`, and the libraries that it selects from."""
+    sources = [*_PACKAGE_DIRECTORY.glob("*.py"), *_PACKAGE_DIRECTORY.parent.glob("*/*.[ch]")]
+    digest = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(sources)))
+    directory = _PACKAGE_DIRECTORY / "build" / digest.hexdigest()[:16]
+    if directory.exists():
+        return directory
+    directory.parent.mkdir(exist_ok=True)
+    with (directory.parent / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not directory.exists():
+            with tempfile.TemporaryDirectory(dir=directory.parent) as temporary_name:
+                output_directory = Path(temporary_name, "output")
+                output_directory.mkdir()
+                _build_selector(output_directory)
+                for abi in ABIS:
+                    _build_client(abi, output_directory)
+                output_directory.rename(directory)
+    return directory
+
+
+def _compile(output_path: Path, *options: str | Path) -> None:
+    command = [*COMPILE_COMMAND, "-o", output_path, *options]
+    subprocess.run(command, check=True)
+
+
+def _build_selector(output_directory: Path) -> None:
+    rows = "".join(
+        f'{{"{soname}", "/{abi.name}{"-alias" if index else ""}.so", "/{abi.name}-alias.so"}},\n'
+        for abi in ABIS
+        for index, soname in enumerate(abi.sonames)
+    )
+    (output_directory.parent / "replacements.h").write_text(
+        f'#define DIRECTORY_VARIABLE "{DIRECTORY_VARIABLE}"\n'
+        f"static const Replacement replacements[] = {{{rows}{{0}}}};\n"
+    )
+    _compile(
+        output_directory / SELECTOR_NAME,
+        *("-nostdlib", "-ffreestanding", "-fno-stack-protector", f"-I{output_directory.parent}"),
+        _PACKAGE_DIRECTORY / "selector.c",
+    )
+
+
+def _build_client(abi: Abi, output_directory: Path) -> None:
+    source_path = output_directory.parent / f"{abi.name}.c"
+    source_path.write_text(generate_source(abi))
+    client_path = output_directory / f"{abi.name}.so"
+    _compile(
+        client_path,
+        *(f"-I{_PACKAGE_DIRECTORY}", f"-I{_CORE_DIRECTORY}", f"-Wl,-soname,{abi.sonames[0]}"),
+        "-Wl,-z,nodelete",  # The supervisor keeps addresses of its variables.
+        *(source_path, _CORE_DIRECTORY / "core.c", "-ldl", "-lpthread", "-lm"),
+    )
+    source_path.write_text(
+        "int MPI_Init();\n__attribute__((used, retain)) void *init = MPI_Init;\n"
+    )
+    _compile(output_directory / f"{abi.name}-alias.so", source_path, client_path)

@@ -1,0 +1,170 @@
+"""Generates the client's symbols that are not in the table of routines, and names all symbols.
+
+They are the functions that return a value, handle conversions, predefined callbacks, and what
+Fortran's modules define.
+"""
+
+from collections.abc import Iterator
+
+from tideover.mpi.interface.abi import HANDLE_KINDS, MPICH, OPEN_MPI, PREDEFINED_HANDLES, Abi
+
+_CALLBACKS = "__mpi_f08_callbacks_MOD_mpi"
+_STATUS_CONVERSIONS = ("c2f", "f2c", "c2f08", "f082c", "f082f", "f2f08")
+# The size in bytes of each type of MPI_Sizeof, by its name in `use mpi` and in mpi_f08.
+_MPICH_SIZES = {"ch1": 1, "l4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16} | {
+    f"i{size}": size for size in (1, 2, 4, 8)
+}
+_NUMERIC_SIZES = {
+    **{f"int{bits}": bits // 8 for bits in (8, 16, 32, 64)},
+    **{f"real{bits}": bits // 8 for bits in (32, 64, 128)},
+    **{f"complex{bits}": bits // 4 for bits in (32, 64, 128)},
+}
+_F08_SIZES = {"character": 1, "logical": 4}
+
+
+def list_c_symbols(name: str, prefix: str = "MPI") -> list[str]:
+    return [f"{prefix}_{name}", f"P{prefix}_{name}"]
+
+
+def list_fortran_symbols(name: str) -> list[str]:
+    return [
+        f"{prefix}_{name.lower()}{suffix}" for prefix in ("mpi", "pmpi") for suffix in ("_", "__")
+    ]
+
+
+def list_f08_symbols(name: str, suffix: str) -> list[str]:
+    return [f"{prefix}_{name.lower()}_{suffix}_" for prefix in ("mpi", "pmpi", "pmpir")]
+
+
+def define_function(
+    result_type: str, symbols: list[str], parameters: list[str], body: str
+) -> Iterator[str]:
+    yield f"EXPORT {result_type} {symbols[0]}({', '.join(parameters) or 'void'}) {{ {body} }}"
+    yield " ".join(f"ALIAS({symbols[0]}, {alias})" for alias in symbols[1:])
+
+
+def define_procedures(abi: Abi) -> Iterator[str]:
+    yield from _define_functions()
+    yield from _define_status_functions()
+    yield from _define_callbacks()
+    yield from _define_sizeof(abi)
+    for kind in HANDLE_KINDS:
+        yield from _define_handle_functions(abi, kind)
+    module = "mpi_f08_types" if abi is OPEN_MPI else "mpi_f08_compile_constants"
+    for item in PREDEFINED_HANDLES:
+        handle = item.open_mpi_handle if abi is OPEN_MPI else item.handle
+        synonyms = {"LONG_LONG_INT": ["LONG_LONG"], "C_FLOAT_COMPLEX": ["C_COMPLEX"]}
+        synonyms["CXX_FLOAT_COMPLEX"] = ["CXX_COMPLEX"]
+        for name in [item.name, *synonyms.get(item.name, [])] if handle is not None else []:
+            yield f"EXPORT const int __{module}_MOD_mpi_{name.lower()} = {handle};"
+
+
+def _list_all_fortran_symbols(name: str) -> list[str]:
+    return list_fortran_symbols(name) + list_f08_symbols(name, "f08")
+
+
+def _define_functions() -> Iterator[str]:
+    for name, value in (("Wtime", "read_clock() - start_seconds"), ("Wtick", "1e-9")):
+        symbols = list_c_symbols(name) + _list_all_fortran_symbols(name)
+        yield from define_function("double", symbols, [], f"return {value};")
+    for name, operator in (("Aint_add", "+"), ("Aint_diff", "-")):
+        for symbols, star in ((list_c_symbols(name), ""), (_list_all_fortran_symbols(name), "*")):
+            parameters = [f"uint64_t {star}a", f"uint64_t {star}b"]
+            body = f"return {star}a {operator} {star}b;"
+            yield from define_function("uint64_t", symbols, parameters, body)
+    symbols = [*list_c_symbols("Pcontrol"), *_list_all_fortran_symbols("Pcontrol")]
+    symbols += [*_list_all_fortran_symbols("F_sync_reg"), *list_f08_symbols("F_sync_reg", "f08ts")]
+    symbols += [*list_fortran_symbols("conversion_fn_null"), f"{_CALLBACKS}_conversion_fn_null"]
+    # A program that asks for support of a GPU gets the answer "no".
+    for name in ("cuda", "rocm", "hip", "ze"):
+        symbols += list_c_symbols(f"Query_{name}_support", "MPIX")
+    yield from define_function("int", symbols, [], "return 0;")
+    body = 'return tideover_call("Mark_step", C_BINDING, NULL, 0);'
+    yield from define_function("int", list_c_symbols("Mark_step", "MPIX"), [], body)
+
+
+def _define_status_functions() -> Iterator[str]:
+    """A status has the same bytes in every language."""
+    symbols = [item for name in _STATUS_CONVERSIONS for item in list_c_symbols(f"Status_{name}")]
+    yield from define_function("int", symbols, ["Status *a", "Status *b"], "*b = *a; return 0;")
+    functions = {
+        f"Status_{name}": (["Status *a", "Status *b"], "*b = *a;") for name in ("f082f", "f2f08")
+    }
+    for field in ("source", "tag", "error"):
+        getter = ["Status *status", "int *value"], f"*value = status->{field};"
+        setter = ["Status *status", "int *value"], f"status->{field} = *value;"
+        functions |= {f"Status_get_{field}": getter, f"Status_set_{field}": setter}
+        symbols = list_c_symbols(f"Status_get_{field}")
+        yield from define_function("int", symbols, getter[0], f"{getter[1]} return 0;")
+        symbols, body = list_c_symbols(f"Status_set_{field}"), f"status->{field} = value; return 0;"
+        yield from define_function("int", symbols, ["Status *status", "int value"], body)
+    for name, (parameters, body) in functions.items():
+        symbols = [*_list_all_fortran_symbols(name), f"__mpi_f08_types_MOD_mpi_{name.lower()}"]
+        body += " if (error) *error = 0;"
+        yield from define_function("void", symbols, [*parameters, "int *error"], body)
+
+
+def _define_callbacks() -> Iterator[str]:
+    leading = ["void *handle", "void *keyval", "void *extra_state"]
+    for prefix in ("", "comm_", "type_", "win_"):
+        value_type = "int64_t" if prefix else "int"
+        copy_parameters = [*leading, "void *value", "void *copy", "int *flag"]
+        # The name, the parameters, and the statements in C and in Fortran.
+        for name, parameters, c_body, fortran_body in (
+            ("null_delete_fn", [*leading, "void *value"], "", ""),
+            ("null_copy_fn", copy_parameters, "*flag = 0;", "*flag = 0;"),
+            (
+                "dup_fn",
+                copy_parameters,
+                "*(void **)copy = value, *flag = 1;",
+                f"*({value_type} *)copy = *({value_type} *)value, *flag = 1;",
+            ),
+        ):
+            symbols = [f"OMPI_C_MPI_{(prefix + name).upper()}"]
+            symbols += ["MPIR_Dup_fn"] * (prefix + name == "dup_fn")
+            yield from define_function("int", symbols, parameters, f"{c_body} return 0;")
+            symbols = list_fortran_symbols(prefix + name)
+            symbols.append(f"{_CALLBACKS}_{prefix}{name}")
+            body = f"{fortran_body} *error = 0;"
+            yield from define_function("void", symbols, [*parameters, "int *error"], body)
+
+
+def _define_sizeof(abi: Abi) -> Iterator[str]:
+    symbols_by_size: dict[int, list[str]] = {}
+    if abi is MPICH:
+        for name, size in _MPICH_SIZES.items():
+            symbols = [f"__mpi_sizeofs_MOD_mpi_sizeof_{name}{suffix}" for suffix in ("", "v")]
+            symbols_by_size.setdefault(size, []).extend(symbols)
+    for name, size in (_NUMERIC_SIZES | _F08_SIZES).items():
+        if abi is MPICH:
+            symbols = [f"__mpi_f08_types_MOD_mpi_sizeof_{'x' * (name in _NUMERIC_SIZES)}{name}"]
+        else:
+            shapes = ["scalar", *(f"r{rank}" for rank in range(1, 16))]
+            symbols = [f"mpi_sizeof_{name}_{shape}_" for shape in shapes]
+        symbols_by_size.setdefault(size, []).extend(symbols)
+    for size, symbols in symbols_by_size.items():
+        body = f"*size = {size}; if (error) *error = 0;"
+        yield from define_function("void", symbols, ["void *x", "int *size", "int *error"], body)
+
+
+def _define_handle_functions(abi: Abi, kind: str) -> Iterator[str]:
+    """Define the conversions between the languages, and Fortran's comparison operators."""
+    name, index = kind.capitalize(), f"KIND_{kind.upper()}"
+    symbols = list_c_symbols(f"{name}_f2c") + list_c_symbols(f"{name}_fromint")
+    body = f"return export_handle(0, {index}, import_handle(1, {index}, handle));"
+    yield from define_function("int64_t", symbols, ["int handle"], body)
+    symbols = list_c_symbols(f"{name}_c2f") + list_c_symbols(f"{name}_toint")
+    body = f"return export_handle(1, {index}, import_handle(0, {index}, handle));"
+    yield from define_function("int", symbols, ["Handle handle"], body)
+    name = "datatype" if kind == "type" else kind
+    for operator, mpich_name, open_mpi_name in (("==", "eq", "eq"), ("!=", "neq", "ne")):
+        if abi is OPEN_MPI:
+            modules = ("mpi_types", "mpi_f08_types")
+            symbols = [f"__{module}_MOD_ompi_{name}_op_{open_mpi_name}" for module in modules]
+        else:
+            suffixes = (mpich_name, f"f08_{mpich_name}_f", f"f_{mpich_name}_f08")
+            symbols = [f"__mpi_f08_types_MOD_mpi_{name}_{suffix}" for suffix in suffixes]
+            symbols.append(f"__mpi_constants_MOD_{name}{mpich_name}")
+        yield from define_function(
+            "int", symbols, ["int *a", "int *b"], f"return *a {operator} *b;"
+        )

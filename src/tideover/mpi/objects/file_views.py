@@ -1,0 +1,50 @@
+"""Maps positions in a file's view to byte ranges of the file."""
+
+from collections.abc import Iterator
+
+from tideover.mpi.objects.tables import FileView
+from tideover.mpi.objects.type_maps import list_runs
+
+
+def _iterate_runs(view: FileView, position: int) -> Iterator[tuple[int, int]]:
+    """Yield the view's byte ranges without end, from `position`, which counts etypes."""
+    filetype, runs = view.filetype, list_runs(view.filetype)
+    if len(runs) == 1 and filetype.size == filetype.extent:
+        yield view.displacement + runs[0][0] + position * view.etype.size, 2**63
+    tile, skipped_size = divmod(position * view.etype.size, filetype.size)
+    while True:
+        for start, size in runs:
+            if skipped_size < size:
+                offset = view.displacement + tile * filetype.extent + start
+                yield offset + skipped_size, size - skipped_size
+            skipped_size = max(skipped_size - size, 0)
+        tile += 1
+
+
+def list_ranges(view: FileView, position: int, byte_count: int) -> list[int]:
+    """Return the offset and the size of each range of the next `byte_count` bytes, in one list."""
+    ranges: list[int] = []
+    runs = _iterate_runs(view, position)
+    while byte_count:
+        offset, size = next(runs)
+        size = min(size, byte_count)
+        if ranges and ranges[-2] + ranges[-1] == offset:
+            ranges[-1] += size
+        else:
+            ranges += offset, size
+        byte_count -= size
+    return ranges
+
+
+def compute_byte_offset(view: FileView, position: int) -> int:
+    return next(_iterate_runs(view, position))[0] if view.filetype.size else view.displacement
+
+
+def compute_end_position(view: FileView, file_size: int) -> int:
+    """Return the number of etypes that start before the end of the file."""
+    byte_count = 0
+    for start, size in list_runs(view.filetype):
+        length = max(file_size - view.displacement - start, 0)
+        tile_count, rest = divmod(length, view.filetype.extent)
+        byte_count += tile_count * size + min(rest, size)
+    return -(-byte_count // view.etype.size)

@@ -1,0 +1,250 @@
+"""What one rank's handles refer to. These structures are the saved form, in MessagePack."""
+
+import functools
+
+import msgspec
+from msgspec import Struct
+
+from tideover.errors import CorruptDataError
+from tideover.mpi.interface.abi import HANDLES
+from tideover.mpi.objects.type_maps import TypeMap
+
+FORMAT_VERSION = 1
+# The first handle of each kind, as in MPICH. All are negative, unlike Open MPI's Fortran handles.
+_FIRST_HANDLES = {
+    "comm": 0x84000000,
+    "group": 0x88000000,
+    "type": 0x8C000005,
+    "file": 0x90000000,
+    "errhandler": 0x94000000,
+    "op": 0x98000000,
+    "info": 0x9C000000,
+    "keyval": 0xA4000000,
+}
+
+
+class Attribute(Struct, omit_defaults=True):
+    """C gets a pointer to a value that Fortran has set. `slot` is its index in the client."""
+
+    value: int
+    is_fortran: bool = False
+    slot: int | None = None
+
+
+class Grid(Struct, frozen=True, tag="grid"):
+    """A Cartesian topology, whose ranks are in row-major order."""
+
+    dimensions: tuple[int, ...]
+    periods: tuple[bool, ...]
+
+
+class Graph(Struct, frozen=True, tag="graph"):
+    """The neighbours of rank `r` end at `edges[end_indices[r]]`."""
+
+    end_indices: tuple[int, ...]
+    edges: tuple[int, ...]
+
+
+class DistributedGraph(Struct, frozen=True, tag="distributed"):
+    sources: tuple[int, ...]
+    destinations: tuple[int, ...]
+    is_weighted: bool
+    source_weights: tuple[int, ...]
+    destination_weights: tuple[int, ...]
+
+
+Topology = Grid | Graph | DistributedGraph
+
+
+class Communicator(Struct, omit_defaults=True):
+    """Attributes:
+    members: The world rank of each rank.
+    creation_counts: The communicators derived from this one. The key is 0 for those that all
+        ranks create, and a hash of the group and the tag for MPI_Comm_create_group.
+    attributes: By keyval, oldest first.
+    attached_buffer: Its address and size.
+    """
+
+    handle: int
+    context: int
+    members: tuple[int, ...]
+    rank: int
+    error_handler: int = HANDLES["ERRORS_ARE_FATAL"]
+    name: bytes = b""
+    topology: Topology | None = None
+    creation_counts: dict[int, int] = {}
+    attributes: dict[int, Attribute] = {}
+    hints: dict[bytes, bytes] = {}
+    attached_buffer: tuple[int, int] | None = None
+
+
+class Group(Struct):
+    handle: int
+    members: tuple[int, ...]
+
+
+class Datatype(Struct, omit_defaults=True):
+    """`is_permanent` marks a type that cannot be freed."""
+
+    handle: int
+    type_map: TypeMap
+    is_committed: bool = False
+    is_permanent: bool = False
+    name: bytes = b""
+    attributes: dict[int, Attribute] = {}
+
+
+class Operation(Struct):
+    """`function` and `adapter` are addresses in the rank, or 0 for a predefined operation."""
+
+    handle: int
+    is_commutative: bool
+    function: int = 0
+    adapter: int = 0
+
+
+class Info(Struct):
+    handle: int
+    entries: dict[bytes, bytes] = {}
+
+
+class ErrorHandler(Struct):
+    """`function` is 0 for a predefined one. `adapter` is the client's `run_callback`."""
+
+    handle: int
+    function: int = 0
+    adapter: int = 0
+    binding: int = 0
+    reference_count: int = 1
+
+
+class Keyval(Struct):
+    """`kind` is "comm" or "type". `reference_count` includes its attributes."""
+
+    handle: int
+    kind: str
+    copy_function: int
+    delete_function: int
+    extra_state: int
+    adapter: int
+    binding: int
+    reference_count: int = 1
+
+
+class FileView(Struct, frozen=True):
+    displacement: int
+    etype: TypeMap
+    filetype: TypeMap
+
+
+class File(Struct):
+    """Attributes:
+    descriptor: In the rank.
+    communicator: The handle of its own duplicate.
+    position: The rank's file pointer, in etypes.
+    """
+
+    handle: int
+    path: bytes
+    mode: int
+    descriptor: int
+    communicator: int
+    error_handler: int
+    view: FileView
+    position: int
+
+
+class UserError(Struct):
+    """An error class or code that the program has added."""
+
+    error_class: int
+    text: bytes = b""
+
+
+class Tables(Struct, omit_defaults=True):
+    """Attributes:
+    thread_level: None before MPI_Init.
+    main_thread: The `pthread_self` of the caller of MPI_Init.
+    datatypes: A predefined one is added at its first use.
+    file_error_handler: That of MPI_FILE_NULL, which a new file inherits.
+    error_messages: Those of the latest error codes.
+    """
+
+    version: int
+    thread_level: int | None = None
+    main_thread: int = 0
+    is_finalized: bool = False
+    attached_buffer: tuple[int, int] | None = None
+    communicators: dict[int, Communicator] = {}
+    groups: dict[int, Group] = {}
+    datatypes: dict[int, Datatype] = {}
+    operations: dict[int, Operation] = {}
+    infos: dict[int, Info] = {}
+    error_handlers: dict[int, ErrorHandler] = {}
+    keyvals: dict[int, Keyval] = {}
+    files: dict[int, File] = {}
+    file_error_handler: int = HANDLES["ERRORS_RETURN"]
+    user_errors: dict[int, UserError] = {}
+    error_messages: dict[int, str] = {}
+    error_count: int = 0
+    handle_counts: dict[str, int] = {}
+    free_handles: dict[str, list[int]] = {}
+
+    @property
+    def is_active(self) -> bool:
+        return self.thread_level is not None and not self.is_finalized
+
+    def allocate_handle(self, kind: str) -> int:
+        if self.free_handles.get(kind):
+            return self.free_handles[kind].pop()
+        index = self.handle_counts.get(kind, 0)
+        self.handle_counts[kind] = index + 1
+        return _FIRST_HANDLES[kind] + index - 2**32
+
+    def release_handle(self, kind: str, handle: int) -> None:
+        self.free_handles.setdefault(kind, []).append(handle)
+
+
+class _Header(Struct):
+    version: int
+
+
+@functools.cache
+def _list_ranks(rank_count: int) -> tuple[int, ...]:
+    return tuple(range(rank_count))
+
+
+def create_tables(rank: int, rank_count: int) -> Tables:
+    tables = Tables(FORMAT_VERSION)
+    for name, context, members in (
+        ("COMM_WORLD", 2, _list_ranks(rank_count)),
+        ("COMM_SELF", 4, (rank,)),
+    ):
+        communicator = Communicator(HANDLES[name], context, members, members.index(rank))
+        communicator.name = f"MPI_{name}".encode()
+        tables.communicators[communicator.handle] = communicator
+    tables.groups[HANDLES["GROUP_EMPTY"]] = Group(HANDLES["GROUP_EMPTY"], ())
+    entries = {b"maxprocs": str(rank_count).encode()}
+    tables.infos[HANDLES["INFO_ENV"]] = Info(HANDLES["INFO_ENV"], entries)
+    for name in ("ERRORS_ARE_FATAL", "ERRORS_RETURN", "ERRORS_ABORT"):
+        tables.error_handlers[HANDLES[name]] = ErrorHandler(HANDLES[name])
+    for handle in range(HANDLES["MAX"], HANDLES["NO_OP"] + 1):
+        tables.operations[handle] = Operation(handle, is_commutative=True)
+    return tables
+
+
+def encode_tables(tables: Tables) -> bytes:
+    return msgspec.msgpack.encode(tables)
+
+
+def decode_tables(data: bytes) -> Tables:
+    try:
+        version = msgspec.msgpack.decode(data, type=_Header).version
+        if version != FORMAT_VERSION:
+            raise CorruptDataError(
+                f"The saved MPI objects have format version {version}, and this release reads "
+                f"version {FORMAT_VERSION}."
+            )
+        return msgspec.msgpack.decode(data, type=Tables)
+    except msgspec.DecodeError as error:
+        raise CorruptDataError(f"The saved MPI objects are invalid: {error}") from error

@@ -1,0 +1,263 @@
+"""MPI for the ranks of one group, as the supervisor sees it."""
+
+import contextlib
+import functools
+import os
+import select
+import socket
+import struct
+from collections.abc import Callable, Collection, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from tideover.errors import CorruptDataError, ProgramError
+from tideover.mpi.data_plane.client import CLIENT_VERSION
+from tideover.mpi.hosting.loader import read_engine_image
+from tideover.mpi.hosting.process import MESSAGE, Process
+from tideover.mpi.hosting.rank import Rank
+from tideover.mpi.hosting.saved_format import VERSION, SavedGroup, decode_group
+from tideover.mpi.interface import build as client_build
+from tideover.mpi.interface.installation import install_client
+from tideover.mpi.objects.control_plane import create_control_plane
+from tideover.mpi.settings import MpiHost, MpiSettings, MpiStatus
+from tideover.native import build
+from tideover.support.libc import Call, call_kernel
+from tideover.transport.shared_memory import GroupChannels
+
+# The client's version, its rank and the address of its variables.
+_GREETING = struct.Struct("<3q")
+_CREDENTIALS = struct.Struct("3i")
+_CLOCK_MONOTONIC = 1
+# No descriptor tells that a thread has left the engine, or that descriptors in flight have arrived.
+_RETRY_NANOSECONDS = 300_000
+
+
+def build_libraries() -> None:
+    """Compile what a checkout lacks. Inside a sandbox the package is read-only."""
+    build.build_library(build.DATA_PLANE)
+    client_build.build_libraries()
+
+
+class MpiService:
+    """One for each incarnation. No method blocks. All ranks are world ranks."""
+
+    def __init__(self, settings: MpiSettings, host: MpiHost) -> None:
+        self._settings, self._host = settings, host
+        read_engine_image()
+        self._channels = GroupChannels.create(settings.local_rank_count)
+        self._ranks: dict[int, Rank] = {}
+        for rank in range(settings.first_rank, settings.first_rank + settings.local_rank_count):
+            control_plane = create_control_plane(rank, settings.rank_count, settings.group_size)
+            self._ranks[rank] = Rank(settings, rank, control_plane, self._channels, host)
+        self._variables: dict[str, str] = {}
+        self._is_parking = self._owes_parked_report = False
+        self._new_connections: set[socket.socket] = set()
+        self._epoll = select.epoll()
+        self._handlers: dict[int, Callable[[], None]] = {}
+        flags = os.O_CLOEXEC | os.O_NONBLOCK
+        self._timer = call_kernel(Call.TIMERFD_CREATE, _CLOCK_MONOTONIC, flags)
+        self._watch(self._timer, self._handle_timer)
+        Path(settings.socket_path).unlink(missing_ok=True)
+        self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self._listener.bind(settings.socket_path)
+        self._listener.listen(socket.SOMAXCONN)
+        self._listener.setblocking(False)
+        self._watch(self._listener.fileno(), self._accept_connections)
+
+    def fileno(self) -> int:
+        """Readable when `handle_events` has work."""
+        return self._epoll.fileno()
+
+    def handle_events(self) -> None:
+        for descriptor, _ in self._epoll.poll(0):
+            if handler := self._handlers.get(descriptor):
+                handler()
+
+    def install_client(self, command: Sequence[str], directory: Path) -> None:
+        self._variables = install_client(command, directory)
+
+    def get_environment(self, rank: int) -> dict[str, str]:
+        path = self._settings.socket_path
+        return self._variables | {"TIDEOVER_MPI_SOCKET": path, "TIDEOVER_MPI_RANK": str(rank)}
+
+    def add_connection(self, rank: int, peer_rank: int, descriptor: int) -> None:
+        """Take ownership of `descriptor`."""
+        self._ranks[rank].add_connection(peer_rank, descriptor)
+        self._flush_notices(self._ranks[rank])
+
+    def drop_connections(self, groups: Collection[int]) -> None:
+        """Forget the connections to the ranks of `groups`, which restart from this group's cut."""
+        for rank in self._ranks.values():
+            rank.drop_connections(groups)
+            self._flush_notices(rank)
+
+    def wake_ranks(self) -> None:
+        """Let each rank that waits at the limit compare it again."""
+        for index, rank in enumerate(self._ranks.values()):
+            if rank.owner is not None:
+                rank.owner.plane.wake_count += 1
+                os.eventfd_write(self._channels.get_doorbell(index), 1)
+
+    def get_status(self) -> MpiStatus:
+        ranks = self._ranks.values()
+        return MpiStatus(
+            sum(rank.count_unsaved_messages() for rank in ranks),
+            tuple(rank.rank for rank in ranks if rank.is_initialized and not rank.is_finalized),
+            next((f"Rank {rank.rank} has failed." for rank in ranks if rank.has_failed), None),
+        )
+
+    def park(self) -> None:
+        """Make every thread leave the engine and wait in the client, and then report that."""
+        self._is_parking = self._owes_parked_report = True
+        for process in self._iterate_processes():
+            process.write_client("is_parked", 1)
+        self.wake_ranks()
+        self._start_timer()
+
+    def is_parked(self) -> bool:
+        """Return whether no thread is in the engine or attaches it. Only a freeze makes it last."""
+        self._accept_connections()
+        clients = (process.read_client() for process in self._iterate_processes())
+        is_entered = any(client is not None and client.entered_count for client in clients)
+        return self._is_parking and not is_entered and not self._new_connections
+
+    def unpark(self) -> None:
+        self._is_parking = self._owes_parked_report = False
+        for process in self._iterate_processes():
+            process.write_client("is_parked", 0)
+        self.wake_ranks()
+
+    def save(self) -> bytes:
+        """Return the state of the parked ranks. Raise `RetryError` if a message is half sent."""
+        settings, ranks = self._settings, [rank.save() for rank in self._ranks.values()]
+        layout = settings.first_rank, settings.rank_count, settings.reduction_order
+        return msgspec.msgpack.encode(SavedGroup(VERSION, *layout, ranks))
+
+    def restore(self, data: bytes) -> None:
+        """Continue the restored processes, which stay parked until `unpark`."""
+        settings, saved = self._settings, decode_group(data)
+        found = saved.first_rank, len(saved.ranks), saved.rank_count, saved.reduction_order
+        expected = (
+            settings.first_rank,
+            len(self._ranks),
+            settings.rank_count,
+            settings.reduction_order,
+        )
+        if found != expected:
+            raise CorruptDataError(
+                "The saved MPI state has (first_rank, local_rank_count, rank_count, "
+                f"reduction_order) = {found}, expected {expected}."
+            )
+        self._is_parking = True
+        for rank, saved_rank in zip(self._ranks.values(), saved.ranks, strict=True):
+            rank.restore(saved_rank)
+
+    def close(self) -> None:
+        """The ranks have ended, or are parked and get another service."""
+        for rank in self._ranks.values():
+            rank.close()
+        for connection in (self._listener, *self._new_connections):
+            connection.close()
+        self._channels.close()
+        self._epoll.close()
+        os.close(self._timer)
+
+    def _iterate_processes(self) -> Iterator[Process]:
+        return (process for rank in self._ranks.values() for process in rank.processes)
+
+    def _watch(self, descriptor: int, handler: Callable[[], None]) -> None:
+        if descriptor not in self._handlers:
+            self._epoll.register(descriptor, select.EPOLLIN)
+        self._handlers[descriptor] = handler
+
+    def _close_socket(self, connection: socket.socket) -> None:
+        self._epoll.unregister(connection)
+        del self._handlers[connection.fileno()]
+        connection.close()
+
+    def _start_timer(self) -> None:
+        times = struct.pack("4q", 0, 0, 0, _RETRY_NANOSECONDS)
+        call_kernel(Call.TIMERFD_SETTIME, self._timer, 0, times, None)
+
+    def _handle_timer(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.read(self._timer, 8)
+        for rank in self._ranks.values():
+            self._flush_notices(rank)
+        if self._owes_parked_report and self.is_parked():
+            self._owes_parked_report = False
+            self._host.report_parked()
+        elif self._owes_parked_report:
+            self._start_timer()
+
+    def _flush_notices(self, rank: Rank) -> None:
+        if rank.owner is not None and not rank.owner.flush_notices():
+            self._start_timer()
+
+    def _accept_connections(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                connection = self._listener.accept()[0]
+                connection.setblocking(False)
+                self._new_connections.add(connection)
+                self._watch(connection.fileno(), functools.partial(self._greet, connection))
+
+    def _greet(self, connection: socket.socket) -> None:
+        if (greeting := _receive_bytes(connection)) is None:
+            return
+        self._new_connections.remove(connection)
+        is_valid = len(greeting) == _GREETING.size
+        version, rank_number, address = _GREETING.unpack(greeting) if is_valid else (0, -1, 0)
+        if (rank := self._ranks.get(rank_number)) is None:
+            self._close_socket(connection)
+            return
+        self._watch(connection.fileno(), functools.partial(self._close_socket, connection))
+        option = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+        try:
+            if version != CLIENT_VERSION:
+                raise ProgramError(
+                    f"The MPI client of rank {rank_number} has version {version}, but this release "
+                    f"serves {CLIENT_VERSION}."
+                )
+            process = rank.attach_process(_CREDENTIALS.unpack(option)[0], address, self._discard)
+            process.control = connection
+            process.write_client("is_parked", self._is_parking)
+            self._watch(connection.fileno(), functools.partial(self._serve, rank, process))
+            socket.send_fds(
+                connection, [process.arena.encode_attachment()], [process.arena.descriptor]
+            )
+        except ProgramError as error:
+            rank.fail(str(error))
+        except (ProcessLookupError, ConnectionError):
+            pass  # The process has ended, which its socket tells next.
+
+    def _discard(self, process: Process) -> None:
+        self._disconnect(process)
+        process.close()
+
+    def _disconnect(self, process: Process) -> None:
+        if process.control is not None:
+            self._close_socket(process.control)
+            process.control = None
+
+    def _serve(self, rank: Rank, process: Process) -> None:
+        assert process.control is not None
+        if (message := _receive_bytes(process.control)) is None:
+            return
+        if not message:
+            self._disconnect(process)
+            return
+        with contextlib.suppress(ProcessLookupError, ConnectionError):  # The process has ended.
+            rank.handle_message(process, *MESSAGE.unpack(message)[:2])
+        self._flush_notices(rank)
+
+
+def _receive_bytes(connection: socket.socket) -> bytes | None:
+    """Return a message, no bytes at the end of the connection, or None if there is no message."""
+    try:
+        return connection.recv(MESSAGE.size)
+    except BlockingIOError:
+        return None
+    except ConnectionResetError:
+        return b""

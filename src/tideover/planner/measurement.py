@@ -1,0 +1,259 @@
+"""Reads the planner's inputs from a job's event log. What the job never did is left out."""
+
+import bisect
+import itertools
+import math
+import statistics
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from tideover.analysis.event_index import EventIndex, group_by
+from tideover.analysis.losses import Interval, IntervalSet, Losses, compute_losses, find_next_time
+from tideover.errors import ConfigurationError
+from tideover.planner.inputs import CONTROL_SECONDS, Mode
+from tideover.planner.timing import LINK_EFFICIENCY, compute_waves
+from tideover.protocol import history
+from tideover.protocol.records import Commit, JobDescription
+from tideover.rank.compiled.settings import EXECUTABLE_KEY, IMAGE_KEY
+
+# Fewer reclaims say too little about their rate, and about the share without notice.
+MIN_RECLAIM_COUNT = 3
+
+
+def measure_inputs(
+    job: JobDescription, commit: Commit | None, entries: Sequence[history.Entry]
+) -> dict[str, Any]:
+    """Return fields of `Inputs`, from the newest `commit` and the `entries`, sorted by time."""
+    index = EventIndex(entries)
+    samples = [entry for entry in index.select(history.StepReached) if entry.step_seconds > 0]
+    if commit is None or not samples:
+        raise ConfigurationError(
+            "the job has no measured costs yet: it needs a committed checkpoint and more than a "
+            "second of steps"
+        )
+    losses, spans = compute_losses(index), _Spans(index)
+    step_seconds, slowdowns = _measure_slowdowns(samples, spans, losses)
+    replays = {
+        entry.instance_id for entry in index.select(history.InstanceStarted) if entry.is_replay
+    }
+    setups = index.select(history.SetupFinished)
+    copy_count = max(1, len(commit.holders[0]) - 1)
+    mode = _get_mode(job)
+    values: dict[str, Any] = {
+        "mode": mode,
+        "node_count": job.group_count,
+        "ranks_per_node": job.group_size,
+        "state_bytes": commit.largest_group_bytes,
+        "step_seconds": step_seconds,
+        "duration_seconds": commit.step * step_seconds if commit.is_final else None,
+        "setup_seconds": _find_median(
+            item.seconds for item in setups if item.instance_id in replays
+        )
+        or _find_median(item.seconds for item in setups),
+        "pause_seconds": _find_median(spans.pause_seconds),
+        "flush_slowdown": slowdowns.get("flush"),
+    }
+    if mode != "python":  # Under images the set-up consists of ordinary steps.
+        launches = index.select(history.ModelLaunched)
+        values["setup_seconds"] = _find_median(item.seconds for item in launches) or 0.0
+    if flush_seconds := _find_median_length(spans.flushes):
+        total_bytes = job.group_count * commit.largest_group_bytes
+        values["store_bytes_per_second"] = total_bytes / flush_seconds
+    if copy_seconds := _find_median_length(spans.copies):
+        transfer_seconds = copy_seconds / copy_count
+        link_rate = commit.largest_group_bytes / transfer_seconds
+        values["link_bytes_per_second"] = link_rate / LINK_EFFICIENCY
+        if "copy" in slowdowns:
+            values["replication_seconds"] = slowdowns["copy"] * transfer_seconds
+        values |= _measure_live_takeover(values, transfer_seconds, spans, slowdowns.get("shadow"))
+        values["restore_seconds"] = _measure_restore(index, losses, spans, values, transfer_seconds)
+    values |= _measure_reclaims(index, losses)
+    return {name: value for name, value in values.items() if value is not None}
+
+
+def _get_mode(job: JobDescription) -> Mode:
+    if EXECUTABLE_KEY not in job.identity:
+        return "python"
+    if IMAGE_KEY in job.identity:
+        return "image"
+    return "marker" if job.identity["--restart-marker"] == "set" else "client"
+
+
+class _Spans:
+    """When the runtime was active.
+
+    Attributes:
+        copies: From each capture without a hold to its commit in memory.
+        hold_copies: The same for the holds, whose copies wait for a move.
+        shadows: From each replacement's set-up to the hold at which its shadows were compared.
+        live_holds: From the first capture of such a hold until the ranks resume.
+        copy_holds: The same for each stop-and-copy that had a ready replacement.
+    """
+
+    def __init__(self, index: EventIndex) -> None:
+        captures = group_by(index.select(history.Captured), lambda entry: entry.checkpoint_id)
+        commits = [item for item in index.select(history.RecordAppended) if item.kind == "commit"]
+        phases = index.select(history.PhaseStarted)
+        flush_times = [entry.time for entry in phases if entry.phase == "store_flush"]
+        self.copies: list[Interval] = []
+        self.hold_copies: list[Interval] = []
+        self.flushes: list[Interval] = []
+        self.pause_seconds: list[float] = []
+        for checkpoint_id, records in group_by(commits, lambda entry: entry.checkpoint_id).items():
+            if (entries := captures.get(checkpoint_id or "")) is None:
+                continue
+            self.pause_seconds.append(max(entry.pause_seconds for entry in entries))
+            if records[0].level == "memory":
+                spans = self.hold_copies if entries[0].is_hold else self.copies
+                spans.append((entries[0].time, records[0].time))
+            position = bisect.bisect_left(flush_times, records[-1].time)
+            if records[-1].level == "store" and len(records) > 1 and position:
+                self.flushes.append((flush_times[position - 1], records[-1].time))
+        resume_times = [entry.time for entry in index.select(history.Resumed)]
+        holds = {
+            checkpoint_id: (
+                min(entry.time - entry.pause_seconds for entry in entries),
+                find_next_time(resume_times, entries[-1].time, entries[-1].time),
+            )
+            for checkpoint_id, entries in captures.items()
+            if entries[0].is_hold
+        }
+        self.holds = list(holds.values())
+        setup_times = {item.instance_id: item.time for item in index.select(history.SetupFinished)}
+        self.shadows: list[Interval] = []
+        self.live_holds: list[Interval] = []
+        for entry in index.select(history.Synchronized):
+            if (hold := holds.get(entry.checkpoint_id)) and entry.instance_id in setup_times:
+                self.shadows.append((setup_times[entry.instance_id], hold[0]))
+                self.live_holds.append(hold)
+        self.copy_holds = [
+            hold
+            for entry in index.select(history.Loaded)
+            if (hold := holds.get(entry.checkpoint_id))
+            and setup_times.get(entry.instance_id, math.inf) < hold[0] < entry.time <= hold[1]
+        ]
+
+
+def _measure_slowdowns(
+    samples: Sequence[history.StepReached], spans: _Spans, losses: Losses
+) -> tuple[float, dict[str, float]]:
+    """Return the undisturbed step time, and the share of its duration that each activity costs."""
+    stalls = [
+        (item.start_time, item.resume_time)
+        for item in losses.interruptions
+        if item.kind == "takeover"
+    ]
+    activities = {
+        "stall": [*spans.holds, *stalls, *losses.downtimes, *losses.capacity_waits],
+        "shadow": spans.shadows,
+        "copy": [*spans.copies, *spans.hold_copies],
+        "flush": spans.flushes,
+    }
+    sets = {name: IntervalSet() for name in activities}
+    for name, items in activities.items():
+        for item in items:
+            sets[name].add(*item)
+    resume_times = sorted(item.resume_time for item in losses.interruptions)
+    # A sample's `step_seconds` is a moving average of whole steps, which excludes the pauses.
+    step_times: dict[str, list[tuple[float, float]]] = {name: [] for name in (*sets, "quiet")}
+    active_seconds = dict.fromkeys(sets, 0.0)
+    for first, second in itertools.pairwise(samples):
+        if find_next_time(resume_times, first.time, math.inf) <= second.time:
+            continue
+        # The average takes a few steps to forget an activity.
+        start_time = first.time - 8 * second.step_seconds
+        name = next((n for n in sets if sets[n].get_overlap(start_time, second.time)), "quiet")
+        step_times[name].append((second.time - first.time, second.step_seconds))
+        if name != "quiet":
+            active_seconds[name] += sets[name].get_overlap(first.time, second.time)
+    quiet = step_times["quiet"]
+    if not quiet:
+        return statistics.median(entry.step_seconds for entry in samples), {}
+    step_seconds = sum(span for span, _ in quiet) / sum(span / step for span, step in quiet)
+    return step_seconds, {
+        name: min(
+            0.9,
+            max(
+                0.0,
+                sum(span * (1 - step_seconds / step) for span, step in step_times[name]) / seconds,
+            ),
+        )
+        for name, seconds in active_seconds.items()
+        if seconds
+    }
+
+
+def _measure_live_takeover(
+    values: dict[str, Any], transfer_seconds: float, spans: _Spans, slowdown: float | None
+) -> dict[str, float]:
+    """Split the median hold into the shadows' lag and the switch."""
+    hold_seconds = _find_median_length(spans.live_holds)
+    if hold_seconds is None:
+        return {}
+    rank_count, step_seconds = values["ranks_per_node"], values["step_seconds"]
+    lost_seconds = (slowdown or 0.0) * (_find_median_length(spans.shadows) or 0.0)
+    # The simulation charges the sending of the waves as half of a replication.
+    lost_seconds = max(0.0, lost_seconds - values.get("replication_seconds", 0.0) / 2)
+    wave_seconds = lost_seconds / compute_waves(rank_count, step_seconds, 0, transfer_seconds).count
+    waves = compute_waves(rank_count, step_seconds, wave_seconds, transfer_seconds)
+    lag_seconds = min(waves.lag_seconds, max(step_seconds, hold_seconds - CONTROL_SECONDS))
+    measured = {
+        "wave_seconds": lost_seconds / waves.count,
+        "switch_seconds": max(0.0, hold_seconds - max(lag_seconds, values["pause_seconds"])),
+    }
+    if waves.lag_seconds > step_seconds:
+        measured["wait_share"] = (waves.lag_seconds - lag_seconds) / waves.catch_up_timeout_seconds
+    return measured
+
+
+def _measure_restore(
+    index: EventIndex,
+    losses: Losses,
+    spans: _Spans,
+    values: dict[str, Any],
+    transfer_seconds: float,
+) -> float | None:
+    excesses = [
+        end - start - transfer_seconds - values["pause_seconds"] for start, end in spans.copy_holds
+    ]
+    start_times = [entry.time for entry in index.select(history.RecoveryStarted)]
+    load_seconds = transfer_seconds
+    if values["mode"] == "python":
+        load_seconds = max(transfer_seconds, values["setup_seconds"] or 0.0)
+    for item in losses.interruptions:
+        start_time = find_next_time(start_times, item.start_time, math.inf)
+        if item.kind == "recovery" and start_time < item.resume_time and not item.capacity_seconds:
+            excesses.append(
+                item.resume_time - (item.launch_seconds or 0.0) - start_time - load_seconds
+            )
+    # The lower quartile, since the simulation adds the effect of other transfers by itself.
+    return max(0.0, sorted(excesses)[len(excesses) // 4]) if excesses else None
+
+
+def _measure_reclaims(index: EventIndex, losses: Losses) -> dict[str, Any]:
+    notices = {entry.node_id: entry for entry in index.select(history.NoticeReceived)}
+    loss_times = {entry.member_id: entry.time for entry in index.select(history.NodeLost)}
+    loss_times |= {key: time for key, time in index.end_times.items() if key in loss_times}
+    sudden_count = len(loss_times.keys() - notices.keys())
+    loss_times |= {node_id: entry.time for node_id, entry in notices.items()}
+    values = {"notice_seconds": _find_median(entry.notice_seconds for entry in notices.values())}
+    request_times = sorted(loss_times.values())
+    if len(request_times) >= MIN_RECLAIM_COUNT:
+        seconds = index.entries[-1].time - index.entries[0].time - losses.downtime_seconds
+        values["reclaim_interval_seconds"] = seconds / len(request_times)
+        values["sudden_share"] = sudden_count / len(request_times)
+    if request_times and not losses.downtimes:
+        starts = [item.time for item in index.select(history.NodeStarted)]
+        starts = starts[bisect.bisect(starts, request_times[0]) :]
+        delays = (start - time for time, start in zip(request_times, starts, strict=False))
+        values["boot_seconds"] = _find_median(max(0.0, delay) for delay in delays)
+    return values
+
+
+def _find_median(values: Iterable[float]) -> float | None:
+    items = list(values)
+    return statistics.median(items) if items else None
+
+
+def _find_median_length(spans: Iterable[Interval]) -> float | None:
+    return _find_median(end - start for start, end in spans if end > start)

@@ -1,0 +1,1 @@
+"""The API of mpi4py, on `tideover.transport`."""

@@ -1,0 +1,94 @@
+"""The agent's preparations for a sudden loss, and its reaction to the coordinator's."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from tideover.agent.cache.buffers import BufferPool, get_capacity
+from tideover.agent.cache.bundles import BundleCache
+from tideover.agent.cache.transfers import Transfers
+from tideover.agent.connections.control import ControlConnections
+from tideover.agent.connections.handshake import Credentials
+from tideover.agent.connections.network import Network
+from tideover.agent.ranks.rank_supervisor import RankSupervisor
+from tideover.agent.tasks import Tasks
+from tideover.listener import create_listener
+from tideover.protocol import events
+from tideover.protocol.instructions import Connect
+from tideover.protocol.parameters import Parameters
+
+PIECE_BYTES = 1 << 18
+
+
+def test_reset_by_a_closing_listener_is_reported_as_a_refusal():
+    async def connect_to_closing_listener():
+        received = asyncio.Queue()
+        network = Network(Credentials("job", "token"), timeout_seconds=60)
+        control = ControlConnections(network, Tasks(received.put_nowait), received.put_nowait)
+        with create_listener("127.0.0.1", 0) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            control.connect(Connect("out:1", "node-0", address))
+            connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+        connection.close()
+        return await received.get()
+
+    assert asyncio.run(connect_to_closing_listener()) == events.Disconnected("out:1", True)
+
+
+@pytest.mark.parametrize(
+    ("budget_piece_count", "buffer_count"), [(99, 12), (18, 6), (17, 3), (14, 0)]
+)
+def test_spare_reserves_the_bundles_that_the_budget_allows(
+    tmp_path, budget_piece_count, buffer_count
+):
+    pool = BufferPool(budget_piece_count * PIECE_BYTES, str(tmp_path))
+    context = SimpleNamespace(
+        settings=SimpleNamespace(parameters=Parameters(group_count=2, group_size=3)),
+        cache=BundleCache(pool, submit=None),
+        tasks=SimpleNamespace(start=asyncio.run),
+    )
+    supervisor = RankSupervisor(context, fork_server=None, print_lines=None)
+    for group_bytes in (0, 3 * PIECE_BYTES, 4 * PIECE_BYTES):
+        supervisor.reserve_buffers(group_bytes)
+    assert pool.memory_bytes == buffer_count * get_capacity(PIECE_BYTES)
+
+
+@pytest.mark.parametrize(("example", "module"), [("stencil", "numba"), ("acc", "scipy.ndimage")])
+def test_preloading_starts_no_thread(example, module):
+    script = (
+        "import os, sys\n"
+        "from tideover.agent.main import Program, preload_modules\n"
+        f"preload_modules(Program('tideover.examples.{example}', True, ()))\n"
+        f"print('{module}' in sys.modules, len(os.listdir('/proc/self/task')))"
+    )
+    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment)
+    assert output == b"True 1\n"
+
+
+def test_random_seed_compiles_after_the_preload():
+    script = (
+        "import random\n"
+        "from tideover.agent.main import Program, preload_modules\n"
+        "from tideover.rank.global_generators import seed_default_generators\n"
+        "preload_modules(Program('tideover.examples.stencil', True, ()))\n"
+        "seed_default_generators('job', 0)\n"
+        "import numba\n"
+        "def draw():\n"
+        "    random.seed(1)\n"
+        "    return random.random()\n"
+        "print(numba.njit(draw)() == numba.njit(draw)())"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script]) == b"True\n"
+
+
+def test_transfer_time_is_that_of_the_largest_held_bundle():
+    cache = SimpleNamespace(bundles={("id", 0): None, ("id", 1): None})
+    transfers = Transfers(SimpleNamespace(cache=cache))
+    for group, seconds in [(0, 2.5), (0, 1.9), (1, 0.1), (1, 0.1), (1, 0.1), (2, 9.0)]:
+        transfers._samples_by_group[group].append(seconds)
+    assert transfers.transfer_seconds == 1.9

@@ -1,0 +1,166 @@
+"""Downloads from a store that fails, and bundles that wait on disk for their upload."""
+
+import asyncio
+import errno
+import functools
+import os
+import random
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from tideover.agent.cache.buffers import BufferPool, get_capacity
+from tideover.agent.cache.bundles import Bundle, BundleCache
+from tideover.agent.cache.spill import spill_bundle
+from tideover.agent.cache.store_transfer import StoreFetch, Upload
+from tideover.errors import StoreError
+from tideover.store.digests import PART_BYTES
+from tideover.store.location import open_store
+from tideover.store.throttle import TokenBucket
+
+KEY = ("1-0-5", 0)
+PIECES = [random.Random(size).randbytes(size) for size in (2 * PART_BYTES + 11, 1000)]
+BUNDLE_CAPACITY = sum(get_capacity(len(piece)) for piece in PIECES)
+
+
+def create_context(directory, memory_budget_bytes=1 << 30):
+    async def call_store(function, *arguments):
+        return function(*arguments)
+
+    context = Mock(job_id="id", call_store=call_store, outbound=TokenBucket(None))
+    context.save_events = AsyncMock()
+    context.store = open_store(str(directory), "job", create=True)
+    context.cache = BundleCache(BufferPool(memory_budget_bytes, str(directory)), Mock())
+    context.settings.parameters = Mock(heartbeat_seconds=0, replica_count=2)
+    return context
+
+
+async def capture_bundle(cache, key=KEY):
+    byte_counts = list(map(len, PIECES))
+    bundle = Bundle(key, list(map(cache.pool.acquire, byte_counts)), byte_counts)
+    for index, piece in enumerate(PIECES):
+        bundle.get_view(index)[:] = piece
+    cache.add_unhashed(bundle)
+    await cache.compute_digests(bundle)
+    return bundle
+
+
+async def upload_and_fetch(context, bundle):
+    await Upload(context, bundle, TokenBucket(None)).run()
+    fetch = StoreFetch(context, KEY)
+    await fetch.run(lambda entries: None)
+    return [fetch.buffers[index].view[: len(piece)] for index, piece in enumerate(PIECES)]
+
+
+def interrupt_streams(store, byte_count):
+    """Make each stream fail after `byte_count` bytes. Return the list of the sizes read."""
+    sizes, get_object = [], functools.cache(store.get)
+
+    def get_stream(key, offset):
+        data = memoryview(get_object(key))[offset:]
+        if data[:byte_count]:
+            sizes.append(len(data[:byte_count]))
+            yield data[:byte_count]
+        if len(data) >= byte_count:
+            raise StoreError("the connection was reset")
+
+    store.get_stream = get_stream
+    return sizes
+
+
+@pytest.mark.parametrize("byte_count", [1000, PART_BYTES + 1])
+def test_interrupted_download_reads_each_byte_once(tmp_path, byte_count):
+    async def run():
+        return await upload_and_fetch(context, await capture_bundle(context.cache))
+
+    context = create_context(tmp_path)
+    sizes = interrupt_streams(context.store, byte_count)
+    assert asyncio.run(run()) == PIECES
+    assert sum(sizes) == sum(map(len, PIECES))
+    context.report_store_error.assert_called()
+
+
+def test_download_without_progress_fails_so_that_a_peer_can_be_tried(tmp_path):
+    async def run():
+        await upload_and_fetch(context, await capture_bundle(context.cache))
+
+    context = create_context(tmp_path)
+    interrupt_streams(context.store, 0)
+    with pytest.raises(StoreError, match="reset"):
+        asyncio.run(run())
+
+
+def test_upload_without_a_rate_probes_the_store_and_leaves_no_probe(tmp_path, monkeypatch):
+    async def run():
+        return await upload_and_fetch(context, await capture_bundle(context.cache))
+
+    for module in ("node.cache.store_transfer", "store.upload_window"):
+        monkeypatch.setattr(f"tideover.{module}.PART_SIZE", PART_BYTES)
+    context = create_context(tmp_path)
+    context.store.put = put = Mock(wraps=context.store.put)
+    assert asyncio.run(run()) == PIECES
+    assert any(call.args[0].endswith(".probe") for call in put.call_args_list)
+    assert not any(key.endswith(".probe") for key in context.store.list_keys(""))
+
+
+def test_paced_upload_of_small_pieces_ends_after_their_time(tmp_path):
+    async def run():
+        await Upload(context, await capture_bundle(context.cache), bucket).run()
+        assert bucket.get_backlog_seconds() == 0
+
+    context, bucket = create_context(tmp_path), TokenBucket(sum(map(len, PIECES)) / 0.3)
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("budget_bundle_count", "is_spilled"), [(4, True), (6, False)])
+def test_pinned_bundle_spills_before_a_capture_does(tmp_path, budget_bundle_count, is_spilled):
+    async def run():
+        await capture_bundle(cache)
+        await spill_bundle(context, cache.pin(KEY))
+        newer = [await capture_bundle(cache, ("1-0-6", group)) for group in range(4)]
+        assert all(buffer.is_in_memory for bundle in newer for buffer in bundle.buffers)
+        pinned = cache.bundles[KEY]
+        assert [not buffer.is_in_memory for buffer in pinned.buffers] == [is_spilled] * 2
+        assert await upload_and_fetch(context, pinned) == PIECES
+
+    context = create_context(tmp_path, budget_bundle_count * BUNDLE_CAPACITY)
+    cache = context.cache
+    asyncio.run(run())
+
+
+def test_bundle_that_is_released_during_its_spill_stays_released(tmp_path):
+    async def run():
+        bundle = await capture_bundle(cache)
+        spill = spill_bundle(context, cache.pin(KEY))
+        cache.release(KEY)
+        await spill
+        assert (cache.bundles, bundle.reference_count) == ({}, 0)
+        buffers = [cache.pool.take_free(len(PIECES[0]), None) for _ in range(2)]
+        assert [buffer.is_in_memory for buffer in buffers] == [True, False]
+
+    context = create_context(tmp_path, BUNDLE_CAPACITY)
+    cache = context.cache
+    asyncio.run(run())
+
+
+def test_bundle_stays_in_memory_if_the_disk_fills_during_its_spill(tmp_path, monkeypatch):
+    def allocate_one_file(descriptor, offset, byte_count):
+        descriptors.append(os.dup(descriptor))
+        if len(descriptors) > 1:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        os.ftruncate(descriptor, byte_count)
+
+    async def run():
+        bundle = await capture_bundle(cache)
+        monkeypatch.setattr(os, "posix_fallocate", allocate_one_file)
+        await spill_bundle(context, cache.pin(KEY))
+        monkeypatch.undo()
+        assert (cache.bundles, bundle.reference_count) == ({KEY: bundle}, 1)
+        assert await upload_and_fetch(context, bundle) == PIECES
+
+    context, descriptors = create_context(tmp_path, BUNDLE_CAPACITY), []
+    cache = context.cache
+    asyncio.run(run())
+    for descriptor in descriptors:
+        with open(descriptor, "rb") as file:
+            assert file.read() == b""

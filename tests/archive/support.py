@@ -1,0 +1,66 @@
+"""Writes jobs to a store without running them."""
+
+import tempfile
+from pathlib import Path
+
+from typer.testing import CliRunner
+
+from tideover.cli.main import app
+from tideover.output.directory import OutputDirectory
+from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record
+from tideover.rank.piece import PieceLabel, PieceWriter
+from tideover.state.codec import encode_state
+from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
+from tideover.store.commit_log import CommitLog
+from tideover.store.digests import compute_piece_digest
+
+
+def create_job(store, group_count, group_size=1, job_id="source-id"):
+    job = JobDescription(
+        format_version=FORMAT_VERSION,
+        job_id=job_id,
+        group_count=group_count,
+        group_size=group_size,
+        identity={},
+    )
+    CommitLog(store).append(Record(index=0, kind="job", job=job))
+    return job
+
+
+def commit_states(store, step, states, level="store", keep=None):
+    """Commit one state per rank, and delete the checkpoints that this retires."""
+    log = CommitLog(store)
+    job, checkpoint_id, digests = log.read_job(), f"1-0-{step}", []
+    checkpoints = CheckpointStore(store, job.job_id)
+    with tempfile.TemporaryDirectory() as directory:
+        output = OutputDirectory(Path(directory)).snapshot()
+        for group in range(job.group_count):
+            key, entries = (checkpoint_id, group), []
+            for index in range(job.group_size):
+                rank = group * job.group_size + index
+                label = PieceLabel(job.job_id, checkpoint_id, rank)
+                piece = PieceWriter(label, step, output, encode_state(states[rank]))
+                piece.write_to(buffer := memoryview(bytearray(piece.byte_count)))
+                entries.append(PieceEntry(len(buffer), compute_piece_digest(buffer)))
+                checkpoints.upload_piece(key, index, buffer, entries[-1].digest, lambda size: None)
+            checkpoints.write_index(key, entries)
+            digests.append(compute_bundle_digest(key, entries))
+    commit = Commit(
+        checkpoint_id=checkpoint_id,
+        step=step,
+        level=level,
+        is_final=False,
+        digests=tuple(digests),
+        holders=((),) * job.group_count,
+        largest_group_bytes=0,
+    )
+    tail = log.append(log.read_tail().with_commit(commit, keep))
+    kept_ids = [item.checkpoint_id for item in (*tail.commits, *tail.earlier)]
+    checkpoints.delete_others(kept_ids, (1, 0, step))
+
+
+def run_command(*arguments):
+    """Return the standard output of a `tideover` command that runs in this process."""
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout

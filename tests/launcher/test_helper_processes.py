@@ -1,0 +1,70 @@
+import asyncio
+import os
+import signal
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from tests.launcher.fake_cluster import create_settings, wait_until
+from tideover.errors import StoreError
+from tideover.launcher import fork_client
+from tideover.launcher.fork_messages import StartNode
+from tideover.launcher.helper_process import HelperProcess
+from tideover.launcher.store_process import ServerSettings, StoreProcess
+from tideover.store.location import open_store
+
+
+def test_fork_server_leaves_no_process_or_directory(tmp_path, monkeypatch):
+    def start_helper(module, settings, environment):
+        return HelperProcess("tests.launcher.idle_fork_server", settings, environment)
+
+    async def run():
+        template = replace(
+            create_settings().node, work_directory=str(tmp_path), cache_directory=str(tmp_path)
+        )
+        search_path = os.pathsep.join([str(Path(__file__).parents[2]), *sys.path])
+        client = fork_client.ForkClient(template, {"PYTHONPATH": search_path})
+        reading = asyncio.create_task(client.read_messages())
+        pids = {}
+        try:
+            for node_id in ("dying", "detached"):
+                forked, connection = await client.start_node(StartNode(node_id, "domain"))
+                with connection:
+                    child_pid = int(await asyncio.get_running_loop().sock_recv(connection, 16))
+                pids[node_id] = (forked.pid, child_pid)
+                assert os.getpgid(forked.pid) == forked.pid
+                assert [os.path.isdir(path) for path in forked.directories] == [True, True]
+            os.kill(pids["dying"][0], signal.SIGKILL)
+            assert await client.wait_for_exit("dying") == -signal.SIGKILL
+            await wait_until(lambda: not psutil.pid_exists(pids["dying"][1]))
+            assert all(map(psutil.pid_exists, pids["detached"]))
+        finally:
+            await client.close()
+            await reading
+        assert not any(map(psutil.pid_exists, pids["detached"]))
+
+    monkeypatch.setattr(fork_client, "HelperProcess", start_helper)
+    uvloop.run(run())
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_store_outage_begins_and_ends(tmp_path):
+    async def run():
+        process = StoreProcess(ServerSettings(str(tmp_path), "token", None))
+        try:
+            store = open_store(await process.wait_for_url(), "job", "token", create=True)
+            store.put("key", b"value")
+            with process.degrade(0.0), process.degrade(0.5):
+                await process.wait_until_applied()
+                with pytest.raises(StoreError):
+                    store.get("key")
+            await process.wait_until_applied()
+            assert store.get("key") == b"value"
+        finally:
+            await process.close()
+
+    uvloop.run(run())
