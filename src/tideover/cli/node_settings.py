@@ -16,11 +16,9 @@ from tideover.agent.startup.preflight import (
     check_memory,
     check_shared_memory,
 )
-from tideover.agent.startup.program import Program, get_default_job_name
-from tideover.cli.image_options import select_mode
-from tideover.cli.model_options import check_script_options, create_model_program
-from tideover.cli.options import DEFAULT_RESTART_DIRECTORY, JobOptions
-from tideover.cli.sandbox_options import check_sandbox_options, create_sandbox_program
+from tideover.agent.startup.program import get_default_job_name
+from tideover.cli.options import JobOptions
+from tideover.cli.sandbox_options import create_sandbox_program
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
@@ -61,7 +59,6 @@ def create_parameters(
         )
     nodes_per_core = local_node_count / len(os.sched_getaffinity(0))
     starved_seconds = _TIMEOUT_SECONDS_PER_NODE_AND_CORE * nodes_per_core
-    is_copied = options.is_executable or options.uses_sandbox
     pack_delay_seconds = options.pack_delay
     if pack_delay_seconds is None:
         pack_delay_seconds = max(_MIN_SCALED_SECONDS, 30.0 / time_scale)
@@ -79,7 +76,7 @@ def create_parameters(
         pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
         flush_bytes_per_second=options.flush_bandwidth
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
-        takeover_method="copy" if is_copied else options.takeover,
+        takeover_method="copy",
         skips_final_flush=options.skips_final_flush,
         keep_count=options.keep,
         keep_interval_seconds=options.keep_interval or 0.0,
@@ -94,7 +91,7 @@ def create_node_settings(
 
     The caller sets the node's id, failure domain and own directories.
     """
-    target, *arguments = options.command
+    arguments = options.command[1:]
     for argument in options.command:
         if not is_encodable(argument):
             raise ConfigurationError(f"the program argument {argument!r} is not valid UTF-8")
@@ -108,20 +105,7 @@ def create_node_settings(
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
     restart_directory = None
-    if not options.uses_sandbox:
-        check_sandbox_options(options)
-    if options.uses_sandbox:
-        program = create_sandbox_program(options)
-    elif options.is_executable:
-        shared_directory = prepare_directory(options.shared_directory, "--shared-directory")
-        program = select_mode(create_model_program(options, shared_directory), options)
-        restart_directory = prepare_directory(
-            options.restart_directory or Path(DEFAULT_RESTART_DIRECTORY), "--restart-directory"
-        )
-    else:
-        check_script_options(options)
-        target = target if options.is_module else os.path.abspath(target)
-        program = Program(target, options.is_module, tuple(arguments))
+    program = create_sandbox_program(options)
     for path in options.input_files or ():
         store, directory = Path(resolve_location(options.store)), path.resolve()
         if store.is_relative_to(directory) and STORE_NAME not in store.relative_to(directory).parts:
@@ -162,8 +146,6 @@ def create_node_settings(
 
 
 def _list_own_paths(options: JobOptions) -> tuple[str, ...]:
-    if not (options.is_executable or options.uses_sandbox or options.input_files):
-        return ()
     locations = filter(None, (options.summary, options.store))
     return (*sorted(list_log_paths()), *(os.path.realpath(str(item)) for item in locations))
 

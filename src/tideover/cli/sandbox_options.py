@@ -28,7 +28,6 @@ _KEY_FILES = {
 def create_sandbox_program(options: JobOptions) -> Program:
     """Return the command of each rank. A script or a module runs on this interpreter."""
     conflicts = {
-        "--restart-from": options.restart_from,
         "--restart-marker": options.restart_marker,
         "--restart-files": options.restart_patterns,
         "--flushed-files": options.flushed_patterns,
