@@ -191,6 +191,7 @@ def set_current_job(job: Job) -> None:
     """Make `init` return `job`. A rank process calls this before it runs the program."""
     global _current_job
     _current_job = job
+    vars(importlib.import_module("tideover"))["init"] = init
 
 
 def init() -> Job:

@@ -9,7 +9,7 @@ import scipy  # type: ignore[import-untyped]  # noqa: F401
 from veros import VerosSetup, distributed, restart, runtime_settings
 
 from tideover.errors import ProgramError
-from tideover.rank.job import Job, init
+from tideover.job.handle import Job, init
 from tideover.veros.model_state import ModelState
 from tideover.veros.output_files import OutputFiles
 
