@@ -38,7 +38,7 @@ class Parent(msgspec.Struct, frozen=True, array_like=True):
     is_read_only: bool
 
 
-class _Shards(msgspec.Struct, array_like=True):
+class Shards(msgspec.Struct, array_like=True):
     """The state at a directory's home."""
 
     change_times: dict[int, int] = {}  # As last collected, for each group that has a shard.
@@ -52,7 +52,7 @@ class Directories:
         tables = context.tables
         self._entries: Table[Name, Entry] = tables.open_table("entries", Name, Entry)
         self._change_times: Table[int, int] = tables.open_table("shard_times", int, int)
-        self._shards: Table[int, _Shards] = tables.open_table("shards", int, _Shards)
+        self._shards: Table[int, Shards] = tables.open_table("shards", int, Shards)
         self._names: dict[int, set[bytes]] = {}
         for directory, name in self._entries:
             self._names.setdefault(directory, set()).add(name)
@@ -208,8 +208,8 @@ class Directories:
         await gather_results([self._call(group, self.delete_shard, directory) for group in groups])
         self._shards.pop(directory, None)
 
-    def _modify_shards(self, directory: int) -> _Shards:
-        self._shards.setdefault(directory, _Shards())
+    def _modify_shards(self, directory: int) -> Shards:
+        self._shards.setdefault(directory, Shards())
         return self._shards.modify(directory)
 
     async def _collect_leases(self, directory: int) -> None:

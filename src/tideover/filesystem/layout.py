@@ -34,6 +34,7 @@ class Layout:
             (Zone.PRIVATE, settings.private_directories),
             (Zone.READ_ONLY, settings.read_only_directories),
             (Zone.SHARED, (*settings.shared_directories, settings.output_directory)),
+            (Zone.SHARED, settings.unpublished_directories),
         ):
             zones.update({os.fsencode(os.path.normpath(path)): zone for path in paths})
         if any(

@@ -2,6 +2,9 @@
 
 import msgspec
 
+# Shared by all groups and never published. An initial commit has the data to import in it.
+IMPORT_DIRECTORY = "/tideover/import"
+
 
 class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     """All paths are absolute and free of symbolic links.
@@ -19,6 +22,7 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     shared_directories: tuple[str, ...]  # The launch directory is the first.
     output_directory: str
     work_directory: str  # For the server's own files, on the node's disk.
+    unpublished_directories: tuple[str, ...] = ()  # Shared, but absent from `output/`.
     private_directories: tuple[str, ...] = ()
     read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
     hidden_paths: tuple[str, ...] = ()

@@ -56,6 +56,7 @@ def _run_sandbox(
             *files.shared_directories,
             *files.private_directories,
             files.output_directory,
+            *files.unpublished_directories,
         ),
         hidden_paths=files.hidden_paths,
     )
@@ -76,6 +77,8 @@ def _run_sandbox(
             sandbox_settings = replace(
                 sandbox_settings, monotonic_ns=clocks.monotonic_ns, boottime_ns=clocks.boottime_ns
             )
+        else:
+            state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())
         del reader  # The keeper and the file server must not keep the agent's buffers mapped.
     sandbox = enter_sandbox(
         sandbox_settings,

@@ -3,7 +3,7 @@
 import os
 
 from tideover.agent.settings import NodeSettings
-from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
 from tideover.sandbox.settings import list_read_only_directories
 
 OUTPUT_DIRECTORY = "/tideover/output"
@@ -30,6 +30,7 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         group_count=settings.parameters.group_count,
         shared_directories=(options.launch_directory, *options.job_directories),
         output_directory=OUTPUT_DIRECTORY,
+        unpublished_directories=(IMPORT_DIRECTORY,),
         work_directory=os.path.realpath(settings.work_directory),
         private_directories=tuple(sorted(set(map(os.path.realpath, temporary_directories)))),
         read_only_directories=list_read_only_directories(),

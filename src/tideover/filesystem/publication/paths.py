@@ -36,7 +36,8 @@ def select_clashes(paths: Iterable[str], file_paths: Set[str]) -> set[str]:
 def assign_output_paths(paths: Iterable[bytes], settings: FileServerSettings) -> dict[str, bytes]:
     """Return the absolute `paths` by their relative path, or raise `ProgramError` for a clash."""
     assigned: dict[str, bytes] = {}
-    remaining = set(paths)
+    prefixes = tuple(os.fsencode(f"{path}/") for path in settings.unpublished_directories)
+    remaining = {path for path in paths if not path.startswith(prefixes)}
     roots = (settings.output_directory, ""), (settings.shared_directories[0], "")
     for root, directory in (*roots, ("/", f"{ABSOLUTE_DIRECTORY_NAME}/")):
         prefix = os.path.join(os.fsencode(root), b"")

@@ -1,0 +1,122 @@
+"""Builds the groups' file tables without a file server, from chunks that are in the store."""
+
+import os
+import stat
+from collections.abc import Iterable
+
+import msgspec
+
+from tideover.filesystem.content.extents import BLOCK_BYTES, Extent, open_block_table, split_range
+from tideover.filesystem.content.piece import Snapshot
+from tideover.filesystem.directories import Shards
+from tideover.filesystem.layout import Layout, Zone
+from tideover.filesystem.manifest import open_inode_table, open_stripe_table
+from tideover.filesystem.records import STRIPE_BYTES, Entry, Inode, Name, Placement
+from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.tables import TableSet
+
+DIRECTORY_MODE = stat.S_IFDIR | 0o755
+
+
+class ChunkRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`size` bytes from `offset` on of the chunk `digest`. An empty `digest` is a hole."""
+
+    size: int
+    digest: bytes = b""
+    offset: int = 0
+
+
+class InitialFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A regular file, a directory or a symbolic link, as the type bits of `mode` say.
+
+    Attributes:
+        path: Absolute, and below a shared directory. Missing parents are created.
+        first_path: For a further hard link, the `path` of the file. Its other fields are ignored.
+    """
+
+    path: bytes
+    mode: int
+    mtime_ns: int
+    ranges: tuple[ChunkRange, ...] = ()
+    link_target: bytes = b""
+    first_path: bytes | None = None
+
+
+class _GroupTables:
+    def __init__(self) -> None:
+        self.metadata, self.contents = TableSet(), TableSet()
+        self.inodes = open_inode_table(self.metadata)
+        self.stripes = open_stripe_table(self.metadata)
+        self.entries = self.metadata.open_table("entries", Name, Entry)
+        self.shards = self.metadata.open_table("shards", int, Shards)
+        self.counters = self.metadata.open_table("counters", str, int)
+        self.blocks = open_block_table(self.contents)
+
+
+class InitialTables:
+    """The result depends only on `files`, whose paths are distinct. They hide the host's files."""
+
+    def __init__(self, settings: FileServerSettings, files: Iterable[InitialFile]) -> None:
+        self._placement = Placement(0, settings.group_count)
+        self._groups = [_GroupTables() for _ in range(settings.group_count)]
+        self._inodes: dict[bytes, int] = {}
+        for anchor in Layout(settings).anchors.values():
+            if anchor.zone is Zone.SHARED:
+                self._inodes[anchor.path] = anchor.inode
+                self._get_home(anchor.inode).inodes[anchor.inode] = Inode(
+                    DIRECTORY_MODE, 0, 0, 0, 0, (anchor.name,), b"", anchor.path, is_anchor=True
+                )
+        for file in sorted(files, key=lambda item: (item.first_path is not None, item.path)):
+            if file.path not in self._inodes:
+                self._add_file(file)
+
+    def create_snapshot(self, group: int, input_scope: int) -> Snapshot:
+        """Return the files' piece of `group`. `input_scope` selects the job's input records."""
+        tables, input_records = self._groups[group], msgspec.msgpack.encode({})
+        metadata, contents = tables.metadata.save(), tables.contents.save()
+        return Snapshot(metadata, contents, [], input_scope, input_records)
+
+    def _get_home(self, inode: int) -> _GroupTables:
+        return self._groups[self._placement.get_home(inode)]
+
+    def _add_file(self, file: InitialFile) -> None:
+        directory, basename = os.path.split(file.path)
+        if not basename:
+            raise ValueError("an initial file is outside the shared directories")
+        if directory not in self._inodes:
+            self._add_file(InitialFile(directory, DIRECTORY_MODE, file.mtime_ns))
+        parent = self._inodes[directory]
+        name, owner = (parent, basename), self._placement.get_entry_owner(parent, basename)
+        inode = self._inodes[file.first_path] if file.first_path else self._add_inode(file, owner)
+        record = self._get_home(inode).inodes[inode]
+        record.names += (name,)
+        self._inodes[file.path] = inode
+        self._groups[owner].entries[name] = Entry(inode, stat.S_IFMT(record.mode))
+        self._get_home(parent).shards.setdefault(parent, Shards()).change_times[owner] = 0
+
+    def _add_inode(self, file: InitialFile, group: int) -> int:
+        tables = self._groups[group]
+        serial = tables.counters["inodes"] = tables.counters.get("inodes", 0) + 1
+        inode = Placement(group, len(self._groups)).compute_new_inode(serial + 1, False)
+        size = 0
+        for item in file.ranges:
+            for index, start, end in split_range(size, item.size) if item.digest else ():
+                offset = item.offset + index * BLOCK_BYTES + start - size
+                block = tables.blocks.get((inode, index), ())
+                tables.blocks[inode, index] = (*block, Extent(start, end, item.digest, offset))
+            size += item.size
+        if size > STRIPE_BYTES:
+            tables.stripes[inode] = dict.fromkeys(range(1, -(-size // STRIPE_BYTES)), group)
+        tables.inodes[inode] = Inode(
+            file.mode,
+            size + len(file.link_target),
+            file.mtime_ns,
+            file.mtime_ns,
+            file.mtime_ns,
+            (),
+            file.link_target,
+            file.path if stat.S_ISDIR(file.mode) else None,
+            has_content=True,
+            is_changed=True,
+        )
+        return inode
