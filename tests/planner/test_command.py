@@ -44,7 +44,7 @@ def test_the_lab_s_plan_is_printed_and_plotted(run_plan, tmp_path):
     exit_code, output = run_plan("--output", "plan.html")
     assert exit_code == 0
     assert re.search(r"--nodes +64 +default", output)
-    assert re.search(r"^55.9s .* #{20,}\+*\.+$", output, re.MULTILINE)
+    assert re.search(r"^55.6s .* #{20,}\+*\.+$", output, re.MULTILINE)
     assert "--spares 1 --replicas 2 --checkpoint-interval auto" in output
     assert "235 GB of memory and 80 GB of disk" in output
     assert "or with 126 GB and a fast local disk of 160 GB" in output
@@ -87,7 +87,7 @@ def test_the_file_configures_the_plan_and_its_store_is_not_read(read_plan, tmp_p
 def test_a_trace_replaces_the_random_faults(read_plan, tmp_path):
     plan = read_plan("--faults", TRACES / "lab.json", "--duration", "12h")
     counts = plan["prediction"]["event_counts"]
-    assert (counts["live_takeover"] + counts["copy_takeover"], counts["rollback"]) == (17, 1)
+    assert (counts["takeover"], counts["rollback"]) == (17, 1)
     events = [
         {"time_s": 6000, "kind": "kill", "selector": "node_and_replica"},
         {"time_s": 7000, "kind": "reclaim", "selector": "failure_domain", "spread_s": 30},
@@ -96,7 +96,7 @@ def test_a_trace_replaces_the_random_faults(read_plan, tmp_path):
     (tmp_path / "trace.json").write_text(json.dumps({"events": events}))
     plan = read_plan("--faults", "trace.json", "--duration", "3h", "--notice", "1s")
     counts = plan["prediction"]["event_counts"]
-    assert (counts["live_takeover"] + counts["copy_takeover"], counts["store_restore"]) == (16, 1)
+    assert (counts["takeover"], counts["store_restore"]) == (16, 1)
     assert "store_outage, which is not simulated" in plan["notes"][0]
 
 
@@ -141,7 +141,7 @@ def test_a_finished_job_gives_the_inputs(job, read_plan):
     assert inputs["duration_seconds"] == pytest.approx(150 * inputs["step_seconds"])
     names = ("step_seconds", "pause_seconds", "link_bytes_per_second", "store_bytes_per_second")
     assert {origins[name] for name in names} == {"measured"}
-    assert origins["switch_seconds"] == "default"
+    assert origins["restore_seconds"] == "default"
 
 
 def test_bill_has_traffic_requests_and_storage(run_plan, read_plan):

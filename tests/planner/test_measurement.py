@@ -37,13 +37,11 @@ def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
     values = measure_world(world, world.entries)
     assert (values["node_count"], values["ranks_per_node"]) == (3, 2)
     assert (values["notice_seconds"], values["sudden_share"]) == pytest.approx((25, 1 / 3))
-    expected = {"step_seconds": 0.4, "duration_seconds": 160, "setup_seconds": 2}
+    expected = {"step_seconds": 0.4, "duration_seconds": 160}
     assert {name: values[name] for name in expected} == pytest.approx(expected, rel=0.25)
     assert values["boot_seconds"] == pytest.approx(median(world.boot_durations[:3]), rel=0.05)
     # A commit waits for the slowest of three transfers, whose times vary by `time_spread`.
     assert 1.5 < values["state_bytes"] / values["link_bytes_per_second"] < 1.5 * (1 + time_spread)
-    assert values["switch_seconds"] < 0.4
-    # The simulated bootstrap log takes a whole transfer, before the set-up starts.
     assert 0.5 < values["restore_seconds"] < 3
 
     without_steps = [item for item in world.entries if not isinstance(item, history.StepReached)]

@@ -10,7 +10,6 @@ from tideover.planner.inputs import Inputs, combine_inputs
 from tideover.planner.schedule import Loss, Schedule, generate_schedule
 from tideover.planner.simulation import Simulation
 from tideover.planner.timing import LINK_EFFICIENCY
-from tideover.protocol import takeover_policy
 from tideover.protocol.parameters import Parameters
 
 # A transfer takes 10 s, a flush 40 s and a commit 11 s. The last safe moment leaves 36 s.
@@ -25,8 +24,6 @@ INPUTS = Inputs(
     failure_domain_count=2,
     pause_seconds=0,
     replication_seconds=0,
-    wave_seconds=0,
-    switch_seconds=0.5,
     restore_seconds=2,
     flush_slowdown=0,
 )
@@ -35,14 +32,13 @@ PARAMETERS = Parameters(
     group_size=10,
     checkpoint_interval_seconds=100,
     store_interval_seconds=450,
-    takeover_method="copy",
 )
 DETECTION_SECONDS = 4.75
 
 
-def simulate(losses, boot_seconds=50, shortages=(), method="copy", replica_count=2, **changes):
+def simulate(losses, boot_seconds=50, shortages=(), replica_count=2, **changes):
     inputs = replace(INPUTS, **changes)
-    parameters = replace(PARAMETERS, takeover_method=method, replica_count=replica_count)
+    parameters = replace(PARAMETERS, replica_count=replica_count)
     schedule = Schedule(iter(losses), itertools.repeat(boot_seconds), shortages)
     return Simulation(inputs, parameters, schedule).run()
 
@@ -61,55 +57,28 @@ def test_a_run_without_faults_pays_for_checkpoints_flushes_and_the_finish():
     assert outcome.node_seconds == pytest.approx(5 * outcome.wall_seconds)
 
 
-@pytest.mark.parametrize(
-    ("mode", "relaunch_seconds"), [("image", 0), ("client", 20), ("marker", 20)]
-)
-def test_only_a_model_with_restart_files_repeats_its_set_up(mode, relaunch_seconds):
-    def simulate_loss(notice_seconds):
-        losses = [Loss(230, 1, notice_seconds)]
-        return get_losses(simulate(losses, mode=mode, restart_interval_seconds=50))
-
-    assert simulate_loss(120) == pytest.approx({"takeovers": 10 + 2 + relaunch_seconds})
-    recovery_seconds = DETECTION_SECONDS + 10 + 2 + relaunch_seconds
-    assert simulate_loss(None) == pytest.approx({"recovery": recovery_seconds, "recomputation": 30})
-
-
-def test_a_notice_without_a_marker_loses_the_work_since_the_last_one():
-    outcome = simulate([Loss(230, 1, 120)], mode="marker", restart_interval_seconds=400)
-
-    assert get_losses(outcome) == pytest.approx({"recomputation": 350, "recovery": 10 + 2 + 20})
-
-
-def test_stop_and_copy_costs_a_transfer_and_live_takeover_a_step():
-    notice = [Loss(230, 1, 120)]
-    assert get_losses(simulate(notice)) == pytest.approx({"takeovers": 10 + 2})
-    live = simulate(notice, method="auto")
-    assert get_losses(live) == pytest.approx({"takeovers": 1.5, "start_up": 1.5})
-    assert live.event_counts["live_takeover"] == 1
-
-
-def test_the_runtime_s_rule_chooses_the_method(monkeypatch):
-    assert simulate([Loss(230, 1, 60)], method="auto").event_counts["copy_takeover"] == 1
-    monkeypatch.setattr(takeover_policy, "is_live_better", lambda *_: False)
-    assert simulate([Loss(230, 1, 120)], method="auto").event_counts["copy_takeover"] == 1
+def test_a_takeover_costs_a_transfer_and_a_restore():
+    outcome = simulate([Loss(230, 1, 120)])
+    assert get_losses(outcome) == pytest.approx({"takeovers": 10 + 2})
+    assert outcome.event_counts["takeover"] == 1
 
 
 @pytest.mark.parametrize(("time", "recomputed_seconds"), [(250, 50), (205, 105)])
 def test_a_sudden_loss_returns_to_the_last_commit(time, recomputed_seconds):
     assert get_losses(simulate([Loss(time, 1, None)])) == pytest.approx(
-        {"recovery": DETECTION_SECONDS + 20 + 2, "recomputation": recomputed_seconds}
+        {"recovery": DETECTION_SECONDS + 10 + 2, "recomputation": recomputed_seconds}
     )
 
 
 def test_a_notice_that_is_shorter_than_a_transfer_causes_a_rollback():
     losses = get_losses(simulate([Loss(250, 1, 5)]))
-    assert losses == pytest.approx({"recovery": 22, "recomputation": 55})
+    assert losses == pytest.approx({"recovery": 12, "recomputation": 55})
 
 
 def test_without_a_spare_the_job_waits_from_the_last_safe_moment():
     notice = [Loss(230, 1, 120)]
     outcome = simulate(notice, boot_seconds=150, spare_count=0)
-    assert get_losses(outcome) == pytest.approx({"capacity": 150 - 84, "takeovers": 22})
+    assert get_losses(outcome) == pytest.approx({"capacity": 150 - 84, "takeovers": 12})
     assert outcome.node_seconds == pytest.approx(4 * outcome.wall_seconds - 30)
     delayed = simulate(notice, boot_seconds=150, spare_count=0, shortages=((200, 300),))
     assert delayed.lost_seconds["capacity"] == pytest.approx(150 - 84 + 70)
@@ -160,12 +129,12 @@ def test_random_sudden_losses_cost_what_the_first_order_formula_gives():
 
 
 def test_measured_costs_and_rates_follow_another_size():
-    measured = {"node_count": 4, "state_bytes": 10**6, "switch_seconds": 0.2}
+    measured = {"node_count": 4, "state_bytes": 10**6, "restore_seconds": 0.2}
     measured["reclaim_interval_seconds"] = 100
     inputs, origins = combine_inputs({"node_count": 8, "state_bytes": 40 * 10**9}, measured)
-    assert inputs.switch_seconds == pytest.approx(0.2 + 0.6, rel=0.01)
+    assert inputs.restore_seconds == pytest.approx(0.2 + 1.8, rel=0.01)
     assert inputs.reclaim_interval_seconds == 50
-    assert [origins[name] for name in ("node_count", "switch_seconds", "step_seconds")] == [
+    assert [origins[name] for name in ("node_count", "restore_seconds", "step_seconds")] == [
         *("option", "measured", "default")
     ]
     assert combine_inputs({"node_count": 1000}, {})[0].reclaim_interval_seconds == 153.6

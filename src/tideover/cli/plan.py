@@ -47,9 +47,6 @@ def plan_job(
         str | None, typer.Option(metavar="NAME", help="Measure the inputs from this job.")
     ] = None,
     token_file: TokenFileOption = None,
-    is_zero_copy: Annotated[
-        bool, typer.Option("--zero-copy", help="The program calls job.discard on its large arrays.")
-    ] = False,
     faults: Annotated[
         Path | None,
         typer.Option(metavar="TRACE.json", help="Replay a fault trace, not random faults."),
@@ -92,9 +89,7 @@ def plan_job(
     sources = [context.get_parameter_source(name) for name in ("store", "job")]
     is_measured = any(source and source.name == "COMMANDLINE" for source in sources)
     measured = _measure_job(store, job, token_file) if is_measured else {}
-    inputs, origins = combine_inputs(given, measured, is_zero_copy=is_zero_copy)
-    if inputs.mode != "python" and (is_zero_copy or settings.takeover == "live"):
-        raise ConfigurationError("--zero-copy and --takeover live need --mode python")
+    inputs, origins = combine_inputs(given, measured)
     trace = load_trace(faults) if faults else None
     if trace is not None:
         if "boot_seconds" in given:
@@ -119,10 +114,7 @@ def plan_job(
     is_paced = origins["store_bytes_per_second"] != "measured"
     parameters = create_parameters(
         dataclasses.replace(
-            settings,
-            nodes=inputs.node_count,
-            ranks_per_node=inputs.ranks_per_node,
-            is_executable=inputs.mode != "python",
+            settings, nodes=inputs.node_count, ranks_per_node=inputs.ranks_per_node
         ),
         time_scale,
         inputs.store_bytes_per_second if is_paced else None,

@@ -5,7 +5,7 @@ import inspect
 import math
 import re
 from collections.abc import Callable
-from typing import Annotated, Any, get_args
+from typing import Annotated, Any
 
 import msgspec
 
@@ -13,12 +13,12 @@ from tideover import units
 from tideover.cli import options
 from tideover.cli.options import JobOptions, parse_positive_duration
 from tideover.errors import ConfigurationError
-from tideover.planner.inputs import Inputs, Mode
+from tideover.planner.inputs import Inputs
 from tideover.planner.labels import INPUT_LABELS
 
 _JOB_SETTINGS = (
     *("replicas", "checkpoint_interval", "store_interval", "max_loss"),
-    *("failure_timeout", "takeover", "flush_bandwidth"),
+    *("failure_timeout", "flush_bandwidth"),
 )
 
 
@@ -47,13 +47,6 @@ def parse_state_size(text: str) -> int:
     return byte_count
 
 
-def parse_mode(text: str) -> str:
-    """Return a value of `Mode`."""
-    if (mode := text.strip().lower()) not in get_args(Mode):
-        raise ConfigurationError(f"expected one of {', '.join(get_args(Mode))}, not {text!r}")
-    return mode
-
-
 def parse_price(text: str) -> float:
     """Return a number of at least zero."""
     return 0.0 if re.fullmatch(r"0+\.?0*", text.strip()) else options.parse_factor(text)
@@ -65,7 +58,6 @@ def parse_mean_interval(text: str) -> float:
 
 
 _METAVARS: dict[Callable[[str], Any], str] = {
-    parse_mode: "MODE",
     parse_share: "PERCENT",
     parse_slowdown: "PERCENT",
     parse_state_size: "SIZE",
@@ -75,7 +67,6 @@ _METAVARS: dict[Callable[[str], Any], str] = {
 }
 # By field of `Inputs`: the parser or a count's minimum, and the help text.
 _INPUT_OPTIONS: dict[str, tuple[Callable[[str], Any] | int, str]] = {
-    "mode": (parse_mode, "python, or for --exec: image, client or marker."),
     "node_count": (1, "The nodes that run ranks."),
     "ranks_per_node": (1, "The ranks of each node."),
     "spare_count": (0, "Idle nodes kept ready."),
@@ -83,8 +74,7 @@ _INPUT_OPTIONS: dict[str, tuple[Callable[[str], Any] | int, str]] = {
     "state_bytes": (parse_state_size, "The state of the largest node."),
     "duration_seconds": (parse_positive_duration, "The steps' time without faults."),
     "step_seconds": (parse_positive_duration, "One step."),
-    "setup_seconds": (units.parse_duration, "The set-up and step 0."),
-    "restart_interval_seconds": (parse_positive_duration, "Between a model's markers."),
+    "setup_seconds": (units.parse_duration, "The time before the first step."),
     "link_bytes_per_second": (units.parse_rate, "Of each node."),
     "store_bytes_per_second": (units.parse_rate, "Of the whole store."),
     "reclaim_interval_seconds": (
@@ -98,11 +88,8 @@ _INPUT_OPTIONS: dict[str, tuple[Callable[[str], Any] | int, str]] = {
     "burst_share": (parse_share, "The nodes that a burst reclaims."),
     "pause_seconds": (units.parse_duration, "How long a checkpoint blocks the ranks."),
     "replication_seconds": (units.parse_duration, "Lost to one background copy of each node."),
-    "wave_seconds": (units.parse_duration, "Lost to one wave of a live takeover."),
-    "switch_seconds": (units.parse_duration, "A live takeover's hold, beyond the shadows' lag."),
-    "restore_seconds": (units.parse_duration, "A restore, beyond its transfer and the set-up."),
+    "restore_seconds": (units.parse_duration, "A restore, beyond its transfer."),
     "flush_slowdown": (parse_slowdown, "Lost while a flush runs."),
-    "wait_share": (parse_share, "The part of a step that waits for peers."),
     "log_share": (parse_share, "What a node receives in a step, over its state."),
     "communication_overhead": (parse_share, "Added to a step under MPI."),
     "zone_count": (1, "The zones that the nodes are in."),
@@ -154,8 +141,7 @@ def _create_input_parameters() -> list[inspect.Parameter]:
             metavar = _METAVARS.get(parse, "DURATION")
             option = options.create_option(metavar, parse, help_text, show_default=default_text)
         option.default = flag  # Inside `Annotated`, Typer reads the first argument as a name.
-        value_type: Any = str if parse is parse_mode else float
-        annotation = Annotated[value_type | None, option]
+        annotation = Annotated[float | None, option]
         kind = inspect.Parameter.KEYWORD_ONLY
         parameters.append(inspect.Parameter(name, kind, default=None, annotation=annotation))
     return parameters

@@ -21,7 +21,6 @@ def _format_interval(seconds: float) -> str:
 
 # By field of `Inputs`.
 INPUT_LABELS: dict[str, tuple[str, Callable[[Any], str]]] = {
-    "mode": ("--mode", str),
     "node_count": ("--nodes", "{:,}".format),
     "ranks_per_node": ("--ranks-per-node", str),
     "spare_count": ("--spares", str),
@@ -29,7 +28,6 @@ INPUT_LABELS: dict[str, tuple[str, Callable[[Any], str]]] = {
     "duration_seconds": ("--duration", format_duration),
     "step_seconds": ("--step-time", format_duration),
     "setup_seconds": ("--setup-time", format_duration),
-    "restart_interval_seconds": ("--restart-interval", format_duration),
     "link_bytes_per_second": ("--link-bandwidth", _format_rate),
     "store_bytes_per_second": ("--store-bandwidth", _format_rate),
     "failure_domain_count": ("--failure-domains", str),
@@ -41,11 +39,8 @@ INPUT_LABELS: dict[str, tuple[str, Callable[[Any], str]]] = {
     "burst_share": ("--burst-share", _format_share),
     "pause_seconds": ("--capture-pause", format_duration),
     "replication_seconds": ("--replication-cost", format_duration),
-    "wave_seconds": ("--wave-cost", format_duration),
-    "switch_seconds": ("--switch-cost", format_duration),
     "restore_seconds": ("--restore-cost", format_duration),
     "flush_slowdown": ("--flush-slowdown", _format_share),
-    "wait_share": ("--wait-share", _format_share),
     "log_share": ("--log-share", _format_share),
     "communication_overhead": ("--communication-overhead", _format_share),
     "zone_count": ("--zones", str),

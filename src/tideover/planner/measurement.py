@@ -10,11 +10,9 @@ from typing import Any
 from tideover.analysis.event_index import EventIndex, group_by
 from tideover.analysis.losses import Interval, IntervalSet, Losses, compute_losses, find_next_time
 from tideover.errors import ConfigurationError
-from tideover.planner.inputs import CONTROL_SECONDS, Mode
-from tideover.planner.timing import LINK_EFFICIENCY, compute_waves
+from tideover.planner.timing import LINK_EFFICIENCY
 from tideover.protocol import history
 from tideover.protocol.records import Commit, JobDescription
-from tideover.rank.compiled.settings import EXECUTABLE_KEY, IMAGE_KEY
 
 # Fewer reclaims say too little about their rate, and about the share without notice.
 MIN_RECLAIM_COUNT = 3
@@ -33,29 +31,16 @@ def measure_inputs(
         )
     losses, spans = compute_losses(index), _Spans(index)
     step_seconds, slowdowns = _measure_slowdowns(samples, spans, losses)
-    replays = {
-        entry.instance_id for entry in index.select(history.InstanceStarted) if entry.is_replay
-    }
-    setups = index.select(history.SetupFinished)
     copy_count = max(1, len(commit.holders[0]) - 1)
-    mode = _get_mode(job)
     values: dict[str, Any] = {
-        "mode": mode,
         "node_count": job.group_count,
         "ranks_per_node": job.group_size,
         "state_bytes": commit.largest_group_bytes,
         "step_seconds": step_seconds,
         "duration_seconds": commit.step * step_seconds if commit.is_final else None,
-        "setup_seconds": _find_median(
-            item.seconds for item in setups if item.instance_id in replays
-        )
-        or _find_median(item.seconds for item in setups),
         "pause_seconds": _find_median(spans.pause_seconds),
         "flush_slowdown": slowdowns.get("flush"),
     }
-    if mode != "python":  # Under images the set-up consists of ordinary steps.
-        launches = index.select(history.ModelLaunched)
-        values["setup_seconds"] = _find_median(item.seconds for item in launches) or 0.0
     if flush_seconds := _find_median_length(spans.flushes):
         total_bytes = job.group_count * commit.largest_group_bytes
         values["store_bytes_per_second"] = total_bytes / flush_seconds
@@ -65,18 +50,9 @@ def measure_inputs(
         values["link_bytes_per_second"] = link_rate / LINK_EFFICIENCY
         if "copy" in slowdowns:
             values["replication_seconds"] = slowdowns["copy"] * transfer_seconds
-        values |= _measure_live_takeover(values, transfer_seconds, spans, slowdowns.get("shadow"))
         values["restore_seconds"] = _measure_restore(index, losses, spans, values, transfer_seconds)
     values |= _measure_reclaims(index, losses)
     return {name: value for name, value in values.items() if value is not None}
-
-
-def _get_mode(job: JobDescription) -> Mode:
-    if EXECUTABLE_KEY not in job.identity:
-        return "python"
-    if IMAGE_KEY in job.identity:
-        return "image"
-    return "marker" if job.identity["--restart-marker"] == "set" else "client"
 
 
 class _Spans:
@@ -85,9 +61,7 @@ class _Spans:
     Attributes:
         copies: From each capture without a hold to its commit in memory.
         hold_copies: The same for the holds, whose copies wait for a move.
-        shadows: From each replacement's set-up to the hold at which its shadows were compared.
-        live_holds: From the first capture of such a hold until the ranks resume.
-        copy_holds: The same for each stop-and-copy that had a ready replacement.
+        copy_holds: From the first capture of a takeover with a ready spare until the ranks resume.
     """
 
     def __init__(self, index: EventIndex) -> None:
@@ -119,18 +93,14 @@ class _Spans:
             if entries[0].is_hold
         }
         self.holds = list(holds.values())
-        setup_times = {item.instance_id: item.time for item in index.select(history.SetupFinished)}
-        self.shadows: list[Interval] = []
-        self.live_holds: list[Interval] = []
-        for entry in index.select(history.Synchronized):
-            if (hold := holds.get(entry.checkpoint_id)) and entry.instance_id in setup_times:
-                self.shadows.append((setup_times[entry.instance_id], hold[0]))
-                self.live_holds.append(hold)
+        start_times = {
+            item.instance_id: item.time for item in index.select(history.InstanceStarted)
+        }
         self.copy_holds = [
             hold
             for entry in index.select(history.Loaded)
             if (hold := holds.get(entry.checkpoint_id))
-            and setup_times.get(entry.instance_id, math.inf) < hold[0] < entry.time <= hold[1]
+            and start_times.get(entry.instance_id, math.inf) < hold[0] < entry.time <= hold[1]
         ]
 
 
@@ -145,7 +115,6 @@ def _measure_slowdowns(
     ]
     activities = {
         "stall": [*spans.holds, *stalls, *losses.downtimes, *losses.capacity_waits],
-        "shadow": spans.shadows,
         "copy": [*spans.copies, *spans.hold_copies],
         "flush": spans.flushes,
     }
@@ -183,29 +152,6 @@ def _measure_slowdowns(
     }
 
 
-def _measure_live_takeover(
-    values: dict[str, Any], transfer_seconds: float, spans: _Spans, slowdown: float | None
-) -> dict[str, float]:
-    """Split the median hold into the shadows' lag and the switch."""
-    hold_seconds = _find_median_length(spans.live_holds)
-    if hold_seconds is None:
-        return {}
-    rank_count, step_seconds = values["ranks_per_node"], values["step_seconds"]
-    lost_seconds = (slowdown or 0.0) * (_find_median_length(spans.shadows) or 0.0)
-    # The simulation charges the sending of the waves as half of a replication.
-    lost_seconds = max(0.0, lost_seconds - values.get("replication_seconds", 0.0) / 2)
-    wave_seconds = lost_seconds / compute_waves(rank_count, step_seconds, 0, transfer_seconds).count
-    waves = compute_waves(rank_count, step_seconds, wave_seconds, transfer_seconds)
-    lag_seconds = min(waves.lag_seconds, max(step_seconds, hold_seconds - CONTROL_SECONDS))
-    measured = {
-        "wave_seconds": lost_seconds / waves.count,
-        "switch_seconds": max(0.0, hold_seconds - max(lag_seconds, values["pause_seconds"])),
-    }
-    if waves.lag_seconds > step_seconds:
-        measured["wait_share"] = (waves.lag_seconds - lag_seconds) / waves.catch_up_timeout_seconds
-    return measured
-
-
 def _measure_restore(
     index: EventIndex,
     losses: Losses,
@@ -217,15 +163,10 @@ def _measure_restore(
         end - start - transfer_seconds - values["pause_seconds"] for start, end in spans.copy_holds
     ]
     start_times = [entry.time for entry in index.select(history.RecoveryStarted)]
-    load_seconds = transfer_seconds
-    if values["mode"] == "python":
-        load_seconds = max(transfer_seconds, values["setup_seconds"] or 0.0)
     for item in losses.interruptions:
         start_time = find_next_time(start_times, item.start_time, math.inf)
         if item.kind == "recovery" and start_time < item.resume_time and not item.capacity_seconds:
-            excesses.append(
-                item.resume_time - (item.launch_seconds or 0.0) - start_time - load_seconds
-            )
+            excesses.append(item.resume_time - start_time - transfer_seconds)
     # The lower quartile, since the simulation adds the effect of other transfers by itself.
     return max(0.0, sorted(excesses)[len(excesses) // 4]) if excesses else None
 

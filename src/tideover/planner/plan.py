@@ -233,9 +233,7 @@ def _compute_bill(
         replica_count=parameters.replica_count,
         checkpoint_count=event_counts["checkpoint"],
         flush_count=event_counts["flush"] + 1,  # The final one.
-        move_count=sum(
-            event_counts[name] for name in ("live_takeover", "copy_takeover", "rollback")
-        ),
+        move_count=sum(event_counts[name] for name in ("takeover", "rollback")),
         message_bytes=step_count * inputs.node_count * inputs.log_share * inputs.state_bytes,
         crossing_share=1 - 1 / inputs.zone_count,
         stored_count=inputs.kept_count + 1,  # With the one that is being uploaded.
@@ -259,7 +257,7 @@ def _choose_run_count(inputs: Inputs, parameters: Parameters) -> int:
     )
     burst_count = count_burst_nodes(inputs) * (inputs.burst_interval_seconds < math.inf)
     loss_rate = 1 / inputs.reclaim_interval_seconds + burst_count / inputs.burst_interval_seconds
-    replacement_seconds = inputs.boot_seconds + inputs.setup_seconds + timing.transfer_seconds
+    replacement_seconds = inputs.boot_seconds + timing.transfer_seconds
     event_count = inputs.duration_seconds / max(seconds, timing.commit_seconds)
     event_count += loss_rate * (inputs.duration_seconds + replacement_seconds)
     replaced_count = min(inputs.node_count, burst_count + loss_rate * replacement_seconds)

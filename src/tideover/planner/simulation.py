@@ -11,15 +11,15 @@ from dataclasses import dataclass
 from tideover.planner.inputs import Inputs
 from tideover.planner.nodes import Nodes, list_holders
 from tideover.planner.schedule import Loss, Schedule
-from tideover.planner.timing import Timing, Waves
+from tideover.planner.timing import Timing
 from tideover.protocol import intervals, takeover_policy
 from tideover.protocol.parameters import Parameters
 
 CAUSES = (
     *("communication", "checkpoints", "flushes", "takeovers", "recovery", "recomputation"),
-    *("start_up", "finish", "capacity"),
+    *("finish", "capacity"),
 )
-EVENTS = ("checkpoint", "flush", "live_takeover", "copy_takeover", "rollback", "store_restore")
+EVENTS = ("checkpoint", "flush", "takeover", "rollback", "store_restore")
 # A job that takes more than this multiple of its fault-free time counts as never finishing.
 MAX_SLOWDOWN = 10
 # So does one that is twice as slow as that after this many losses, and this many for each node.
@@ -50,8 +50,6 @@ class _Move:
         safe_until: The last safe moment.
         is_lost: The group's ranks are gone, so the job rolls back.
         assigned_at: When the group got a spare.
-        set_up_at: When that spare has replayed the set-up.
-        waves_end_at: Until when a checkpoint's copies would share the link with the waves.
         ready_at: From when the job holds for the move.
     """
 
@@ -61,10 +59,7 @@ class _Move:
     safe_until: float = math.inf
     may_finish_late: bool = False
     is_lost: bool = False
-    is_live: bool = False
     assigned_at: float | None = None
-    set_up_at: float = math.inf
-    waves_end_at: float = 0.0
     ready_at: float = math.inf
     hold_seconds: float = 0.0
     done_at: float = math.inf
@@ -88,7 +83,7 @@ class Simulation:
         self._stall_cause: str | None = None
         self._is_held = False
         self._cut_at = self._cut_progress = self._interval_seconds = 0.0
-        self._commit_at = self._flush_end_at = self._rehearsal_at = math.inf
+        self._commit_at = self._flush_end_at = math.inf
         self._flush_started_at = self._flush_progress = self._store_restored_at = 0.0
         self._loss_count = self._sudden_loss_count = 0
         # By group: until when the copies that its node held are missing.
@@ -99,9 +94,6 @@ class Simulation:
         inputs, timing = self._inputs, self._timing
         work_seconds = inputs.duration_seconds * (1 + inputs.communication_overhead)
         self._start_checkpoint()
-        if inputs.spare_count and self._parameters.takeover_method != "copy":
-            self._rehearsal_at = self._commit_at + inputs.setup_seconds + timing.waves.seconds
-            self._rehearsal_at += timing.compute_catch_up(timing.waves, math.inf)[0]
         time_limit = MAX_SLOWDOWN * (work_seconds + inputs.setup_seconds + inputs.boot_seconds)
         is_finished = False
         while not is_finished and self._now < time_limit and not self._is_stalled():
@@ -134,16 +126,12 @@ class Simulation:
             self._nodes.next_arrival_time,
             self._commit_at,
             self._flush_end_at,
-            self._rehearsal_at,
             self._cut_at + self._interval_seconds,
             self._flush_started_at + self._timing.store_interval_seconds,
             *(deadline for deadline, _ in self._late_notices),
         ]
         for move in self._moves:
-            times += (move.known_at, move.safe_until, move.set_up_at, move.ready_at, move.done_at)
-            # Waves that wait for a checkpoint start when their time runs short.
-            if move.set_up_at <= self._now and move.ready_at == math.inf:
-                times.append(self._now + self._timing.latency_seconds / 8)
+            times += (move.known_at, move.safe_until, move.ready_at, move.done_at)
         now = self._now
         return min([time for time in times if time > now], default=math.inf)
 
@@ -184,15 +172,7 @@ class Simulation:
             self._late_notices.remove(notice)
             self._roll_back(notice[1], detection_seconds=0.0)
         self._nodes.admit_arrivals(now)
-        if self._moves:
-            self._rehearsal_at = math.inf
-            self._finish_moves()
-        elif self._rehearsal_at <= now:
-            self._rehearsal_at = math.inf
-            self._start_checkpoint("start_up")
-            hold_seconds = self._timing.compute_catch_up(self._timing.waves, math.inf)[1]
-            seconds = self._timing.shadow_seconds + hold_seconds - self._inputs.pause_seconds
-            self._charge("start_up", seconds)
+        self._finish_moves()
 
     def _handle_loss(self, loss: Loss) -> None:
         parameters, nodes = self._parameters, self._nodes
@@ -228,8 +208,7 @@ class Simulation:
         safe_count += sum(move.assigned_at is not None for move in self._moves)
         rounds = math.ceil(warned_count / safe_count) if safe_count else 1
         copy_seconds = rounds * timing.transfer_seconds if safe_count else timing.flush_seconds
-        boundary_seconds = timing.compute_boundary_delay(self._progress)
-        capture_seconds = max(inputs.step_seconds, boundary_seconds) + inputs.pause_seconds
+        capture_seconds = inputs.step_seconds + inputs.pause_seconds
         if notice_seconds < capture_seconds + copy_seconds:
             self._late_notices.append((deadline, group))
             return
@@ -242,9 +221,8 @@ class Simulation:
             )
         may_be_late = takeover_policy.may_finish_late(timing.costs, notice_seconds, margin)
         self._commit_at += timing.transfer_seconds  # The warned node's copies no longer count.
-        known_at = self._now + boundary_seconds  # The model computes until its marker.
         self._moves.append(
-            _Move(group, known_at, deadline, max(known_at, deadline - margin), may_be_late)
+            _Move(group, self._now, deadline, max(self._now, deadline - margin), may_be_late)
         )
 
     def _roll_back(self, group: int, *, detection_seconds: float) -> None:
@@ -263,7 +241,6 @@ class Simulation:
             self._committed, self._flush_end_at = self._stored, math.inf
             revoked_at = known_at + 2 * self._parameters.failure_timeout_seconds
             self._store_restored_at = revoked_at + timing.store_restore_seconds
-            self._store_restored_at += self._inputs.relaunch_seconds
         self._charge("recomputation", max(0.0, self._progress - self._committed))
 
     def _has_lost_bundle(self) -> bool:
@@ -287,11 +264,9 @@ class Simulation:
                 self._charge("recovery", timing.background_seconds)  # The repair of lost copies.
                 self._update_interval()
                 continue
-            self._counts["live_takeover" if move.is_live else "copy_takeover"] += 1
-            if move.is_live:
-                self._charge("takeovers", timing.shadow_seconds)
-            # The hold's copies wait for the move, and a shadow has no copy of the hold.
-            copied_at = now + (timing.holder_count - 1 + move.is_live) * timing.transfer_seconds
+            self._counts["takeover"] += 1
+            # The hold's copies wait for the move.
+            copied_at = now + (timing.holder_count - 1) * timing.transfer_seconds
             if self._commit_at < math.inf:
                 self._commit_at = max(self._commit_at, copied_at)
             self._nodes.record_departure(min(move.deadline, copied_at))
@@ -309,7 +284,7 @@ class Simulation:
                 self._cut_at < move.known_at and (move.assigned_at is None or move.may_finish_late)
                 for move in moves
             )
-            if is_early_due or self._is_checkpoint_due():
+            if is_early_due or now >= self._cut_at + self._interval_seconds:
                 self._start_checkpoint("takeovers" if is_early_due else "checkpoints")
         is_due = now >= self._flush_started_at + self._timing.store_interval_seconds
         is_paused = self._stall_cause == "capacity" and self._commit_at == math.inf
@@ -318,14 +293,6 @@ class Simulation:
             self._counts["flush"] += 1
             self._flush_started_at, self._flush_progress = now, self._committed
             self._flush_end_at = now + self._timing.flush_seconds
-
-    def _is_checkpoint_due(self) -> bool:
-        if self._now < self._cut_at + self._interval_seconds:
-            return False
-        has_shadows = any(move.is_live and move.ready_at < math.inf for move in self._moves)
-        return not has_shadows or not intervals.may_defer_checkpoint(
-            self._parameters, self._timing.latency_seconds, self._now - self._cut_at
-        )
 
     def _assign_spares(self) -> None:
         """Lost groups go first and may take a standby's node. Then the earliest deadline does."""
@@ -338,57 +305,28 @@ class Simulation:
                     nodes.spare_count -= 1
                     move.assigned_at = now
                 elif move.is_lost and (standby := self._find_last_standby()):
-                    standby.assigned_at, standby.set_up_at = None, math.inf
+                    standby.assigned_at = None
                     move.assigned_at = now
             if move.assigned_at is None:
                 continue
-            move.set_up_at = move.assigned_at + inputs.replacement_setup_seconds
             if move.is_lost and move.done_at == math.inf:
                 is_flushing = self._flush_end_at < math.inf
                 fetched_at = now + self._timing.compute_fetch_seconds(is_flushing=is_flushing)
-                move.done_at = max(move.set_up_at, fetched_at) + inputs.restore_seconds
-                move.done_at += inputs.relaunch_seconds
-            elif not is_recovering and move.ready_at == math.inf and move.set_up_at <= now:
-                self._choose_method(move, move.assigned_at)
+                move.done_at = fetched_at + inputs.restore_seconds
+            elif not is_recovering and move.ready_at == math.inf:
+                self._schedule_copy(move, move.assigned_at)
 
     def _find_last_standby(self) -> _Move | None:
         warned = [move for move in self._moves if not move.is_lost]
         return next((move for move in reversed(warned) if move.assigned_at is not None), None)
 
-    def _choose_method(self, move: _Move, assigned_at: float) -> None:
+    def _schedule_copy(self, move: _Move, assigned_at: float) -> None:
         now, inputs, timing = self._now, self._inputs, self._timing
-        method, spare_seconds = self._parameters.takeover_method, move.safe_until - now
-        is_link_shared = self._commit_at < math.inf
-        if is_link_shared and takeover_policy.may_defer_waves(
-            method, timing.costs, inputs.log_share, spare_seconds
-        ):
-            return
-        if takeover_policy.is_live_better(method, timing.costs, inputs.log_share, spare_seconds):
-            waves = timing.shared_waves if is_link_shared else timing.waves
-            # The copies end after one transfer, and the remaining waves have the whole link.
-            shared_seconds = min(timing.transfer_seconds, self._commit_at - now) * is_link_shared
-            move.waves_end_at = now + min(waves.seconds, timing.waves.seconds + shared_seconds)
-            self._schedule_switch(move, waves)
-            return
-        # Once the source is gone, the replacement fetches during its set-up.
+        # Once the source is gone, the replacement fetches without waiting for the hold.
         fetched_at = min(now, max(assigned_at, move.deadline)) + timing.transfer_seconds
-        move.is_live, move.ready_at = False, now
+        move.ready_at = now
         move.hold_seconds = max(0.0, fetched_at - now) + inputs.restore_seconds
-        move.hold_seconds += inputs.relaunch_seconds
         move.hold_seconds += 0.0 if self._is_held else inputs.pause_seconds
-
-    def _schedule_switch(self, move: _Move, waves: Waves) -> None:
-        """Waves that do not end by the last safe moment give way to a stop-and-copy."""
-        inputs, timing = self._inputs, self._timing
-        available_seconds = move.safe_until - move.waves_end_at
-        move.is_live = available_seconds >= 0
-        if move.is_live:
-            seconds, move.hold_seconds = timing.compute_catch_up(waves, available_seconds)
-            move.ready_at = move.waves_end_at + seconds
-        else:
-            move.ready_at = move.safe_until
-            move.hold_seconds = inputs.pause_seconds + timing.transfer_seconds
-            move.hold_seconds += inputs.restore_seconds
 
     def _hold_ranks(self) -> bool:
         """Return whether a move needs a hold. That waits for a checkpoint that is being copied."""
@@ -416,12 +354,6 @@ class Simulation:
         self._commit_at = self._now + self._timing.commit_seconds
         pause_seconds = 0.0 if is_hold else self._inputs.pause_seconds
         self._charge(cause, pause_seconds + self._timing.background_seconds)
-        for move in self._moves:
-            if move.is_live and self._now < move.waves_end_at and move.ready_at < math.inf:
-                move.waves_end_at += min(
-                    self._timing.transfer_seconds, move.waves_end_at - self._now
-                )
-                self._schedule_switch(move, self._timing.shared_waves)
         self._update_interval()
 
     def _update_interval(self) -> None:

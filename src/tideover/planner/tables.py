@@ -13,7 +13,6 @@ BAR_WIDTH = 40
 NO_FINISH = "never finishes"
 CAUSE_LABELS = {cause: cause.capitalize() for cause in CAUSES if cause != "capacity"} | {
     "flushes": "Flushes to the store",
-    "start_up": "Start-up and rehearsal",
     "finish": "Finish and final flush",
 }
 
@@ -68,7 +67,6 @@ def _tabulate_inputs(plan: Plan) -> Table:
         (option, format_value(getattr(plan.inputs, name)), plan.origins[name])
         for name, (option, format_value) in INPUT_LABELS.items()
         if plan.origins[name] != "trace"
-        and (name != "restart_interval_seconds" or plan.inputs.mode == "marker")
     ]
     return Table("Inputs", [("Option", "Value", "Origin"), *rows])
 
