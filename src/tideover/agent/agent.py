@@ -30,11 +30,9 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.publications import FilePublications
 from tideover.agent.local_faults import DISK_ERRNOS
 from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
-from tideover.agent.output_files import Publications
 from tideover.agent.progress import STORE_REJECTION, ProgressClock
-from tideover.agent.ranks.fork_server import ForkServer
-from tideover.agent.ranks.rank_supervisor import RankSupervisor
 from tideover.agent.resources import NodeResources
+from tideover.agent.sandboxes.instances import Instances
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.input_comparison import compare_identities
 from tideover.agent.startup.program import compute_identity
@@ -83,7 +81,6 @@ class Agent:
         settings: NodeSettings,
         job: JobDescription,
         store: Store,
-        fork_connection: socket.socket,
         supervisor: socket.socket | None,
     ) -> None:
         self._settings, self._job = settings, job
@@ -134,23 +131,17 @@ class Agent:
             if supervisor
             else StandaloneReporter(context.store, settings.node_id, job)
         )
-        fork_server = ForkServer(
-            fork_connection, self._handle_fork_server_exit, self._reporter.print_error_text
+        self._ranks = Instances(
+            context, self._reporter.print_lines, self._reporter.print_error_text
         )
-        self._ranks = RankSupervisor(context, fork_server, self._reporter.print_lines)
         self._control = ControlConnections(network, context.tasks, self._submit)
         self._store_access = StoreAccess(context, job.identity)
         self._transfers = Transfers(context)
-        publication_arguments = (
+        self._publications = FilePublications(
             context,
             self._store_access.log,
             lambda: self._node.agent.directive.log_position,
             self._transfers.flush_bucket,
-        )
-        self._publications = (
-            FilePublications(*publication_arguments)
-            if settings.program.sandbox
-            else Publications(*publication_arguments, self._ranks.mark_stored)
         )
 
     @property
@@ -348,12 +339,6 @@ class Agent:
                 await self._ranks.serve_fence(connection, request)
             case requests.PiecesRequest():
                 await send_pieces(self._context, connection, request)
-            case requests.WaveRequest():
-                await self._ranks.start_wave(connection, request)
-            case requests.ManifestRequest() | requests.ChunkRequest():
-                await self._ranks.serve_output(connection, request)
-            case requests.SharedOutputRequest():
-                await self._ranks.serve_shared_output(connection, request)
             case requests.StatusRequest():
                 status = self.get_status() or await self._fetch_status()
                 await self._context.network.reply(connection, status)
@@ -513,9 +498,6 @@ class Agent:
                 partition = self._context.network.partition
                 partition.set(request.is_partitioned, request.is_store_reachable)
                 self._control.flush_all()
-
-    def _handle_fork_server_exit(self) -> None:
-        self._handle_error(ChildProcessError("the fork server of this node's ranks has exited"))
 
     def _handle_task_error(self, error: BaseException) -> None:
         """A node without disk or memory stays until its bundles are saved elsewhere."""

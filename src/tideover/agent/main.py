@@ -3,36 +3,25 @@
 import atexit
 import contextlib
 import fcntl
-import gc
 import importlib
 import os
 import resource
 import signal
 import socket
 import time
-from types import ModuleType
 
-import numpy as np
 import uvloop
 from msgspec.structs import replace
 
 from tideover.admin.client import JobClient
 from tideover.agent.agent import Agent
 from tideover.agent.connections.framing import encode_frame
+from tideover.agent.files.copied_store import record_store_copy
 from tideover.agent.logs.descriptions import describe_start
 from tideover.agent.notifications import Notifier
 from tideover.agent.provisioning.provisioner import Provisioner
-from tideover.agent.ranks.fork_server import start_fork_server
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.input_comparison import list_unchecked_names
 from tideover.agent.startup.job_options import check_job_options
-from tideover.agent.startup.program import (
-    RUNTIME_PACKAGE,
-    Program,
-    find_versions,
-    list_imported_packages,
-    list_input_names,
-)
 from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import join_run
@@ -42,7 +31,6 @@ from tideover.agent.supervisor_messages import AgentFailed
 from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError, TideoverError
 from tideover.notice_signals import NOTICE_SIGNALS
-from tideover.output.copied_store import record_store_copy
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
@@ -50,15 +38,7 @@ from tideover.store.evidence import print_evidence_location
 from tideover.store.location import open_store
 from tideover.store.output_access import share_output
 
-# For each package, the modules that it needs, that are slow to import, and that are known to start
-# no thread and open no device when they are imported.
-FORK_SAFE_MODULES = {
-    "numba": ("numba",),
-    "scipy": ("scipy",),
-    "veros": ("scipy.ndimage", "scipy.sparse.linalg"),
-}
-# Most agents or ranks would import these after the fork, each into memory of its own.
-SHARED_MODULES = ("argparse", "encodings.idna", "numpy.random")
+SHARED_MODULES = ("encodings.idna",)
 DESCRIPTOR_TABLE_SIZE = 16384
 
 EXIT_FAILED = 1
@@ -70,35 +50,10 @@ class EarlyNoticeError(Exception):
     """A notice signal arrived before the node joined the job."""
 
 
-def preload_modules(program: Program) -> None:
-    """Import the slow libraries that the program uses, so that its ranks need not."""
-    gc.disable()  # Collections would take a quarter of the time, and find little.
-    try:
-        _import_modules(list_imported_packages(program))
-    finally:
-        gc.freeze()
-        gc.enable()
-
-
-def _import_modules(packages: set[str]) -> None:
+def preload_modules() -> None:
+    """Import what forked agents would otherwise import each into memory of its own."""
     for name in SHARED_MODULES:
         importlib.import_module(name)
-    for package in (RUNTIME_PACKAGE, "numpy", *packages):
-        find_versions(package)  # Forked agents inherit the cached result.
-    for package, names in FORK_SAFE_MODULES.items():
-        for name in names if package in packages else ():
-            with contextlib.suppress(ImportError):  # The ranks report it with a traceback.
-                module = importlib.import_module(name)
-                if name == "numba":
-                    _initialize_numba(module)
-
-
-def _initialize_numba(numba: ModuleType) -> None:
-    """Load numba's registries and runtime, which otherwise delays each rank's first call by 0.5 s.
-
-    Only parallel functions start numba's threads.
-    """
-    numba.njit(lambda array: array[0])(np.zeros(1))
 
 
 def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
@@ -112,8 +67,6 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     try:
         if supervisor is None:
             _check_notice()
-            preload_modules(settings.program)
-        fork_connection = start_fork_server(settings.program, has_own_group=supervisor is None)
         store, job, settings, outcome = _join_job(settings, is_supervised=supervisor is not None)
         provisioner = None
         if settings.provisioning:
@@ -123,7 +76,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         departure_reason = ""
         if not is_late:
             outcome, may_release, departure_reason = uvloop.run(
-                _serve(settings, job, store, fork_connection, supervisor, provisioner, notifier)
+                _serve(settings, job, store, supervisor, provisioner, notifier)
             )
             _discard_later_notices()
     except EarlyNoticeError:
@@ -164,7 +117,6 @@ async def _serve(
     settings: NodeSettings,
     job: JobDescription,
     store: Store,
-    fork_connection: socket.socket,
     supervisor: socket.socket | None,
     provisioner: Provisioner | None,
     notifier: Notifier | None,
@@ -178,7 +130,7 @@ async def _serve(
 
             source, domain = await stack.enter_async_context(open_source(settings.notice_source))
             settings = replace(settings, failure_domain=settings.failure_domain or domain)
-        agent = Agent(settings, job, store, fork_connection, supervisor)
+        agent = Agent(settings, job, store, supervisor)
         # These tasks begin once `agent.run` has installed its signal handlers.
         context = agent.context
         if source:
@@ -240,10 +192,12 @@ def _join_job(
             step = import_origin(
                 settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice
             )
-            names = list_input_names(job.identity) if settings.program.model else ()
-            settings = replace(settings, seed=job.seed, imported_step=step, input_names=names)
-            unchecked_names = tuple(list_unchecked_names(job, names, settings))
-            settings, outcome = replace(settings, unchecked_input_names=unchecked_names), None
+            settings, outcome = (
+                replace(
+                    settings, seed=job.seed, imported_step=step, reduction_order=job.reduction_order
+                ),
+                None,
+            )
             if is_supervised:
                 return store, job, settings, outcome
             tail = CommitLog(store).read_tail()

@@ -74,7 +74,7 @@ class NodeResources:
     async def explain_failure(self, event: events.InstanceFailed) -> events.InstanceFailed:
         """Return `event` with its diagnosis. Report a fault of this node that explains it."""
         context, settings, message = self._context, self._context.settings, event.failure.message
-        directories = filter(None, (settings.work_directory, settings.restart_directory))
+        directories = [settings.work_directory]
         fault = None
         with contextlib.suppress(TimeoutError):  # The disk hangs.
             async with asyncio.timeout(context.network.timeout_seconds):

@@ -8,6 +8,7 @@ from tideover.agent.startup.program import Program
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL
 from tideover.checks import Check
 from tideover.protocol.parameters import Parameters
+from tideover.protocol.records import ReductionOrder
 
 
 class NoticeSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,8 +43,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         input_files: Files that are part of the program's identity.
         log_paths: The real paths that the command writes: its logs, its summary and its store.
-        input_names: The `--input` files of a compiled model's job. Set like `seed`.
-        unchecked_input_names: Those of them that may change or vanish. Set like `seed`.
         cpu_level: `native`, or the x86-64 level to which the ranks' libraries are pinned.
         cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
@@ -52,11 +51,11 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         output_umask: The umask of the published output; None leaves it as it is.
         seed: The job's `JobDescription.seed`, once the agent has joined it.
         imported_step: The step of the job's imported checkpoint, or 0. Set like `seed`.
+        reduction_order: The job's. Set like `seed`.
         node_id: Unique in the job's whole history.
         failure_domain: Empty for the one that `notice_source` reports.
         advertised_host: The name or address under which other nodes reach this one.
         work_directory: An existing, private, node-local directory for the ranks' output.
-        restart_directory: A private directory, normally in memory, for the files of `--exec`.
         cache_memory_bytes: The cache's memory budget; None to derive it from free memory.
         cache_directory: Where the cache spills beyond its budget; None for `work_directory`.
         memory_share: The fraction of this machine's memory and disk that the node may use.
@@ -72,8 +71,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     program: Program
     input_files: tuple[str, ...] = ()
     log_paths: tuple[str, ...] = ()
-    input_names: tuple[str, ...] = ()
-    unchecked_input_names: tuple[str, ...] = ()
     cpu_level: str = NATIVE_LEVEL
     cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
     parameters: Parameters
@@ -84,6 +81,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     output_umask: int | None = None
     seed: str = ""
     imported_step: int = 0
+    reduction_order: ReductionOrder = "mpich"
     token: str
     node_id: str
     failure_domain: str
@@ -92,7 +90,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     advertised_host: str = "127.0.0.1"
     notice_seconds: float = 120.0
     work_directory: str
-    restart_directory: str | None = None
     cache_memory_bytes: int | None = None
     cache_directory: str | None = None
     memory_share: float = 1.0
@@ -116,15 +113,14 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def piece_count(self) -> int:
-        """The number of pieces in a bundle. A sandbox has one more, for the group's files."""
-        return self.parameters.group_size + (self.program.sandbox is not None)
+        """The number of pieces in a bundle: one for each rank, and one for the group's files."""
+        return self.parameters.group_size + 1
 
     @property
     def hidden_paths(self) -> tuple[str, ...]:
-        """The real paths that the ranks in a sandbox must not see."""
+        """The real paths that the ranks must not see."""
         directories = filter(None, (self.work_directory, self.cache_directory))
-        secret_paths = self.program.sandbox.secret_paths if self.program.sandbox else ()
-        return (*self.log_paths, *map(os.path.realpath, directories), *secret_paths)
+        return (*self.log_paths, *map(os.path.realpath, directories), *self.program.secret_paths)
 
     @property
     def job_location(self) -> str:

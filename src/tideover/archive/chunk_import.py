@@ -4,10 +4,15 @@ import contextlib
 from collections.abc import Callable
 
 from tideover.archive.reader import CheckpointReader
+from tideover.archive.released.chunks import get_chunk_key, run_in_threads
+from tideover.archive.released.manifest import (
+    ChunkReference,
+    FileEntry,
+    OutputSection,
+    compute_digest,
+)
 from tideover.errors import CorruptDataError
-from tideover.output.chunks import get_chunk_key, run_in_threads
-from tideover.output.final_listings import get_output_key
-from tideover.output.manifest import ChunkReference, FileEntry, OutputSection, compute_digest
+from tideover.filesystem.publication.publishers import get_output_key
 from tideover.store.base import Store
 from tideover.store.verified_reads import CONFIRMING_READ_COUNT
 

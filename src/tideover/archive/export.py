@@ -9,10 +9,10 @@ from typing import Any
 import numpy as np
 
 from tideover.archive.reader import CheckpointReader
+from tideover.archive.released.restart_files import extract_files, is_restart_section
 from tideover.archive.states import map_states
 from tideover.archive.variables import Variable, list_variables
 from tideover.errors import ConfigurationError
-from tideover.rank.compiled.restart_files import extract_files, is_restart_section
 from tideover.store.staging import sync_path
 
 STAGING_DIRECTORY_NAME = ".incomplete"

@@ -18,12 +18,12 @@ from msgspec.structs import replace
 from tideover.archive.chunk_import import copy_chunks
 from tideover.archive.leases import Leases
 from tideover.archive.reader import CheckpointReader
+from tideover.archive.released.chunks import THREAD_COUNT
+from tideover.archive.released.manifest import OutputSection
+from tideover.archive.released.piece import PieceLabel, encode_trailer
 from tideover.errors import CorruptDataError
-from tideover.output.chunks import THREAD_COUNT
-from tideover.output.manifest import OutputSection
 from tideover.protocol.identifiers import NO_BALLOT, BundleKey, format_epoch
 from tideover.protocol.records import Commit, JobDescription, Record
-from tideover.rank.piece import PieceLabel, encode_trailer
 from tideover.store.base import Store
 from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
 from tideover.store.commit_log import CommitLog

@@ -6,13 +6,12 @@ changed or removed after `job.run`.
 
 import numpy as np
 
-from tideover.output.chunks import run_in_threads
-from tideover.output.claims import compute_version
-from tideover.output.manifest import OutputSection
-from tideover.output.receipts import ReceiptLog, get_key_scope
+from tideover.archive.released.chunks import run_in_threads
+from tideover.archive.released.manifest import OutputSection, compute_version
+from tideover.archive.released.piece import PieceLabel, PieceReader
+from tideover.archive.released.receipts import ReceiptLog, get_key_scope
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import JobDescription
-from tideover.rank.piece import PieceLabel, PieceReader
 from tideover.store.base import Store
 from tideover.store.checkpoints import CheckpointStore
 

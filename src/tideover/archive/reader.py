@@ -3,10 +3,15 @@
 from collections.abc import Callable
 from typing import TypeVar
 
+from tideover.archive.released.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
-from tideover.protocol.records import SANDBOX_KEY, Commit, EarlierCommit, JobDescription
-from tideover.rank.compiled.settings import EXECUTABLE_KEY
-from tideover.rank.piece import PieceLabel, PieceReader
+from tideover.protocol.records import (
+    EXECUTABLE_KEY,
+    SANDBOX_KEY,
+    Commit,
+    EarlierCommit,
+    JobDescription,
+)
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.checkpoints import CheckpointStore, Pace, PieceEntry, compute_bundle_digest
 from tideover.store.commit_log import CommitLog

@@ -149,8 +149,6 @@ def start_agent(
                 prepare_directory(work_directory, "--work-directory") or settings.work_directory
             ),
             cache_directory=settings.cache_directory and create_directory(settings.cache_directory),
-            restart_directory=settings.restart_directory
-            and create_directory(settings.restart_directory),
         )
         exit_code = run_agent(settings, None)
     if options.summary:

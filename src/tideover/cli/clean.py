@@ -99,7 +99,7 @@ def clean_job(
 def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_run: bool) -> int:
     """Return the number of chunks that stay. If none does, the caller deletes them all at once."""
     from tideover.archive.needed_chunks import find_needed_chunks
-    from tideover.output.chunks import get_chunk_key, run_in_threads
+    from tideover.archive.released.chunks import get_chunk_key, run_in_threads
 
     keys = set(client.store.list_keys("chunks"))
     digests = set().union(

@@ -69,7 +69,7 @@ def run_demo() -> None:
 
 def find_differences(expected: StencilResult, actual: StencilResult) -> list[str]:
     """Return one line for each difference."""
-    from tideover.output.comparison import compare_contents
+    from tideover.support.comparison import compare_contents
 
     differences = []
     if actual.digest != expected.digest:

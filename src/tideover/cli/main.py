@@ -16,7 +16,6 @@ from tideover.cli import (
     demo,
     doctor,
     export,
-    include_directory,
     logs,
     metrics,
     operations,
@@ -25,7 +24,6 @@ from tideover.cli import (
     run,
     status,
     store,
-    verify,
 )
 from tideover.cli.options import PROGRAM_CONTEXT
 from tideover.console import print_message
@@ -40,7 +38,6 @@ app = typer.Typer(
 app.command("demo")(demo.run_demo)
 app.command("run", context_settings=PROGRAM_CONTEXT)(run.run_program)
 app.command("agent", context_settings=PROGRAM_CONTEXT)(agent.start_agent)
-app.command("verify", context_settings=PROGRAM_CONTEXT)(verify.verify_program)
 app.command("doctor")(doctor.diagnose_machine)
 app.command("status")(status.show_status)
 app.command("logs")(logs.show_logs)
@@ -54,7 +51,6 @@ app.command("check")(check.check_promises)
 app.command("report")(report.write_report)
 app.command("export")(export.export_job)
 app.command("plan")(plan.plan_job)
-app.command("include-directory")(include_directory.print_include_directory)
 app.add_typer(store.app, name="store")
 
 

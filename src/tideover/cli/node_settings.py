@@ -12,17 +12,14 @@ from tideover.agent.startup.file_systems import select_work_directory
 from tideover.agent.startup.log_paths import list_log_paths
 from tideover.agent.startup.preflight import (
     check_descriptor_limit,
-    check_kernel,
     check_memory,
-    check_shared_memory,
 )
-from tideover.agent.startup.program import get_default_job_name
+from tideover.agent.startup.program import STORE_NAME, get_default_job_name
 from tideover.cli.options import JobOptions
-from tideover.cli.sandbox_options import create_sandbox_program
+from tideover.cli.program_options import create_program
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
-from tideover.rank.compiled.inputs import STORE_NAME
 from tideover.store.location import resolve_location
 from tideover.units import format_duration
 
@@ -104,8 +101,7 @@ def create_node_settings(
     for pattern in options.ignored_files or ():
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
-    restart_directory = None
-    program = create_sandbox_program(options)
+    program = create_program(options)
     for path in options.input_files or ():
         store, directory = Path(resolve_location(options.store)), path.resolve()
         if store.is_relative_to(directory) and STORE_NAME not in store.relative_to(directory).parts:
@@ -127,7 +123,6 @@ def create_node_settings(
         failure_domain="",
         notice_seconds=options.notice,
         work_directory=select_work_directory(),
-        restart_directory=restart_directory,
         is_divergence_fatal=not options.ignore_divergence,
         may_bind=options.bind_to == "core",
         ignored_checks=frozenset(options.ignored_checks or ()),
@@ -138,8 +133,6 @@ def create_node_settings(
         notify_command=tuple(shlex.split(options.notify_command or "")),
         notify_delay_seconds=options.notify_delay,
     )
-    check_kernel(settings)
-    check_shared_memory(settings, local_node_count)
     check_memory(settings, local_node_count)
     check_descriptor_limit(settings, options.nodes + options.spares)
     return settings

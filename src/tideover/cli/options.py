@@ -19,7 +19,6 @@ from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import TakeoverMethod
 
 DEFAULT_STORE = "./tideover-store"
-DEFAULT_RESTART_DIRECTORY = "/dev/shm"
 # Option parsing ends at the first argument that is not an option, and the rest is the program's.
 PROGRAM_CONTEXT = {"allow_interspersed_args": False}
 
@@ -331,61 +330,6 @@ class JobOptions:
             show_default="10m",
         ),
     ] = 600.0
-    restart_marker: Annotated[
-        str | None,
-        typer.Option(
-            metavar="REGEX",
-            help="With --exec and no client: the line that each rank prints after its restart "
-            "files are complete. The first group is the step.",
-        ),
-    ] = None
-    restart_patterns: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--restart-files",
-            metavar="PATTERN",
-            help="With --exec: the restart files in the model's working directory. May contain "
-            "{step} and {rank}. Repeatable.",
-        ),
-    ] = None
-    flushed_patterns: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--flushed-files",
-            metavar="PATTERN",
-            help="With --exec: files, such as NetCDF files, that the model keeps open and flushes "
-            "before every marker or checkpoint. Repeatable.",
-        ),
-    ] = None
-    final_step: Annotated[
-        int | None, create_count_option("STEP", 1, "The step of the last --restart-marker.")
-    ] = None
-    restart_hook: Annotated[
-        str | None,
-        typer.Option(
-            metavar="COMMAND",
-            help="With --exec: runs in the model's working directory before each restart. May "
-            "contain {step} and {rank}.",
-        ),
-    ] = None
-    restart_directory: Annotated[
-        Path | None,
-        typer.Option(
-            metavar="PATH",
-            help="With --exec: a node-local directory for the client's restart files.",
-            show_default=f"a private tmpfs, else {DEFAULT_RESTART_DIRECTORY}",
-        ),
-    ] = None
-    shared_directory: Annotated[
-        Path | None,
-        typer.Option(
-            metavar="PATH",
-            help="With --exec: give all ranks one working directory below PATH, which every node "
-            "mounts. Needed for MPI-IO and parallel HDF5.",
-        ),
-    ] = None
-    # Runs any command as an image of its process tree, on tideover's run directory and MPI library.
-    # It is off until it has every feature of the other modes; see journal/sandbox-cut.md.
     uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
     job_directories: Annotated[
         list[Path] | None, typer.Option("--job-directory", metavar="PATH", hidden=True)

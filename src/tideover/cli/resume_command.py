@@ -6,7 +6,7 @@ import shlex
 import sys
 
 from tideover.cli.configuration import list_option_variables
-from tideover.cli.image_options import locate_stdin
+from tideover.cli.program_options import locate_stdin
 
 # Stands for the text of each `--...-command`, which may hold any secret.
 COMMAND_PLACEHOLDER = "COMMAND"

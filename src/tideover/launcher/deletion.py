@@ -9,7 +9,6 @@ from tideover.agent.startup.registration import check_output_directory, list_lef
 from tideover.errors import ConfigurationError, StoreError
 from tideover.launcher.job_lock import JobLock, get_lease_prefix
 from tideover.protocol.records import FORMAT_VERSION, JobDescription
-from tideover.rank.compiled.shared_directory import delete_unused_directory
 from tideover.store.base import Store, StoreFullError
 from tideover.store.commit_log import JOB_KEY, LOG_PREFIX, CommitLog
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
@@ -100,9 +99,6 @@ def _delete_objects(
     log.replace_job(replace(job, format_version=FORMAT_VERSION, is_deleted=True))
     # No guard of a publisher passes from now on, and this fences those that have passed.
     store.delete_incomplete_writes(store.list_incomplete_writes())
-    # The job_id comes from the store, and must not select another path.
-    if job.shared_directory and job.job_id.isalnum():
-        delete_unused_directory(job.shared_directory, job.job_id)
     last_prefixes = (f"{LOG_PREFIX}{job.job_id}/", f"{get_lease_prefix(job.job_id)}/")
     # Each `read_job` raises if a successor completed the deletion while this process was suspended.
     for directory in store.list_directories(""):

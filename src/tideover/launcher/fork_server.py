@@ -1,6 +1,6 @@
 """The process that forks agents, and that cleans up after the launcher however that ends.
 
-It is single-threaded and has imported the program's modules, so a node starts in milliseconds and
+It is single-threaded and has imported the agent's modules, so a node starts in milliseconds and
 shares those pages with all others.
 """
 
@@ -66,14 +66,12 @@ class ForkServer:
     def _serve(self) -> None:
         try:
             cache_parent = self._template.cache_directory
-            restart_parent = self._template.restart_directory
             self._template = replace(
                 self._template,
                 work_directory=self._create_root(self._template.work_directory),
                 cache_directory=cache_parent and self._create_root(cache_parent),
-                restart_directory=restart_parent and self._create_root(restart_parent),
             )
-            preload_modules(self._template.program)
+            preload_modules()
         except (OSError, TideoverError) as error:
             self._send(StartFailed(f"cannot prepare the nodes: {error}"))
             return
@@ -103,7 +101,6 @@ class ForkServer:
             failure_domain=request.failure_domain,
             work_directory=directories[0],
             cache_directory=self._template.cache_directory and directories[1],
-            restart_directory=self._template.restart_directory and directories[-1],
         )
         sys.stderr.flush()
         try:

@@ -5,6 +5,7 @@ import time
 
 from tideover.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
 from tideover.admin.operations import ABANDONED_RUN_OUTCOME
+from tideover.agent.files.copied_store import is_new_copy, record_store_copy
 from tideover.agent.files.finished_output import check_copied_output
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.registration import describe_job, register_job
@@ -15,9 +16,8 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.launcher.deletion import LAUNCHED_NODE_ID, discard_job, get_deletion_silence
 from tideover.launcher.job_lock import JobLock, JobRunningError, create_running_error, lock_job
 from tideover.launcher.settings import ClusterSettings
-from tideover.output.copied_store import check_finished_copy, is_new_copy, record_store_copy
 from tideover.protocol.history import NodeKilled
-from tideover.protocol.records import JobDescription, Outcome, Record
+from tideover.protocol.records import FORMAT_VERSION, JobDescription, Outcome, Record
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog, JobDeletedError
 from tideover.store.event_log import iterate_events
@@ -72,11 +72,8 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     if tail.kind != "finish":
         upgrade_job(store, node.token)
         record_store_copy(store, job)
-    elif tail.output and node.program.sandbox:
-        if is_new_copy(store, job):
-            check_copied_output(store, node, job.job_id, tail.output.checkpoint_id)
-    elif tail.output:
-        check_finished_copy(store, job, tail.output.checkpoint_id)
+    elif tail.output and job.format_version == FORMAT_VERSION and is_new_copy(store, job):
+        check_copied_output(store, node, job.job_id, tail.output.checkpoint_id)
     return store, tail
 
 

@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
-COMPILER_VARIABLE = "TIDEOVER_IS_COMPILING"
 
 
 class Library(NamedTuple):
@@ -21,7 +20,6 @@ class Library(NamedTuple):
 
     name: str
     source_patterns: tuple[str, ...]
-    uses_interpreter: bool
 
 
 _ENGINE_MODULES = (
@@ -33,26 +31,8 @@ _COMMON_PATTERNS = (
     "transport/messages.py",
     *(f"transport/engine/{name}.py" for name in _ENGINE_MODULES),
 )
-EXTENSION = Library(
-    "engine",
-    (
-        *_COMMON_PATTERNS,
-        "transport/engine/bindings.py",
-        "rank/mpi/fast_calls/*.py",
-        "rank/libraries/allocations.py",
-        "rank/native_stack_dumps.py",
-        "rank/rehearsal/clocks.py",
-        "compiled/calls/protocol.py",
-        "compiled/calls/record_loop.py",
-        "compiled/calls/prepared_transfers.py",
-        "compiled/calls/posted_receives.py",
-    ),
-    uses_interpreter=True,
-)
-DATA_PLANE = Library(
-    "data_plane", (*_COMMON_PATTERNS, "mpi/data_plane/*.py"), uses_interpreter=False
-)
-LIBRARIES = {library.name: library for library in (EXTENSION, DATA_PLANE)}
+DATA_PLANE = Library("data_plane", (*_COMMON_PATTERNS, "mpi/data_plane/*.py"))
+LIBRARIES = {library.name: library for library in (DATA_PLANE,)}
 
 
 def list_sources(library: Library) -> list[Path]:
@@ -60,7 +40,7 @@ def list_sources(library: Library) -> list[Path]:
     return sorted(path for pattern in patterns for path in PACKAGE_DIRECTORY.glob(pattern))
 
 
-def build_library(library: Library = EXTENSION) -> Path:
+def build_library(library: Library) -> Path:
     """Return the path of `library` for the current sources and this processor type."""
     sources = b"".join(path.read_bytes() for path in list_sources(library))
     name = f"{library.name}-{platform.machine()}-{hashlib.sha256(sources).hexdigest()[:16]}.so"
@@ -77,7 +57,7 @@ def build_library(library: Library = EXTENSION) -> Path:
 def _run_compiler(library: Library, path: Path) -> None:
     """Use a new process, since the user's settings for numba must not apply."""
     environment = {name: value for name, value in os.environ.items() if name[:6] != "NUMBA_"}
-    environment |= {"NUMBA_OPT": "0", "PYTHONHASHSEED": "0", COMPILER_VARIABLE: "1"}
+    environment |= {"NUMBA_OPT": "0", "PYTHONHASHSEED": "0"}
     search_path = [str(PACKAGE_DIRECTORY.parent), *sys.path]
     environment["PYTHONPATH"] = os.pathsep.join(search_path)
     command = [sys.executable, "-m", "tideover.native.compiler", library.name, str(path)]

@@ -4,7 +4,6 @@ numba compiles each function alone, with calls of the others left unresolved. LL
 optimises all of them together, for any processor of this type.
 """
 
-import ctypes
 import importlib
 import multiprocessing
 import os
@@ -20,9 +19,7 @@ from typing import Any
 import numba
 from llvmlite import binding, ir
 
-from tideover.native import build, functions, lowering, methods
-from tideover.native.lowering import WORD, declare_function
-from tideover.native.structures import get_size
+from tideover.native import build, functions, lowering
 
 _symbols: dict[Callable[..., Any], str] = {}
 
@@ -34,8 +31,7 @@ def compile_library(description: build.Library, path: Path) -> None:
     worker_count = min(len(os.sched_getaffinity(0)), 8)
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
         texts += pool.map(_compile_function, indices[1:], chunksize=4)
-    entry_points = _generate_entry_points() if description.uses_interpreter else ir.Module()
-    library = binding.parse_assembly(str(entry_points))
+    library = binding.parse_assembly(str(ir.Module()))
     for text in texts:
         library.link_in(binding.parse_assembly(text))
     for item in (*library.functions, *library.global_variables):
@@ -85,76 +81,6 @@ def _compile_function(index: int) -> str:
             item.linkage = "internal"
     # numba forbids inlining at its optimisation level 0.
     return str(module).replace(" noinline", " nounwind").replace(" optnone", "")
-
-
-def _generate_entry_points() -> Any:
-    module = ir.Module()
-    for function, kind in functions.declarations.items():
-        if kind in ("exported", "method"):
-            parameters = [WORD] * (3 if kind == "exported" else 4)
-            entry = declare_function(
-                module, functions.get_entry_symbol(function), WORD, *parameters
-            )
-            generate = _generate_exported if kind == "exported" else _generate_method
-            generate(ir.IRBuilder(entry.append_basic_block()), function)
-    return module
-
-
-def _call(builder: Any, symbol: str, *arguments: Any, result: Any = WORD) -> Any:
-    parameters = (argument.type for argument in arguments)
-    return builder.call(declare_function(builder.module, symbol, result, *parameters), arguments)
-
-
-def _load_words(builder: Any, address: Any, count: int) -> list[Any]:
-    pointer = builder.inttoptr(address, WORD.as_pointer())
-    return [builder.load(builder.gep(pointer, [WORD(index)])) for index in range(count)]
-
-
-def _generate_exported(builder: Any, function: Callable[..., Any]) -> None:
-    """Convert the arguments and the result. The callers are this package's own, type-checked."""
-    parameters, result = lowering.list_value_types(function)
-    arguments = _load_words(builder, builder.function.args[1], len(parameters))
-    for index, parameter in enumerate(parameters):
-        if parameter.storage is not ctypes.py_object:
-            arguments[index] = _call(builder, "PyLong_AsLongLong", arguments[index])
-        if parameter.storage is ctypes.c_bool:
-            arguments[index] = builder.icmp_signed("!=", arguments[index], WORD(0))
-    _return_on_exception(builder)
-    storage = result.storage if result else None
-    result_type = {None: ir.IntType(8).as_pointer(), ctypes.c_bool: ir.IntType(1)}.get(
-        storage, WORD
-    )
-    value = _call(builder, _symbols[function], *arguments, result=result_type)
-    if storage is not ctypes.py_object:
-        _return_on_exception(builder)
-    if storage is None:
-        value = _call(builder, _symbols[methods.get_none])
-    elif storage is ctypes.c_bool:
-        value = _call(builder, "PyBool_FromLong", builder.zext(value, WORD))
-    elif storage is not ctypes.py_object:
-        value = _call(builder, "PyLong_FromLongLong", value)
-    builder.ret(value)
-
-
-def _return_on_exception(builder: Any) -> None:
-    with builder.if_then(builder.icmp_signed("!=", _call(builder, "PyErr_Occurred"), WORD(0))):
-        builder.ret(WORD(0))
-
-
-def _generate_method(builder: Any, function: Callable[..., Any]) -> None:
-    """Call `function` if the arguments bind, and the general method if that gives no result."""
-    symbol = methods.get_description_symbol(function)
-    description = lowering.get_global_memory(builder, symbol, get_size(methods.MethodDescription))
-    call = (description, *builder.function.args)
-    count = function.__code__.co_argcount - 1
-    values = builder.ptrtoint(builder.alloca(WORD, count + 1), WORD)
-    is_bound = _call(builder, _symbols[methods.bind_arguments], *call, values, result=ir.IntType(1))
-    with builder.if_then(is_bound):
-        arguments = (builder.function.args[0], *_load_words(builder, values, count))
-        value = _call(builder, _symbols[function], *arguments)
-        with builder.if_then(builder.icmp_signed("!=", value, WORD(methods.DECLINED))):
-            builder.ret(value)
-    builder.ret(_call(builder, _symbols[methods.call_general_method], *call))
 
 
 def _link_library(object_code: bytes, path: Path) -> None:

@@ -1,38 +1,15 @@
 """The decorators that declare native functions, and the primitives that those call."""
 
 import ctypes
-import functools
-import os
 from collections.abc import Callable
-from typing import Any, TypeVar, cast
-
-from tideover.native import build
+from typing import Any, TypeVar
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-METH_KEYWORDS, METH_FASTCALL = 0x2, 0x80
 
-# Each declared function's kind: "native", "exported", "method", "callback" or "external".
+# Each declared function's kind: "native", "callback" or "external".
 declarations: dict[Callable[..., Any], str] = {}
-# While the library is compiled, there is none to load.
-is_compiling = build.COMPILER_VARIABLE in os.environ
 _heap_word = ctypes.c_int64()
-
-
-class MethodDefinition(ctypes.Structure):
-    """CPython's `PyMethodDef`."""
-
-    _fields_ = (
-        ("name", ctypes.c_char_p),
-        ("function", ctypes.c_void_p),
-        ("flags", ctypes.c_int),
-        ("documentation", ctypes.c_char_p),
-    )
-
-
-def retain_object(value: object) -> None:
-    """Keep `value` until the process ends. A module's variables go earlier, at finalisation."""
-    ctypes.pythonapi.Py_IncRef(ctypes.py_object(value))
 
 
 def native(function: Function) -> Function:
@@ -42,14 +19,8 @@ def native(function: Function) -> Function:
 
 
 def external(function: Function) -> Function:
-    """Declare the C function of this name, in the C library or the interpreter."""
+    """Declare the C function of this name, in the C library."""
     declarations[function] = "external"
-    return function
-
-
-def method(function: Function) -> Function:
-    """Declare the fast path of a method. See `methods.install_method`."""
-    declarations[function] = "method"
     return function
 
 
@@ -59,39 +30,9 @@ def callback(function: Function) -> Function:
     return function
 
 
-def exported(function: Function) -> Function:
-    """Declare a function that interpreted code calls too, with positional arguments.
-
-    A returned `PyObject` is a new reference. The call raises if the function has set an exception.
-    """
-    declarations[function] = "exported"
-    if is_compiling:
-        return function
-    definition = create_definition(function.__name__, get_entry_symbol(function), METH_FASTCALL)
-    prototype = ctypes.PYFUNCTYPE(ctypes.py_object, *[ctypes.c_void_p] * 3)
-    return cast(Function, prototype(("PyCFunction_NewEx", ctypes.pythonapi))(definition, 0, 0))
-
-
 def get_entry_symbol(function: Callable[..., Any]) -> str:
-    """Return the symbol that CPython calls for an exported function or a method."""
+    """Return the symbol of a callback."""
     return f"{function.__module__}.{function.__name__}".replace(".", "_")
-
-
-def create_definition(name: str, symbol: str, flags: int, documentation: str = "") -> int:
-    """Return the address of a `PyMethodDef` that lasts as long as the process."""
-    address = find_symbol(symbol)
-    definition = MethodDefinition(name.encode(), address, flags, documentation.encode())
-    retain_object(definition)
-    return ctypes.addressof(definition)
-
-
-def find_symbol(symbol: str) -> int:
-    return ctypes.addressof(ctypes.c_char.in_dll(_load_library(), symbol))
-
-
-@functools.cache
-def _load_library() -> ctypes.CDLL:
-    return ctypes.CDLL(str(build.build_library()))
 
 
 # The compiler generates the code of the following primitives. Interpreted code may call those

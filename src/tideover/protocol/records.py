@@ -15,9 +15,13 @@ from tideover.protocol.identifiers import NO_BALLOT, Ballot, parse_epoch
 
 # The identity of a job has this key if and only if the job runs in sandboxes.
 SANDBOX_KEY = "directories of the sandbox"
+# In a job of format version 1 or 2, these mark `--exec` and process images.
+EXECUTABLE_KEY = "executable"
+IMAGE_KEY = "process images"
 FORMAT_VERSION = 3
 STORE_COMMIT_COUNT = 2
 
+ReductionOrder = Literal["mpich", "pairwise"]
 Level = Literal["memory", "store"]
 RecordKind = Literal[
     "job",
@@ -58,6 +62,7 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     initial_format_version: int = 1  # Decides the keys of the job's receipts and claims.
     log_names: tuple[str, ...] = ()  # The first command's logs in its `--input` directories.
     stdin_digest: str | None = None  # Of an image model's `< FILE`. Earlier releases have None.
+    reduction_order: ReductionOrder = "mpich"  # An earlier release's job gets it by its upgrade.
     is_deleted: bool = False  # Set before the first object is deleted.
 
     @property

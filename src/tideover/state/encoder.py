@@ -12,7 +12,6 @@ import numpy as np
 import xxhash
 
 from tideover.errors import ProgramError
-from tideover.rank.mpi.handles import Handle
 from tideover.state import format as form
 from tideover.state.constants import RECORD_KINDS, is_immutable_node
 from tideover.state.converters import find_converter
@@ -71,7 +70,7 @@ def has_state_dict(value: object) -> bool:
 
 def is_handle_class(kind: type) -> bool:
     """Return whether `kind` is an MPI class, whose state dict is enough to create an object."""
-    return issubclass(kind, Handle) and kind.__module__.startswith("tideover.")
+    return kind.__module__.startswith("tideover.rank.mpi")
 
 
 def find_class(module: object, class_name: str) -> Any:

@@ -10,6 +10,7 @@ import msgspec
 
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
+from tideover.protocol.records import ReductionOrder
 
 
 class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,6 +37,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     limit_offset: int
     step_offsets: tuple[int, ...]
     files: FileServerSettings
+    reduction_order: ReductionOrder = "mpich"
 
     @property
     def first_rank(self) -> int:

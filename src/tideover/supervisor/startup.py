@@ -94,6 +94,7 @@ def _run_sandbox(
         words_descriptor=words_descriptor,
         limit_offset=settings.limit_offset,
         step_offsets=settings.step_offsets,
+        reduction_order=settings.reduction_order,
         socket_path=f"{RUNTIME_DIRECTORY}/mpi.socket",
     )
     supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings)

@@ -5,11 +5,8 @@ import os
 
 from tideover.alignment import round_up
 from tideover.system_calls import create_memory_file
-from tideover.transport.engine.bindings import order_memory
 from tideover.transport.engine.rings import CELL_COUNT, CELL_STRIDE, SLOT_COUNT, SLOT_SIZE
 from tideover.transport.engine.state import Ring, Word
-
-fence_memory = order_memory
 
 # Processors fetch cache lines in pairs.
 _WORD_SPACING = 128

@@ -11,9 +11,9 @@ import threading
 import time
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
+from tideover.agent.cache.mappings import allocate_huge_pages, map_file
 from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
-from tideover.rank.mappings import allocate_huge_pages, map_file
 from tideover.system_calls import create_memory_file
 from tideover.units import format_size
 

@@ -1,12 +1,7 @@
 """The first frame on an authenticated connection, which says what the connection is for."""
 
-from typing import Literal
-
 import msgspec
 
-from tideover.output.manifest import ChunkReference
-from tideover.output.sharing.catalog import Holding
-from tideover.output.sharing.view import Description
 from tideover.protocol.identifiers import BundleKey, Epoch
 
 
@@ -80,7 +75,7 @@ class FileRequest(Request, frozen=True):
 
 
 class FenceRequest(Request, frozen=True):
-    """A group enters a fence of compiled ranks, or withdraws. Answered by a `FenceResult`."""
+    """A group enters a fence, or withdraws. Answered by a `FenceResult`."""
 
     world_id: str
     key: str
@@ -98,87 +93,6 @@ class PiecesRequest(Request, frozen=True):
     share_index: int
 
 
-class WaveRequest(Request, frozen=True):
-    """The connection becomes a rank's stream to its shadow. The piece's key has `wave_id`."""
-
-    instance_id: str
-    generation: Epoch
-    wave_id: str
-    rank: int
-
-
-class ManifestRequest(Request, frozen=True):
-    """Answered by the output chunks that a rank's last piece refers to and does not contain."""
-
-    rank: int
-
-
-class ChunkRequest(Request, frozen=True):
-    """Answered by the chunk's bytes from the rank's output directory, or by None."""
-
-    rank: int
-    reference: ChunkReference
-
-
-CatalogAction = Literal["look_up", "list", "survey", "add", "acquire"]
-
-
-class CatalogCall(Request, frozen=True):
-    """Answered by a `CatalogAnswer`. A survey skips the first `change_count` changes."""
-
-    action: CatalogAction
-    rank: int
-    paths: list[str]
-    change_count: int
-    is_observed: bool
-
-
-class HeldPathsCall(Request, frozen=True):
-    """Answered by the group's `HeldPaths`."""
-
-
-class DescribeCall(Request, frozen=True):
-    """Answered by a list with a `Description`, or None, for each holding."""
-
-    holdings: list[Holding]
-
-
-class CedeCall(Request, frozen=True):
-    """Answered like a `DescribeCall` for one holding."""
-
-    holding: Holding
-    is_copied: bool
-
-
-class CompletionCall(Request, frozen=True):
-    """Answered by a tuple with the result of `OutputView.is_complete` on `rank`."""
-
-    rank: int
-    path: str
-    barrier_count: int
-
-
-class BlockCall(Request, frozen=True):
-    """Answered by a tuple with the bytes, or with None if the file has changed."""
-
-    source: Description
-    offset: int
-    size: int
-
-
-SharedOutputCall = (
-    CatalogCall | HeldPathsCall | DescribeCall | CedeCall | CompletionCall | BlockCall
-)
-
-
-class SharedOutputRequest(Request, frozen=True):
-    """A call after `job.run`. Answered by None if the instance is not ready for it."""
-
-    instance_id: str
-    generation: Epoch
-    call: SharedOutputCall
-
-
 AnyRequest = (
     ControlRequest
     | StatusRequest
@@ -192,8 +106,4 @@ AnyRequest = (
     | FileRequest
     | FenceRequest
     | PiecesRequest
-    | WaveRequest
-    | ManifestRequest
-    | ChunkRequest
-    | SharedOutputRequest
 )

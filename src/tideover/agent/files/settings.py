@@ -17,8 +17,7 @@ MIN_UNSTORED_BYTES = 4 << 20
 
 
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
-    options = settings.program.sandbox
-    assert options is not None
+    program = settings.program
     temporary_directories = ("/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp")
     seconds = UNSTORED_TIME_SHARE * min(
         settings.notice_seconds, settings.parameters.max_loss_seconds
@@ -28,7 +27,7 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         job_id=job_id,
         group=group,
         group_count=settings.parameters.group_count,
-        shared_directories=(options.launch_directory, *options.job_directories),
+        shared_directories=(program.launch_directory, *program.job_directories),
         output_directory=OUTPUT_DIRECTORY,
         unpublished_directories=(IMPORT_DIRECTORY,),
         work_directory=os.path.realpath(settings.work_directory),

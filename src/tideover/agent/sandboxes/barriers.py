@@ -7,8 +7,8 @@ import msgspec
 
 from tideover.agent.connections.requests import FenceRequest
 from tideover.agent.context import NodeContext
-from tideover.agent.ranks.fences import FenceResult
-from tideover.agent.ranks.rank_links import RankLinks
+from tideover.agent.sandboxes.fences import FenceResult
+from tideover.agent.sandboxes.rank_links import RankLinks
 
 Value = TypeVar("Value")
 

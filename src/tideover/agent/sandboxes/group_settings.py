@@ -4,8 +4,8 @@ import os
 from pathlib import Path
 
 from tideover.agent.context import NodeContext
+from tideover.agent.sandboxes.shared_words import LIMIT_OFFSET, get_step_offset
 from tideover.filesystem.settings import FileServerSettings
-from tideover.rank.shared_words import LIMIT_OFFSET, get_step_offset
 from tideover.sandbox.environment import create_rank_environment
 from tideover.supervisor.messages import GroupSettings
 
@@ -15,19 +15,19 @@ def create_group_settings(
 ) -> GroupSettings:
     """`mount_directory` need not exist."""
     program, parameters = context.settings.program, context.settings.parameters
-    assert program.sandbox is not None and program.model is not None
     return GroupSettings(
         job_id=context.job_id,
         group=group,
         group_size=parameters.group_size,
         rank_count=parameters.group_count * parameters.group_size,
         command=(program.target, *program.arguments),
-        environment=create_rank_environment(os.environ, program.sandbox.passed_variables),
-        launch_directory=program.sandbox.launch_directory,
-        stdin_path=program.model.stdin_path,
-        may_reset_connections=program.sandbox.may_reset_connections,
+        environment=create_rank_environment(os.environ, program.passed_variables),
+        launch_directory=program.launch_directory,
+        stdin_path=program.stdin_path,
+        may_reset_connections=program.may_reset_connections,
         mount_directory=str(mount_directory),
         limit_offset=LIMIT_OFFSET,
         step_offsets=tuple(map(get_step_offset, range(parameters.group_size))),
+        reduction_order=context.settings.reduction_order,
         files=files,
     )

@@ -16,13 +16,15 @@ from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
 from tideover.agent.evidence import report_evidence
 from tideover.agent.files.service import FileService
-from tideover.agent.ranks.rank_links import RankLinks
 from tideover.agent.sandboxes.barriers import Barriers
 from tideover.agent.sandboxes.captures import SandboxCaptures
 from tideover.agent.sandboxes.cut import Cut
 from tideover.agent.sandboxes.group_settings import create_group_settings
 from tideover.agent.sandboxes.incarnation import Incarnation, SandboxEndedError
+from tideover.agent.sandboxes.link_messages import LinkLost
 from tideover.agent.sandboxes.rank import SandboxRank
+from tideover.agent.sandboxes.rank_links import RankLinks
+from tideover.agent.sandboxes.shared_words import STEP, create_shared_words
 from tideover.agent.sandboxes.step_limit import StepLimit
 from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
@@ -32,8 +34,6 @@ from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress
-from tideover.rank.messages import LinkLost
-from tideover.rank.shared_words import STEP, create_shared_words
 from tideover.supervisor import messages
 from tideover.support.exits import describe_exit
 

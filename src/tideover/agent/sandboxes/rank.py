@@ -2,8 +2,8 @@
 
 from collections.abc import Callable, Sequence
 
-from tideover.rank import messages as link_messages
-from tideover.rank.shared_words import STEP
+from tideover.agent.sandboxes import link_messages
+from tideover.agent.sandboxes.shared_words import STEP
 from tideover.supervisor import messages
 
 

@@ -1,7 +1,8 @@
 """The step at which the ranks of a sandbox wait for a cut."""
 
-from tideover.rank.shared_words import NO_LIMIT, STEP, SharedWords
-from tideover.transport.shared_memory import fence_memory
+import threading
+
+from tideover.agent.sandboxes.shared_words import NO_LIMIT, STEP, SharedWords
 
 
 class StepLimit:
@@ -29,8 +30,16 @@ class StepLimit:
     def move_to(self, step: int) -> None:
         """Set the limit to `step`."""
         self._words.limit[0] = step
-        fence_memory()
+        _fence_memory()
 
     def lift(self) -> None:
         """Let the ranks run without a limit."""
         self.move_to(NO_LIMIT)
+
+
+def _fence_memory() -> None:
+    """The release of a lock and a later acquisition order earlier stores before later loads."""
+    lock = threading.Lock()
+    for _ in range(2):
+        with lock:
+            pass

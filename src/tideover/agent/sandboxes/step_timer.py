@@ -1,6 +1,6 @@
 """Estimates the duration of a sandbox's steps from samples, since its ranks read no clock."""
 
-from tideover.rank.shared_words import LONG_STEP_MEMORY_NANOSECONDS
+from tideover.agent.sandboxes.shared_words import LONG_STEP_MEMORY_NANOSECONDS
 
 _MEAN_SAMPLE_COUNT = 8
 

@@ -18,10 +18,10 @@ from numpy.typing import NDArray
 
 from tideover.agent.startup.rank_environment import (
     NUMPY_CORE_MODULE,
+    THREAD_COUNT_VARIABLES,
     get_rank_environment,
 )
 from tideover.errors import ConfigurationError
-from tideover.rank.affinity.reservation import THREAD_COUNT_VARIABLES
 
 LEVEL_KEY = "--cpu-level"
 RECIPROCAL_KEY = "approximate reciprocal digest (differs between CPU vendors)"

@@ -1,25 +1,28 @@
-"""Describes the executable of `--exec`: its libraries and its settings."""
+"""Finds what an executable needs of a node."""
 
 import os
 import re
 import subprocess
-from collections.abc import Sequence
 from pathlib import Path
 
-from tideover.compiled.image.requirements import list_instruction_sets
+from tideover.agent.startup.rank_environment import read_cpu_flags
 from tideover.errors import ConfigurationError
-from tideover.rank.compiled.environment import get_collective_variables
-from tideover.rank.compiled.settings import IMAGE_KEY, ModelSettings
 
-# Libraries there change with every security update, and libm is probed with the CPU's features.
-_SYSTEM_DIRECTORIES = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
-_OPEN_MPI_LIBRARIES = ("libopen-pal.", "libmpi.so.40")
+# The C library, libgfortran and BLAS select code by these features once, and an image keeps it.
+_INSTRUCTION_SET = re.compile(
+    r"s?sse.*|pni|avx.*|amx.*|fma4?|f16c|bmi.|abm|adx|movbe|popcnt|xsave.*|rtm|v?aes|gfni|sha_ni"
+    r"|v?pclmulqdq"
+)
 
 
-def is_python_command(executable: str, arguments: Sequence[str]) -> bool:
-    """Return whether the command has the form `python SCRIPT.py ...`."""
-    is_python = re.fullmatch(r"python[0-9.]*", os.path.basename(executable)) is not None
-    return is_python and bool(arguments) and arguments[0].endswith(".py")
+def list_instruction_sets() -> list[str]:
+    """Return the CPU features that must be equal on all nodes."""
+    return sorted(filter(_INSTRUCTION_SET.fullmatch, read_cpu_flags()))
+
+
+def is_python(executable: str) -> bool:
+    """Return whether `executable` is named like a Python interpreter."""
+    return re.fullmatch(r"python[0-9.]*", os.path.basename(executable)) is not None
 
 
 def resolve_libraries(executable: str) -> dict[str, Path]:
@@ -36,36 +39,3 @@ def resolve_libraries(executable: str) -> dict[str, Path]:
             "check LD_LIBRARY_PATH"
         )
     return {name: Path(path) for name, path in libraries.items()}
-
-
-def list_libraries(executable: str, settings: ModelSettings) -> dict[str, Path]:
-    """Return the libraries that must be equal on all nodes, by name.
-
-    Raises:
-        ConfigurationError: A library is missing, or the model needs Open MPI's launcher.
-    """
-    libraries = resolve_libraries(executable)
-    if settings.uses_images:  # An image holds the data and the addresses of every library.
-        return libraries
-    if any(name.startswith(_OPEN_MPI_LIBRARIES) for name in libraries):
-        raise ConfigurationError(
-            f"{executable} is linked with Open MPI, which needs a PMIx server. The client and "
-            "--restart-marker support MPICH and libraries derived from it; rebuild the model with "
-            "MPICH's compiler wrappers"
-        )
-    return {
-        name: path
-        for name, path in libraries.items()
-        if name.startswith("libmpi") or not str(path).startswith(_SYSTEM_DIRECTORIES)
-    }
-
-
-def describe_settings(settings: ModelSettings) -> dict[str, str]:
-    """Return the settings on which the content of a piece, or the model's result, depends."""
-    if settings.uses_images:
-        return {IMAGE_KEY: "used", "CPU instruction sets": " ".join(list_instruction_sets())}
-    return {
-        **get_collective_variables(),
-        "--restart-marker": "set" if settings.restart_marker else "not set",
-        "--shared-directory": "set" if settings.shared_directory else "not set",
-    }

@@ -4,6 +4,7 @@ With `--input .` that directory also gets logs, and whatever the user puts there
 """
 
 import contextlib
+import fnmatch
 import os
 import re
 from collections.abc import Iterable
@@ -14,12 +15,11 @@ from tideover.agent.startup.program import (
     INPUT_KEY_PATTERN,
     describe_differences,
     format_input_key,
+    is_generated_name,
     list_input_names,
 )
-from tideover.output.comparison import compute_file_digest
 from tideover.protocol.records import JobDescription
-from tideover.rank.compiled.inputs import is_generated_name
-from tideover.rank.files.scope import FileScope
+from tideover.support.comparison import compute_file_digest
 
 
 def list_log_names(settings: NodeSettings) -> tuple[str, ...]:
@@ -39,7 +39,6 @@ def list_unchecked_names(
     """Return those of the inputs `names` that may differ from the job's identity."""
     log_names = {*job.log_names, *list_log_names(settings)}
     log_patterns = set(map(_derive_log_pattern, log_names))
-    is_exempt = FileScope([], []).exclude([], [], settings.ignored_files).is_exempt
     directories = list(filter(os.path.isdir, settings.input_files))
     explicit_names = set(map(os.path.basename, set(settings.input_files) - set(directories)))
     matches = filter(None, map(INPUT_KEY_PATTERN.fullmatch, job.identity))
@@ -47,8 +46,8 @@ def list_unchecked_names(
     empty_digest = compute_file_digest(Path(os.devnull))
 
     def is_unchecked(name: str) -> bool:
-        # A model's working directory gets only the files of the identity.
-        if name not in digests and settings.program.model:
+        # The file server checks a later file when a rank reads it.
+        if name not in digests:
             return True
         paths = [os.path.join(directory, name) for directory in directories]
         # An input may be named like a log, as with `fort.10` and `> fort.6`.
@@ -56,7 +55,7 @@ def list_unchecked_names(
             digests.get(name, empty_digest) == empty_digest or any(map(_has_message, paths))
         ):
             return True
-        is_ignored = any(map(is_exempt, map(os.fsencode, paths)))
+        is_ignored = any(_is_ignored(path, settings.ignored_files) for path in paths)
         return name in log_names or is_generated_name(name) or is_ignored
 
     return set(filter(is_unchecked, set(names) - explicit_names)) if directories else set()
@@ -90,3 +89,10 @@ def _derive_log_pattern(name: str) -> str:
     """The logs of several agents or runs differ in a number, a host name or the stream."""
     is_log = re.search(r"(\A|[-_./])(logs?|out|err|stdout|stderr)([-_./0-9]|\Z)", name)
     return "" if is_log else re.sub(r"\d+", "0", name)
+
+
+def _is_ignored(path: str, patterns: Iterable[str]) -> bool:
+    return any(
+        fnmatch.fnmatchcase(f"{path}/", f"{os.path.abspath(os.path.expanduser(pattern))}/*")
+        for pattern in patterns
+    )

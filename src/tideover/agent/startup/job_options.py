@@ -4,7 +4,6 @@ Any node can become the coordinator, so one node's other value would take effect
 The store holds the values in force. They can be replaced only while no node runs the job.
 """
 
-import shlex
 from collections.abc import Callable
 
 import msgspec
@@ -89,14 +88,6 @@ def _list_options(settings: NodeSettings) -> dict[str, str]:
             "max-nodes": provisioning.max_node_count,
             "boot-timeout": f"{provisioning.boot_timeout_seconds:g}s",
             "fallback-delay": f"{provisioning.fallback_delay_seconds:g}s",
-        }
-    if model := settings.program.model:
-        values |= {
-            "restart-marker": repr(model.restart_marker),
-            "restart-files": sorted(model.restart_patterns),
-            "flushed-files": sorted(model.flushed_patterns),
-            "final-step": model.final_step,
-            "restart-hook": repr(shlex.join(model.restart_hook)),
         }
     return {name: str(value) for name, value in values.items()}
 

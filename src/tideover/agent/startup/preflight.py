@@ -1,9 +1,6 @@
 """Refuses a machine that cannot run its nodes, before any rank starts."""
 
-import os
-import platform
 import resource
-import shutil
 import socket
 
 from tideover.agent.settings import NodeSettings
@@ -11,8 +8,6 @@ from tideover.console import print_message
 from tideover.errors import ConfigurationError
 from tideover.listener import create_listener
 from tideover.memory import read_memory
-from tideover.rank.files.system_call_filter import read_kernel_version
-from tideover.system_calls import open_process_descriptor
 from tideover.units import format_size
 
 # Measured in journal/preflight.md. Memory is a lower bound, for a program without state.
@@ -22,51 +17,6 @@ _BASE_DESCRIPTOR_COUNT = 64
 _DESCRIPTORS_PER_RANK = 14
 _DESCRIPTORS_PER_NODE = 2
 CONNECT_TIMEOUT_SECONDS = 3.0
-SHARED_MEMORY_DIRECTORY = "/dev/shm"
-# MPICH's segments, measured in journal/deployment.md.
-_SHARED_BYTES_PER_RANK = 5 << 20
-
-
-def check_kernel(settings: NodeSettings) -> None:
-    """Only `--exec` needs more than Linux 4.18. The call is tried, since vendors backport it."""
-    if settings.program.model is None:
-        return
-    try:
-        os.close(open_process_descriptor(os.getpid()))
-    except OSError as error:
-        raise ConfigurationError(
-            "--exec needs the system call pidfd_open, which Linux has from 5.3 on and a "
-            f"container's seccomp profile must allow. On this Linux {platform.release()} it "
-            f"fails: {error.strerror}"
-        ) from error
-
-
-def check_verification_kernel() -> None:
-    """Without the filter, `verify` could not keep the program from changing files."""
-    try:
-        read_kernel_version()
-    except OSError as error:
-        raise ConfigurationError(
-            f"verify needs Linux 5.5 or later on x86_64 or aarch64, and {error.strerror}"
-        ) from error
-
-
-def check_shared_memory(settings: NodeSettings, local_node_count: int) -> None:
-    """MPICH crashes when its segments fill /dev/shm. An image needs no MPI library."""
-    model = settings.program.model
-    if model is None or model.uses_images:
-        return
-    total_bytes = shutil.disk_usage(SHARED_MEMORY_DIRECTORY).total
-    parameters = settings.parameters
-    rank_count = parameters.group_size * min(local_node_count, parameters.group_count)
-    required_bytes = rank_count * _SHARED_BYTES_PER_RANK
-    if 0 < total_bytes < required_bytes:  # An unlimited tmpfs reports 0.
-        raise ConfigurationError(
-            f"{SHARED_MEMORY_DIRECTORY} has only {format_size(total_bytes)}, and with --exec the "
-            f"MPI library needs at least {format_size(required_bytes)} there for {rank_count} "
-            "ranks. Enlarge it with `docker run --shm-size`, or in Kubernetes mount an emptyDir "
-            "with `medium: Memory` there"
-        )
 
 
 def check_memory(settings: NodeSettings, local_node_count: int) -> None:

@@ -8,8 +8,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tideover.errors import ConfigurationError
-from tideover.rank.affinity.reservation import THREAD_COUNT_VARIABLES
 
+THREAD_COUNT_VARIABLES = (
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMBA_NUM_THREADS",
+)
 NATIVE_LEVEL = "native"
 NUMPY_CORE_MODULE = "numpy._core._multiarray_umath"
 

@@ -18,15 +18,14 @@ from tideover.agent.startup.program import compute_identity, describe_difference
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
 from tideover.checks import Check
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
-from tideover.output.comparison import compute_file_digest
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
-from tideover.rank.compiled.settings import IMAGE_KEY
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.store.heartbeats import STATUS_KEY, read_status
 from tideover.store.keys import InvalidKeyError, get_digest_prefix, get_search_prefix
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 from tideover.store.rank_logs import RERUN_MARKER_PREFIX, Marker, RankLogWriter
+from tideover.support.comparison import compute_file_digest
 
 # What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
 _LEFTOVER_KEY = re.compile(
@@ -42,7 +41,6 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         ConfigurationError: A file is missing, or the node is unreachable at its own address.
     """
     check_address(settings)
-    model = settings.program.model
     input_paths = [Path(path) for path in settings.input_files]
     return JobDescription(
         format_version=FORMAT_VERSION,
@@ -54,8 +52,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         identity=compute_identity(settings.program, input_paths, settings.log_paths),
         log_names=list_log_names(settings),
         cpu_features=settings.cpu_features,
-        shared_directory=model.shared_directory if model else None,
-        stdin_digest=_hash_stdin(model.stdin_path if model else None),
+        stdin_digest=_hash_stdin(settings.program.stdin_path),
     )
 
 
@@ -114,8 +111,6 @@ def register_job(
         differences.append(
             f"--ranks-per-node was {job.group_size} and is now {proposed.group_size}"
         )
-    if IMAGE_KEY in identity and bool(job.shared_directory) != bool(proposed.shared_directory):
-        differences.append(f"--shared-directory was {job.shared_directory or 'not set'}")
     if len({job.stdin_digest, proposed.stdin_digest} - {None}) > 1:
         differences.append("the file of the model's standard input (< FILE) differs")
     if differences:
@@ -125,10 +120,10 @@ def register_job(
             + "".join(f"  {difference}\n" for difference in differences)
             + "Undo the change to resume it, choose another --job, or discard its state with "
             + "--fresh."
-            + ("" if IMAGE_KEY in identity else f" {advice}")
+            + f" {advice}"
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    if settings and settings.program.sandbox and Check.SOFTWARE not in settings.ignored_checks:
+    if settings and Check.SOFTWARE not in settings.ignored_checks:
         check_software(store, job.job_id, list_packages())
     if tail and is_correctable:  # A correction need not change the identity.
         store.delete_prefix(get_digest_prefix(job.job_id))

@@ -12,8 +12,7 @@ from tideover.archive.importer import CheckpointImport
 from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
-from tideover.protocol.records import JobDescription, Origin
-from tideover.rank.compiled.settings import EXECUTABLE_KEY
+from tideover.protocol.records import EXECUTABLE_KEY, JobDescription, Origin
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 
@@ -62,7 +61,7 @@ def add_origin(
         )
 
     def check_checkpoint(checkpoint: CheckpointReader) -> None:
-        if checkpoint.commit.step == 0 and settings.program.model is None:
+        if checkpoint.commit.step == 0 and not checkpoint.job.is_executable:
             raise ConfigurationError(
                 f"--restart-from {name}: its checkpoint is that of step 0, which every job runs "
                 "itself; omit --restart-from"

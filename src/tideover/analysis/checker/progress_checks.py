@@ -28,7 +28,7 @@ from tideover.protocol.history import (
     Resumed,
     SetupFinished,
 )
-from tideover.rank.compiled.settings import EXECUTABLE_KEY, IMAGE_KEY
+from tideover.protocol.records import EXECUTABLE_KEY, IMAGE_KEY
 
 
 @dataclass

@@ -20,7 +20,7 @@ from tideover.protocol.history import (
     TakeoverFinished,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
-from tideover.rank.compiled.settings import EXECUTABLE_KEY
+from tideover.protocol.records import EXECUTABLE_KEY
 
 
 def check_groups(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:

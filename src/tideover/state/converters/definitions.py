@@ -13,8 +13,8 @@ from typing import Any
 import xxhash
 
 from tideover.errors import ProgramError
-from tideover.rank.variables import is_installed, is_program_module
 from tideover.state.converters.base import UnsupportedValueError
+from tideover.state.variables import is_installed, is_program_module
 
 BUILTIN_FACTORIES: dict[str, Any] = {
     factory.__name__: factory

@@ -1,6 +1,6 @@
 """Matches messages with receives in MPI's order. A message matches only within its own step."""
 
-from tideover.native.functions import copy_bytes, exported, native
+from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate
 from tideover.transport.engine.operations import (
     activate_peer,
@@ -54,7 +54,7 @@ def queue_receive(engine: Engine, receive: Operation) -> None:
         activate_peer(engine, peer)
 
 
-@exported
+@native
 def find_message(engine: Engine, source: int, context: int, tag: int) -> Operation:
     """Return the oldest unexpected message that a receive would match, or 0."""
     if not engine.unexpected_count:
@@ -156,7 +156,7 @@ def store_payload(engine: Engine, link: Link, address: int, available_size: int)
     return size
 
 
-@exported
+@native
 def is_same_call(first: Header, second: Header) -> bool:
     """Compare two signatures. An element type of -1 matches every type."""
     difference, mask = first.call ^ second.call, _ELEMENT_TYPE_MASK

@@ -1,6 +1,6 @@
 """Starts sends and receives, and moves bytes on links of either kind. Nothing here blocks."""
 
-from tideover.native.functions import exported, native
+from tideover.native.functions import native
 from tideover.native.heap import allocate_zeros, free
 from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine.matching import post_receive
@@ -55,7 +55,7 @@ def _create_socket_link(engine: Engine, peer: Peer) -> Link:
     return link
 
 
-@exported
+@native
 def add_socket(engine: Engine, peer_rank: int, descriptor: int) -> None:
     """Only the first connection to a peer is used for sending."""
     peer = get_peer(engine, peer_rank)
@@ -68,7 +68,7 @@ def add_socket(engine: Engine, peer_rank: int, descriptor: int) -> None:
     watch_descriptor(engine, descriptor, link)
 
 
-@exported
+@native
 def add_ring(engine: Engine, peer_rank: int) -> Ring:
     return create_ring(engine, peer_rank)
 
@@ -85,7 +85,7 @@ def create_ring(engine: Engine, peer_rank: int) -> Ring:
     return link.ring
 
 
-@exported
+@native
 def disconnect_link(engine: Engine, link: Link) -> None:
     """Stop using the descriptor, which the caller closes. Sends to the link then queue."""
     if link.descriptor >= 0:
@@ -93,7 +93,7 @@ def disconnect_link(engine: Engine, link: Link) -> None:
     link.descriptor = -1
 
 
-@exported
+@native
 def drop_peer(engine: Engine, peer: Peer) -> None:
     """Forget the socket links and the counts of `peer`. Its queued sends count as complete."""
     previous, link = Link(0), engine.socket_links
@@ -223,7 +223,7 @@ def drain_rings(engine: Engine) -> bool:
     return has_moved
 
 
-@exported
+@native
 def compute_balance(engine: Engine, counts_arrivals: bool) -> int:
     """Return the messages sent minus those that have fully arrived, or else have been matched."""
     balance, peer = 0, engine.first_peer

@@ -1,6 +1,6 @@
 """Creates, queues, completes and releases operations."""
 
-from tideover.native.functions import copy_bytes, exported, native
+from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate, allocate_zeros, free
 from tideover.native.structures import get_size
 from tideover.transport.engine.state import (
@@ -101,7 +101,7 @@ def _add_operation(engine: Engine) -> Operation:
     return operation
 
 
-@exported
+@native
 def find_operation(engine: Engine, handle: int) -> Operation:
     """Return 0 if the operation has been released."""
     if not handle:

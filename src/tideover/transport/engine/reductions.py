@@ -6,7 +6,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from tideover.native.functions import allocate_on_stack, copy_bytes, exported, native
+from tideover.native.functions import allocate_on_stack, copy_bytes, native
 from tideover.native.structures import Array, Float32, Int32Array, Int64Array, UInt8
 from tideover.transport.messages import ELEMENT_TYPE_NAMES, OperationCode
 
@@ -78,7 +78,7 @@ _combine_float32 = _define_kernel(Float32Array)
 _combine_float64 = _define_kernel(Float64Array)
 
 
-@exported
+@native
 def has_kernel(element_type: int, operation: int) -> bool:
     if element_type == UINT8 or element_type == INT32 or element_type == INT64:
         return SUM <= operation <= LOR
@@ -89,7 +89,7 @@ def has_kernel(element_type: int, operation: int) -> bool:
     return element_type == BOOL and LAND <= operation <= LOR
 
 
-@exported
+@native
 def combine_buffers(
     element_type: int, operation: int, result: int, left: int, right: int, size: int
 ) -> None:

@@ -4,7 +4,7 @@ A plan is a list of instructions on the call's blocks (see `transport.plans`). A
 several blocks holds them back to back, after their sizes if sizes vary.
 """
 
-from tideover.native.functions import copy_bytes, exported, native
+from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
 from tideover.transport.engine.messaging import start_receive, start_send
@@ -53,13 +53,13 @@ _COLLECTIVE_SIZE = get_size(Collective)
 _BLOCK_SIZE = get_size(Block)
 
 
-@exported
+@native
 def pack_call(code: int, element_type: int, operation: int, peer: int) -> int:
     """Return the first word of a `messages.SIGNATURE`."""
     return code | (element_type & 0xFF) << 8 | (operation & 0xFF) << 16 | peer << 32
 
 
-@exported
+@native
 def classify_size(size: int) -> int:
     """Return the number of bits of `size`. Calls of one class have the same plan."""
     size_class = 0
@@ -68,12 +68,12 @@ def classify_size(size: int) -> int:
     return size_class
 
 
-@exported
+@native
 def get_plan_key(algorithm: int, size_class: int, root: int) -> int:
     return root << 11 | size_class << 4 | algorithm
 
 
-@exported
+@native
 def count_calls(communicator: Communicator) -> int:
     """Return the number of collective calls in this step."""
     is_current = communicator.step_serial == communicator.engine.step_serial

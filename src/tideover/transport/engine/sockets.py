@@ -4,7 +4,7 @@ from errno import EAGAIN, EINTR
 from select import EPOLLIN, EPOLLOUT
 from socket import MSG_DONTWAIT, MSG_NOSIGNAL
 
-from tideover.native.functions import allocate_on_stack, copy_bytes, exported, native
+from tideover.native.functions import allocate_on_stack, copy_bytes, native
 from tideover.native.libc import (
     EPOLL_CTL_ADD,
     EPOLL_CTL_DEL,
@@ -113,7 +113,7 @@ def _control_epoll(engine: Engine, action: int, descriptor: int, key: int, mask:
     epoll_ctl(engine.epoll_descriptor, action, descriptor, event)
 
 
-@exported
+@native
 def watch_descriptor(engine: Engine, descriptor: int, key: int) -> None:
     """`key` is a link's address, `CONTROL_KEY` or `DOORBELL_KEY`."""
     _control_epoll(engine, EPOLL_CTL_ADD, descriptor, key, EPOLLIN)

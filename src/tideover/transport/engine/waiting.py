@@ -4,7 +4,6 @@ from errno import EINTR
 
 from tideover.native.functions import (
     allocate_on_stack,
-    exported,
     fence_memory,
     native,
     pause_processor,
@@ -63,7 +62,7 @@ _MAX_EVENT_COUNT = 32
 _EVENTS_SIZE = _MAX_EVENT_COUNT * EPOLL_EVENT_SIZE
 
 
-@exported
+@native
 def begin_idle_period(policy: PollingPolicy, now: int) -> None:
     if policy.spin_end_time:
         policy.spin_backoff //= 2
@@ -73,7 +72,7 @@ def begin_idle_period(policy: PollingPolicy, now: int) -> None:
         policy.spin_end_time = now + SPIN_TIME
 
 
-@exported
+@native
 def choose_pause(policy: PollingPolicy, now: int) -> int:
     if now < policy.spin_end_time:
         return SPIN
@@ -84,7 +83,7 @@ def choose_pause(policy: PollingPolicy, now: int) -> int:
     return SLEEP if now < policy.resume_time else YIELD
 
 
-@exported
+@native
 def record_yield(policy: PollingPolicy, start_time: int, end_time: int) -> None:
     if end_time - start_time <= CONTENDED_YIELD_TIME:
         policy.uncontended_count += 1

@@ -1,0 +1,76 @@
+"""The Linux calls that `mmap` lacks: huge pages for memory files, and mappings at a set address."""
+
+import ctypes
+import mmap
+import os
+
+from tideover.alignment import round_up
+
+HUGE_PAGE_BYTES = 2 << 20
+
+_MAP_FIXED = 0x10
+_MADV_COLLAPSE = 25
+_FAILED = ctypes.c_void_p(-1).value
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+_libc.mmap.restype = _pointer
+_libc.mmap.argtypes = [_pointer, _size, _int, _int, _int, ctypes.c_int64]
+_libc.madvise.argtypes = [_pointer, _size, _int]
+
+
+class AlignedMemory(mmap.mmap):
+    """Private memory that has `byte_count` bytes from a huge page boundary on.
+
+    Whatever is mapped over it is unmapped with it.
+
+    Attributes:
+        start: The boundary's offset.
+        address: The boundary's address.
+    """
+
+    start: int
+    address: int
+
+    def __new__(cls, byte_count: int) -> "AlignedMemory":
+        memory = super().__new__(cls, -1, byte_count + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+        memory.address = round_up(address, HUGE_PAGE_BYTES)
+        memory.start = memory.address - address
+        return memory
+
+
+def map_file_at(address: int, byte_count: int, flags: int, descriptor: int, offset: int) -> None:
+    """Atomically replace the mapping at `address`."""
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    _check(_libc.mmap(address, byte_count, protection, flags | _MAP_FIXED, descriptor, offset))
+
+
+def map_file(descriptor: int, byte_count: int, *, is_populated: bool) -> memoryview:
+    """Return a shared mapping that is aligned for the file's huge pages."""
+    memory = AlignedMemory(byte_count)
+    flags = mmap.MAP_SHARED | (mmap.MAP_POPULATE if is_populated else 0)
+    map_file_at(memory.address, byte_count, flags, descriptor, 0)
+    return memoryview(memory)[memory.start : memory.start + byte_count]
+
+
+def allocate_huge_pages(descriptor: int, byte_count: int) -> bool:
+    """Back the whole huge pages of a memory file that has no data. Return whether the kernel could.
+
+    Unlike MADV_HUGEPAGE, MADV_COLLAPSE (Linux 6.1) works with the default `shmem_enabled`.
+    """
+    byte_count -= byte_count % HUGE_PAGE_BYTES
+    if not byte_count:
+        return False
+    os.ftruncate(descriptor, byte_count)
+    for offset in range(0, byte_count, HUGE_PAGE_BYTES):
+        os.pwrite(descriptor, b"\0", offset)  # The kernel does not collapse an empty range.
+    with AlignedMemory(byte_count) as memory:
+        map_file_at(memory.address, byte_count, mmap.MAP_SHARED, descriptor, 0)
+        # mmap.madvise would hold the interpreter's lock.
+        return bool(_libc.madvise(memory.address, byte_count, _MADV_COLLAPSE) == 0)
+
+
+def _check(result: int) -> None:
+    if result == _FAILED:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -1,0 +1,208 @@
+"""All instances of one node: starts them, samples them and finds the one that a peer asks for."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tideover.agent.connections.requests import (
+    FenceRequest,
+    FileRequest,
+    RankRequest,
+)
+from tideover.agent.context import NodeContext
+from tideover.agent.sandboxes.fences import FenceTable
+from tideover.agent.sandboxes.instance import SandboxInstance
+from tideover.agent.sandboxes.shared_words import STEP
+from tideover.agent.sandboxes.slowdown import Slowdown, SlowdownMeter, StepMark
+from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
+from tideover.protocol import history, instructions
+from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
+
+# A peer's connection waits this many failure timeouts for this node to learn the same plan.
+PLAN_TIMEOUTS = 4
+STEP_ENTRY_SECONDS = 1.0
+MAX_STALL_WARNING_SECONDS = 120.0
+
+
+class Instances:
+    """Executes `ApplyPlan` and the instructions for instances."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        print_lines: Callable[[LinesPrinted], None],
+        print_error_text: Callable[[ErrorTextPrinted], None],
+    ) -> None:
+        self.instances: dict[str, SandboxInstance] = {}
+        # After the job's failure, their file servers serve each other until the agent exits.
+        self._failed_instances: dict[str, SandboxInstance] = {}
+        self.plan = Plan(PlanHeader(), (None,) * context.settings.parameters.group_count)
+        self.slowdown = SlowdownMeter(self._record_slowdown)
+        self._stopped_at = 0.0
+        self._sampled_mark: StepMark | None = None
+        self._context = context
+        self._print_error_text = print_error_text
+        self._print_lines = print_lines
+        self._changed = asyncio.Event()
+        self._step_entry = (-1, 0.0)
+        self._stalled_since: dict[tuple[str, int], float | None] = {}
+        self._reserved_bytes = 0
+        self._fences = FenceTable(context.settings.parameters.group_count)
+
+    @property
+    def log_share(self) -> float:
+        """The highest of the instances, or 0 under a simulated link cap, which logs bypass."""
+        if self._context.settings.link_bytes_per_second is not None:
+            return 0.0
+        return max((instance.log_share for instance in self.instances.values()), default=0.0)
+
+    @property
+    def is_restoring(self) -> bool:
+        """Whether an instance has yet to join the current generation."""
+        return any(instance.links.generation is None for instance in self.instances.values())
+
+    def measure_slowdown(self, work: BackgroundWork | None) -> None:
+        """Pass the last step of rank 0 to the meter, if it has run here since the last hold."""
+        now, mark = time.monotonic(), None
+        instance = next((item for item in self.instances.values() if item.group == 0), None)
+        if instance is None or instance.links.generation is None or instance.captures.is_held:
+            self._stopped_at = now
+            self._sampled_mark = None
+        elif (mark := self._read_mark(instance.ranks[0].words, now)).time <= self._stopped_at:
+            mark = None
+        self.slowdown.update(work, mark, now)
+        if instance is None:  # Another node's measurements replace these.
+            self.slowdown = SlowdownMeter(self._record_slowdown)
+
+    def _read_mark(self, words: memoryview, now: float) -> StepMark:
+        """A step has the time of the sample that first shows it."""
+        if self._sampled_mark is None:
+            self._sampled_mark = StepMark(words[STEP], self._stopped_at)
+        elif self._sampled_mark.step != words[STEP]:
+            self._sampled_mark = StepMark(words[STEP], now)
+        return self._sampled_mark
+
+    def reserve_buffers(self, group_bytes: int) -> None:
+        """Allocate a spare's buffers in the background, again if the pieces' size doubles."""
+        if group_bytes <= 2 * self._reserved_bytes:
+            return
+        self._reserved_bytes = group_bytes
+        pool, parameters = self._context.cache.pool, self._context.settings.parameters
+        used_count = 2 * parameters.replica_count
+        # Uneven pieces may fit none of them, and must not spill to disk because of that.
+        bundle_count = min(used_count, pool.memory_budget_bytes // group_bytes - used_count)
+        if bundle_count > 0:
+            piece_count = bundle_count * parameters.group_size
+            byte_counts = [group_bytes // parameters.group_size] * piece_count
+            self._context.tasks.start(self._context.cache.reserve_buffers(byte_counts))
+
+    def apply_plan(self, plan: Plan) -> None:
+        """Use new routes."""
+        self.plan = plan
+        for instance in self.instances.values():
+            instance.apply_plan(plan)
+        self._announce_change()
+
+    def execute(self, instruction: instructions.InstanceInstruction) -> None:
+        """Start an instance, or pass the instruction to it."""
+        instance_id = instruction.instance_id
+        if isinstance(instruction, instructions.StartInstance):
+            self.instances[instance_id] = SandboxInstance(
+                self._context, instruction, self.plan, self._print_lines, self._print_error_text
+            )
+        else:
+            self.instances[instance_id].execute(instruction)
+        if isinstance(instruction, instructions.StopInstance):
+            instance = self.instances.pop(instance_id)
+            if instruction.saves_evidence:
+                self._failed_instances[instance_id] = instance
+        self._context.cache.local_groups = {item.group for item in self.instances.values()}
+        self._announce_change()
+
+    def sample(self, uses_cpu: bool) -> tuple[Progress, ...]:
+        """Pass on the ranks' lines, and return where the ranks are."""
+        samples = []
+        previous, self._stalled_since = self._stalled_since, {}
+        for instance in self.instances.values():
+            instance.flush_lines()
+            progress = instance.sample()
+            progress = replace(progress, is_computing=uses_cpu and bool(progress.busy_ranks))
+            samples.append(progress)
+            self._record_step(instance, progress)
+            has_timeout = self._context.settings.parameters.is_step_timeout_fixed
+            if progress.busy_ranks and (progress.step > 0 or (uses_cpu and not has_timeout)):
+                marker = (instance.instance_id, progress.step)
+                since = previous.get(marker, time.monotonic())
+                self._stalled_since[marker] = self._warn_of_stall(instance, progress, since)
+        return tuple(samples)
+
+    async def accept_rank_connection(self, connection: socket.socket, request: RankRequest) -> None:
+        """Hand the connection to its rank once both nodes follow the same plan."""
+        async with asyncio.timeout(PLAN_TIMEOUTS * self._context.network.timeout_seconds):
+            while request.generation >= self.plan.header.generation:
+                instance = self.instances.get(request.target_instance_id)
+                if instance is not None and instance.links.is_expected(request):
+                    instance.links.accept(connection, request)
+                    return
+                await self._changed.wait()
+        connection.close()
+
+    async def accept_file_connection(self, connection: socket.socket, request: FileRequest) -> None:
+        """Hand the connection to a file server once both nodes follow the same plan."""
+        async with asyncio.timeout(PLAN_TIMEOUTS * self._context.network.timeout_seconds):
+            while request.generation >= self.plan.header.generation:
+                instance = (self.instances | self._failed_instances).get(request.target_instance_id)
+                if instance is not None and instance.files.is_expected(request):
+                    instance.files.accept(connection, request)
+                    return
+                await self._changed.wait()
+        connection.close()
+
+    async def serve_fence(self, connection: socket.socket, request: FenceRequest) -> None:
+        """Answer before the caller's timeout, whether or not the fence is decided."""
+        network = self._context.network
+        result = await self._fences.enter(request, network.timeout_seconds / 2)
+        await network.reply(connection, result)
+
+    def _record_step(self, instance: SandboxInstance, progress: Progress) -> None:
+        if instance.group != 0 or instance.links.generation is None:
+            return
+        now, (recorded_step, recorded_at) = time.monotonic(), self._step_entry
+        if progress.step != recorded_step and now - recorded_at >= STEP_ENTRY_SECONDS:
+            self._step_entry = (progress.step, now)
+            self._context.record(
+                history.StepReached(
+                    instance_id=instance.instance_id,
+                    group=0,
+                    step=progress.step,
+                    step_seconds=instance.step_seconds / progress.step_stride,
+                )
+            )
+
+    def _record_slowdown(self, slowdown: Slowdown) -> None:
+        cause, start_time, end_time, *seconds = slowdown
+        offset = time.time() - time.monotonic()
+        self._context.record(
+            history.StepsSlowed(cause, start_time + offset, end_time + offset, *seconds)
+        )
+
+    def _warn_of_stall(
+        self, instance: SandboxInstance, progress: Progress, since: float | None
+    ) -> float | None:
+        """Report a busy rank once, well before the step timeout. Return None after that."""
+        timeout = self._context.settings.parameters.step_timeout_seconds
+        delay = min(timeout / 2, max(MAX_STALL_WARNING_SECONDS, 10 * instance.step_seconds))
+        if since is None or time.monotonic() - since < delay:
+            return since
+        rank = progress.busy_ranks[0]
+        location = f"step {progress.step}" if progress.step > 0 else "set-up or step 0"
+        message = f"rank {rank} has been in {location} for {delay:.0f} s"
+        self._context.record(history.Problem(message=message))
+        return None
+
+    def _announce_change(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()

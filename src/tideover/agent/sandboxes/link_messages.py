@@ -1,0 +1,29 @@
+"""The messages between `RankLinks` and a rank."""
+
+import msgspec
+
+
+class Attach(msgspec.Struct, frozen=True):
+    """Start to communicate in a new generation."""
+
+
+class AddConnection(msgspec.Struct, frozen=True):
+    """Descriptor: an authenticated TCP socket."""
+
+    peer_rank: int
+
+
+class DropConnections(msgspec.Struct, frozen=True):
+    """These groups have moved."""
+
+    groups: tuple[int, ...]
+
+
+class LinkLost(msgspec.Struct, frozen=True):
+    """`route_change_count` counts the `Attach` and `DropConnections` messages handled so far."""
+
+    peer_rank: int
+    route_change_count: int
+
+
+ToRank = Attach | AddConnection | DropConnections

@@ -1,0 +1,190 @@
+"""Opens the TCP connections of one instance's ranks, and closes those that a plan makes stale.
+
+The agent keeps a duplicate of each socket. So a rank that exits or crashes does not break its
+peers' connections, and only the loss of a node or of the network does.
+"""
+
+import asyncio
+import fcntl
+import socket
+import struct
+import termios
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Protocol
+
+from tideover.agent.connections.requests import RankRequest
+from tideover.agent.context import NodeContext
+from tideover.agent.sandboxes import link_messages as messages
+from tideover.protocol import events
+from tideover.protocol.identifiers import Epoch
+from tideover.protocol.messages import LinkFailure, Plan, Route, Traffic
+
+# tcpi_bytes_acked and tcpi_bytes_received in `struct tcp_info` of linux/tcp.h.
+_TCP_INFO = struct.Struct("120xQQ")
+
+
+class LinkedRank(Protocol):
+    """The receiver of connections."""
+
+    rank: int
+
+    def send(self, message: messages.ToRank, descriptors: Sequence[int], /) -> None:
+        """Deliver an `Attach`, `AddConnection` or `DropConnections`."""
+
+
+class RankLinks:
+    """The connections of one instance.
+
+    Attributes:
+        generation: The generation that the ranks are attached to, while that is the plan's.
+    """
+
+    def __init__(
+        self, context: NodeContext, instance_id: str, ranks: Sequence[LinkedRank], plan: Plan
+    ) -> None:
+        self.generation: Epoch | None = None
+        self.plan = plan
+        self._context = context
+        self._instance_id = instance_id
+        self._ranks = ranks
+        self._group_size = context.settings.parameters.group_size
+        self._sockets: dict[int, list[socket.socket]] = defaultdict(list)
+        # The (rank, peer rank) pairs that have a connection, or will get one without a request.
+        self._pairs: set[tuple[int, int]] = set()
+        self._stale_pairs: set[tuple[int, int]] = set()
+        self._route_change_count = 0
+
+    def attach(self, generation: Epoch, channel_descriptors: list[int]) -> None:
+        """Start a generation with no connection."""
+        self.detach()
+        self.generation = generation
+        self._broadcast(messages.Attach(), channel_descriptors)
+
+    def detach(self) -> None:
+        """Close all connections, and open no more."""
+        self.generation = None
+        for connections in self._sockets.values():
+            for connection in connections:
+                connection.close()
+        self._sockets.clear()
+        self._pairs.clear()
+        self._stale_pairs.clear()
+
+    def apply_plan(self, plan: Plan) -> None:
+        """Close the connections to the groups that moved. The ranks hold while that happens."""
+        previous, self.plan = self.plan, plan
+        if self.generation != plan.header.generation:
+            self.detach()
+            return
+        pairs = enumerate(zip(previous.routes, plan.routes, strict=True))
+        if moved_groups := tuple(group for group, (old, new) in pairs if old != new):
+            self._broadcast(messages.DropConnections(moved_groups), [])
+            for group in moved_groups:
+                for connection in self._sockets.pop(group, ()):
+                    connection.close()
+            stale = {pair for pair in self._pairs if pair[1] // self._group_size in moved_groups}
+            self._pairs -= stale
+            self._stale_pairs |= stale
+
+    def reconnect(self) -> None:
+        """Replace the closed connections when the hold ends; a new instance accepts none before.
+
+        Left to the ranks, they would be opened one communication round after the other.
+        """
+        while self._stale_pairs:
+            rank, peer_rank = self._stale_pairs.pop()
+            self.connect(self._ranks[rank % self._group_size], peer_rank)
+
+    def is_expected(self, request: RankRequest) -> bool:
+        """Return whether the request fits this instance's generation and routes."""
+        route = self._get_route(request.source_rank)
+        is_routed = route is not None and route.instance_id == request.source_instance_id
+        return is_routed and request.generation == self.generation
+
+    def accept(self, connection: socket.socket, request: RankRequest) -> None:
+        """Hand an expected connection to its rank."""
+        rank = self._ranks[request.target_rank % self._group_size]
+        self._hand_over(connection, rank, request.source_rank)
+
+    def connect(self, rank: LinkedRank, peer_rank: int) -> None:
+        """Open a connection in the background, for as long as the route is current."""
+        route = self._get_route(peer_rank)
+        is_new = (rank.rank, peer_rank) not in self._pairs
+        if self.generation is not None and route is not None and is_new:
+            self._pairs.add((rank.rank, peer_rank))
+            request = RankRequest(
+                self.generation, self._instance_id, rank.rank, route.instance_id, peer_rank
+            )
+            self._context.tasks.start(self._connect(rank, route, request))
+
+    def report_loss(self, message: messages.LinkLost) -> None:
+        """Report a broken connection, unless the rank has yet to learn that its route is stale."""
+        route = self._get_route(message.peer_rank)
+        if route is not None and message.route_change_count == self._route_change_count:
+            self.report_failure(route)
+
+    def measure_traffic(self) -> tuple[Traffic, ...]:
+        """Return the byte counts per peer group, or none if the kernel does not have them."""
+        try:
+            return tuple(
+                Traffic(
+                    group, len(sockets), *map(sum, zip(*map(_count_bytes, sockets), strict=True))
+                )
+                for group, sockets in sorted(self._sockets.items())
+            )
+        except (OSError, struct.error):
+            return ()
+
+    async def _connect(self, rank: LinkedRank, route: Route, request: RankRequest) -> None:
+        def is_current() -> bool:
+            is_routed = self._get_route(request.target_rank) == route
+            return is_routed and self.generation == request.generation
+
+        while is_current():
+            try:
+                connection = await self._context.network.connect(
+                    route.node_id, route.address, request
+                )
+            except OSError:
+                if is_current():
+                    self.report_failure(route)
+                await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
+                continue
+            if is_current():
+                self._hand_over(connection, rank, request.target_rank)
+            else:
+                connection.close()
+            return
+
+    def _hand_over(self, connection: socket.socket, rank: LinkedRank, peer_rank: int) -> None:
+        self._sockets[peer_rank // self._group_size].append(connection)
+        self._pairs.add((rank.rank, peer_rank))
+        rank.send(messages.AddConnection(peer_rank), [connection.fileno()])
+
+    def report_failure(self, route: Route) -> None:
+        """Tell the coordinator that a connection to `route` has failed."""
+        if self.generation is not None:
+            failure = LinkFailure(
+                route.node_id, self.generation, route.instance_id, self._instance_id
+            )
+            self._context.submit(events.LinkFailed(failure))
+
+    def _get_route(self, rank: int) -> Route | None:
+        return self.plan.routes[rank // self._group_size]
+
+    def _broadcast(self, message: messages.ToRank, descriptors: list[int]) -> None:
+        self._route_change_count += 1
+        for rank in self._ranks:
+            rank.send(message, descriptors)
+
+
+def _count_bytes(connection: socket.socket) -> tuple[int, int, int]:
+    """Return how many bytes were written to the socket, have arrived, and are unread."""
+    data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    acknowledged_bytes, received_bytes = _TCP_INFO.unpack(data)
+    queued_bytes, unread_bytes = (
+        struct.unpack("i", fcntl.ioctl(connection, request, bytes(4)))[0]
+        for request in (termios.TIOCOUTQ, termios.FIONREAD)
+    )
+    return acknowledged_bytes + queued_bytes, received_bytes, unread_bytes

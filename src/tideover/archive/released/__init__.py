@@ -1,0 +1,1 @@
+"""Reads the stored formats 1 and 2."""

@@ -1,0 +1,111 @@
+"""Turns the command and its options into a program."""
+
+import os
+import shutil
+import stat
+import sys
+from pathlib import Path
+
+from tideover.agent.startup.program import Program
+from tideover.cli.options import JobOptions
+from tideover.errors import ConfigurationError
+from tideover.job_token import get_default_token_file
+from tideover.mpi.service import build_libraries
+from tideover.sandbox.machine import check_machine
+
+_ELF_MAGIC = b"\x7fELF"
+_LAUNCHERS = ("mpiexec", "mpirun", "srun")
+# botocore reads keys from these files, and the variables override their paths.
+_KEY_FILES = {
+    "AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials",
+    "AWS_CONFIG_FILE": "~/.aws/config",
+    "AWS_WEB_IDENTITY_TOKEN_FILE": "",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE": "",
+}
+
+
+def create_program(options: JobOptions) -> Program:
+    """Return the command of each rank, if this machine can run it."""
+    target, *arguments = _resolve_command(options)
+    for directory in options.job_directories or ():
+        if not directory.is_dir():
+            raise ConfigurationError(f"--job-directory {directory} is not a directory")
+    if problems := check_machine():
+        raise ConfigurationError("\n".join(problem.describe() for problem in problems))
+    build_libraries()
+    return Program(
+        target=target,
+        arguments=tuple(arguments),
+        launch_directory=os.getcwd(),
+        job_directories=tuple(map(os.path.realpath, options.job_directories or ())),
+        secret_paths=_list_secret_paths(options.token_file),
+        passed_variables=tuple(options.passed_variables or ()),
+        may_reset_connections=options.may_reset_connections,
+        stdin_path=locate_stdin(),
+    )
+
+
+def _resolve_command(options: JobOptions) -> list[str]:
+    """A Python script or module runs on this interpreter."""
+    name, *arguments = options.command
+    if options.is_module:
+        if options.is_executable:
+            raise ConfigurationError("-m cannot be combined with --exec")
+        return [sys.executable, "-m", *options.command]
+    if os.path.basename(name).partition(".")[0] in _LAUNCHERS:
+        raise ConfigurationError(
+            f"omit {name}: give tideover the program itself, and the number of ranks with -n"
+        )
+    if not options.is_executable and _is_python_script(name):
+        if not os.path.isfile(name):
+            raise ConfigurationError(f"cannot read script {name}: it is not a file")
+        return [sys.executable, os.path.abspath(name), *arguments]
+    return [_find_executable(name), *arguments]
+
+
+def _is_python_script(name: str) -> bool:
+    """A file that the kernel cannot start, or that names Python, is a Python script."""
+    first_line = _read_start(name).partition(b"\n")[0]
+    if name.endswith(".py") or (first_line.startswith(b"#!") and b"python" in first_line):
+        return True
+    return os.path.isfile(name) and not first_line.startswith((_ELF_MAGIC, b"#!"))
+
+
+def locate_stdin() -> str | None:
+    """A file that has been read from is the script of a shell, not the model's input."""
+    try:
+        status = os.fstat(0)
+    except OSError:  # It is closed.
+        return os.devnull
+    if stat.S_ISREG(status.st_mode) and status.st_nlink and not os.lseek(0, 0, os.SEEK_CUR):
+        return os.readlink("/proc/self/fd/0")
+    return os.devnull if stat.S_ISCHR(status.st_mode) else None
+
+
+def _list_secret_paths(token_file: Path | None) -> tuple[str, ...]:
+    key_files = (os.environ.get(name, default) for name, default in _KEY_FILES.items())
+    paths = filter(None, (token_file, get_default_token_file(), *key_files))
+    return tuple(os.path.realpath(os.path.expanduser(path)) for path in paths)
+
+
+def _find_executable(name: str) -> str:
+    """Look in the current directory, then in PATH."""
+    path = shutil.which(os.path.join(".", name)) or shutil.which(name)
+    if path is None:
+        problem = "is not an executable file" if os.path.exists(name) else "was not found"
+        raise ConfigurationError(f"{name} {problem}")
+    first_line = _read_start(path).partition(b"\n")[0]
+    if not first_line.startswith((_ELF_MAGIC, b"#!")):
+        raise ConfigurationError(
+            f"{name} is neither a Linux program nor a script that starts with #!"
+        )
+    if first_line.startswith(b"#!") and first_line.endswith(b"\r"):
+        raise ConfigurationError(f"{name} has Windows line ends; run dos2unix on it")
+    return os.path.abspath(path)
+
+
+def _read_start(path: str) -> bytes:
+    if not (os.path.isfile(path) and os.access(path, os.R_OK)):
+        return b""
+    with open(path, "rb") as file:
+        return file.read(256)

@@ -1,1 +1,0 @@
-"""Protects compiled models."""

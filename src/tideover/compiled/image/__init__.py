@@ -1,1 +1,0 @@
-"""Protects an unmodified MPI program by images of its processes. See docs/compiled.md."""

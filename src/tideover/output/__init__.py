@@ -1,1 +1,0 @@
-"""Output directories: snapshots, exact restore and publication to the store."""

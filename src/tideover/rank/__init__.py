@@ -1,1 +1,0 @@
-"""The rank process: the Job, the step loop and the state encoding."""

@@ -1,1 +1,0 @@
-"""Binds ranks to cores. See journal/quiet-agents.md."""

@@ -1,1 +1,0 @@
-"""Watches the files that a rank uses outside its output directory."""

@@ -1,1 +1,0 @@
-"""Saves and restores the read positions of the files that stay open across steps."""

@@ -1,1 +1,0 @@
-"""Saves what steps change inside libraries. See journal/bug-k1-native-state.md."""

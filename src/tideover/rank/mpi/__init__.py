@@ -1,1 +1,0 @@
-"""The API of mpi4py, on `tideover.transport`."""

@@ -1,1 +1,0 @@
-"""Saves the variables that steps change outside the state. See journal/hidden-state.md."""

@@ -1,1 +1,0 @@
-"""The launcher's part of `tideover verify`."""
