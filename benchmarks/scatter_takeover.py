@@ -18,8 +18,8 @@ from pathlib import Path
 
 import psutil
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import JobDriver
+from tests.harness import gated_jobs as gated
+from tests.harness.driver import JobDriver
 from tideover.protocol import history
 from tideover.units import parse_size
 

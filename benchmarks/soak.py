@@ -24,12 +24,12 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import psutil
+from tests.compiled import builds
 
 from benchmarks.scaled_lab import NOTICE_SECONDS, PIECE_BYTES, ScaledLab
-from tests.compiled import builds
-from tests.end_to_end import gated_jobs
-from tests.end_to_end.harness import read_files
-from tests.faults.driver import FaultDriver, Workload
+from tests.harness import gated_jobs
+from tests.harness.commands import read_files
+from tests.harness.workload import FaultDriver, Workload
 from tests.veros.test_faults import ACC, run_references
 from tideover.protocol import history
 

@@ -11,10 +11,10 @@ import hypothesis
 import pytest
 
 import tideover
-from tests.end_to_end.harness import RANK_VARIABLES, JobDriver
+from tests.harness.driver import RANK_VARIABLES, JobDriver
+from tests.harness.loopback_s3 import S3Endpoint
+from tests.harness.sandbox_job import SandboxJob
 from tests.isolation import CHILD_VARIABLE, run_isolated_test
-from tests.sandbox.harness import Sandbox
-from tests.sandbox.loopback_s3 import S3Endpoint
 
 # No installation can remove these causes.
 HARDWARE_SKIP_REASONS = (
@@ -64,8 +64,8 @@ def pytest_configure(config):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem):
-    """A test with a `sandbox` already runs its program in other processes."""
-    is_isolated = pyfuncitem.get_closest_marker("isolated") and "sandbox" not in pyfuncitem.funcargs
+    """A test with a `job` already runs its program in other processes."""
+    is_isolated = pyfuncitem.get_closest_marker("isolated") and "job" not in pyfuncitem.funcargs
     if not is_isolated or CHILD_VARIABLE in os.environ:
         return None
     run_isolated_test(pyfuncitem)
@@ -96,26 +96,21 @@ def kernel_support():
 
 
 @pytest.fixture
-def job(tmp_path):
-    with contextlib.closing(JobDriver(tmp_path)) as driver:
+def job(tmp_path, tmp_path_factory):
+    with contextlib.closing(JobDriver(tmp_path, tmp_path_factory.mktemp("root"))) as driver:
         yield driver
-        driver.print_status()
-    driver.print_errors()
+    driver.print_logs()  # pytest shows this after a failure.
 
 
 @pytest.fixture
-def sandbox(tmp_path_factory):
-    # The directory's name omits the test's name, which could match a pattern for an error message.
-    instance = Sandbox(tmp_path_factory.mktemp("case"))
-    yield instance
-    instance.kill_processes()
-    instance.print_logs()
+def sandbox_job(kernel_support, job):
+    return SandboxJob(job)
 
 
 @pytest.fixture
-def s3(sandbox, monkeypatch):
+def s3(job, monkeypatch):
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    endpoint = S3Endpoint(sandbox)
+    endpoint = S3Endpoint(job)
     yield endpoint
-    sandbox.kill_processes()
+    job.kill_processes()
     endpoint.close()

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from tests.end_to_end.harness import wait_until
+from tests.harness.commands import wait_until
 from tideover.removal_guard import RemovalGuard
 
 PROGRAM = """

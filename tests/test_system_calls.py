@@ -9,14 +9,13 @@ from pathlib import Path
 import pytest
 
 import tideover
-from tests.compiled.builds import CONDA_PROGRAMS, needs_conda_mpich
+from tests.harness.builds import CONDA_PROGRAMS
 from tideover.system_calls import create_memory_file, open_process_descriptor
 
 # The contents of these modules depend on the glibc and kernel headers of Python's build.
 MODULES = "os|signal|socket|fcntl|mmap|select|resource|time|errno"
 
 
-@needs_conda_mpich
 def test_conda_python_has_every_name_that_the_source_uses():
     source = "".join(path.read_text() for path in Path(tideover.__file__).parent.rglob("*.py"))
     pairs = set(re.findall(rf"(?<![\w.])({MODULES})\.(\w+)", source))

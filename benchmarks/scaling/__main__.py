@@ -24,8 +24,8 @@ import psutil
 
 from benchmarks.scaling import costs
 from benchmarks.scaling.probes import PATH_VARIABLE, read_probes
-from tests.faults.driver import FaultDriver, Workload
-from tests.faults.fault_sequence import FaultSequence
+from tests.harness.fault_sequence import FaultSequence
+from tests.harness.workload import FaultDriver, Workload
 from tideover.protocol import history
 
 POLL_SECONDS = 2.0

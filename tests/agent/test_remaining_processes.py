@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.sandbox.harness import wait_until
+from tests.harness.commands import poll_until
 from tideover.agent.ranks import remaining_processes
 from tideover.output import background_writers
 
@@ -23,7 +23,7 @@ def test_process_is_awaited_up_to_a_limit_unless_it_is_idle(tmp_path, monkeypatc
     directory = tmp_path if kind == "runs in the directory" else None
     with subprocess.Popen([name, "600"], executable="sleep", cwd=directory) as process:
         try:
-            wait_until(lambda: "sleep" in Path(f"/proc/{process.pid}/wchan").read_text())
+            poll_until(lambda: "sleep" in Path(f"/proc/{process.pid}/wchan").read_text())
             assert remaining.get_exit_code() is None
             assert remaining.get_exit_code() == (0 if kind == "idle" else None)
             monkeypatch.setattr(remaining_processes, "MAX_WAIT_SECONDS", 0)

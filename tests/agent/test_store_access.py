@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from tests.sandbox.harness import wait_until
+from tests.harness.commands import poll_until
 from tideover.agent.context import NodeContext
 from tideover.agent.store_access import StoreAccess
 from tideover.errors import StoreError
@@ -37,6 +37,6 @@ def test_long_attempt_after_short_failures_does_not_count_as_failing():
         counts.extend(context.store_failure_counts.values())
         if len(counts) < 4:
             raise StoreError("connection refused")
-        return wait_until(lambda: not any(context.store_failure_counts.values()), 30)
+        return poll_until(lambda: not any(context.store_failure_counts.values()), 30)
 
     assert asyncio.run(NodeContext.call_store(context, transfer))

@@ -4,14 +4,14 @@ from pathlib import Path
 
 import pytest
 
-from tests.sandbox.jobs import require_step, require_success
-from tests.sandbox.mounts import UNSHARE
+from tests.harness.mounts import UNSHARE
+from tests.harness.operations import require_success
 
 
 @pytest.mark.xfail(reason="K17: only known libraries are pinned or compared", strict=False)
-def test_library_that_selects_other_code_after_a_resume_is_exact_or_stops_the_job(sandbox):
+def test_library_that_selects_other_code_after_a_resume_is_exact_or_stops_the_job(job):
     """The library reads /proc/cpuinfo, and the last step is the first to call it."""
-    (sandbox.current_directory / "kernel.c").write_text("""
+    (job.directory / "kernel.c").write_text("""
         #include <stdio.h>
         #include <string.h>
         int get_lane_count(void) {
@@ -22,18 +22,18 @@ def test_library_that_selects_other_code_after_a_resume_is_exact_or_stops_the_jo
             return fclose(file), lane_count;
         }
     """)
-    compiler = sandbox.start_command("gcc", "-shared", "-fPIC", "-o", "kernel.so", "kernel.c")
+    compiler = job.start_process("gcc", "-shared", "-fPIC", "-o", "kernel.so", "kernel.c")
     require_success(compiler, "the library is built")
-    sandbox.write_program(
+    job.write_program(
         setup='import ctypes; library = ctypes.CDLL("./kernel.so")',
         step='if step == 199: state["u"] += library.get_lane_count()',
     )
-    expected, options = sandbox.run_reference(), ("--cpu-level", "x86-64-v2")
-    first = sandbox.start_launcher(*options)
-    require_step(sandbox, 10)
-    require_success(sandbox.run_tideover("stop"), "the job stops")
-    first.wait_for_exit()
-    path = sandbox.root / "cpuinfo"
+    expected, options = job.run_reference(), ("--cpu-level", "x86-64-v2")
+    first = job.start_model(*options)
+    job.wait_for_step(10)
+    require_success(job.try_command("stop"), "the job stops")
+    first.wait()
+    path = job.root / "cpuinfo"
     path.write_text(Path("/proc/cpuinfo").read_text().replace(" sse2 ", " sse2 avx10 "))
     prefix = (*UNSHARE, "sh", "-c", 'mount --bind "$0" /proc/cpuinfo && exec "$@"', path)
-    sandbox.assert_output_or_error(sandbox.start_command(*prefix, *first.args), expected, "CPU")
+    job.assert_output_or_error(job.start_process(*prefix, *first.process.args), expected, "CPU")

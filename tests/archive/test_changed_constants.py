@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import xarray
 
-from tests.sandbox.jobs import require_success
+from tests.harness.operations import require_success
 
 PROGRAM = """\
 import functools, os
@@ -94,29 +94,29 @@ OPEN_CASES = {
 IS_OPEN = pytest.mark.xfail(reason="TOOL-20", raises=AssertionError, strict=True)
 
 
-def run_extension(sandbox, setup, step, *options, error=None):
+def run_extension(job, setup, step, *options, error=None):
     """With `error`, expect that message, and then accept the source's values."""
-    directory = sandbox.current_directory
+    directory = job.directory
     (directory / "late.py").write_text("from __main__ import FACTOR\nVALUE = 1.0 * FACTOR\n")
     for factor, option in ((1, "--job=source"), (2, "--restart-from=source")):
         xarray.Dataset({"a": ("x", [factor])}).to_netcdf(directory / f"{factor}.nc")
         np.save(directory / "factor.npy", factor)
         (directory / "model.py").write_text(PROGRAM.format(factor=factor, setup=setup, step=step))
         if error and factor == 2:
-            launcher = sandbox.start_launcher(*OPTIONS, option, *options)
-            assert launcher.wait_for_exit() == 1
-            assert error in launcher.stderr_path.read_text()
+            launcher = job.start_model(*OPTIONS, option, *options)
+            assert launcher.wait() == 1
+            assert error in launcher.stderr
             options += ("--ignore-check=variables",)
-        require_success(sandbox.start_launcher(*OPTIONS, option, *options), "the job finishes")
-    return np.load(sandbox.store / "job" / "output" / "values.npy").tolist()
+        require_success(job.start_model(*OPTIONS, option, *options), "the job finishes")
+    return np.load(job.store_path / "job" / "output" / "values.npy").tolist()
 
 
 @pytest.mark.parametrize("name", [*CASES, *(pytest.param(x, marks=IS_OPEN) for x in OPEN_CASES)])
-def test_new_steps_use_the_new_constant(sandbox, name):
-    assert run_extension(sandbox, *(CASES | OPEN_CASES)[name]) == [1, 1, 2, 2]
+def test_new_steps_use_the_new_constant(job, name):
+    assert run_extension(job, *(CASES | OPEN_CASES)[name]) == [1, 1, 2, 2]
 
 
-def test_rollback_to_the_imported_checkpoint_keeps_the_new_constant(sandbox):
+def test_rollback_to_the_imported_checkpoint_keeps_the_new_constant(job):
     setup = """
 from mpi4py import MPI
 comm, parameters = MPI.COMM_WORLD, dict(factor=FACTOR, time=0)
@@ -127,23 +127,23 @@ def crash_once(step):
     comm.Barrier()
 """
     step = 'parameters["time"] += 1; crash_once(step); value = comm.bcast(parameters["factor"])'
-    assert run_extension(sandbox, setup, step, "--nodes=2") == [1, 1, 2, 2]
-    assert (sandbox.root / "home" / "crashed").exists()
+    assert run_extension(job, setup, step, "--nodes=2") == [1, 1, 2, 2]
+    assert (job.root / "home" / "crashed").exists()
 
 
-def test_late_module_keeps_what_it_has_taken_from_the_state(sandbox):
+def test_late_module_keeps_what_it_has_taken_from_the_state(job):
     source = 'from __main__ import state\nCOUNT = len(state["values"])\n'
-    (sandbox.current_directory / "initial.py").write_text(source)
-    assert run_extension(sandbox, "", "import initial; value = initial.COUNT") == [0, 0, 0, 0]
+    (job.directory / "initial.py").write_text(source)
+    assert run_extension(job, "", "import initial; value = initial.COUNT") == [0, 0, 0, 0]
 
 
-def test_checkpoint_of_step_0_is_refused(sandbox):
-    sandbox.write_program(step_count=0)
-    require_success(sandbox.start_launcher(*OPTIONS, "--job=source"), "the source finishes")
-    sandbox.write_program(step_count=2)
-    launcher = sandbox.start_launcher(*OPTIONS, "--restart-from=source")
-    assert launcher.wait_for_exit() == 1
-    assert "omit --restart-from" in launcher.stderr_path.read_text()
+def test_checkpoint_of_step_0_is_refused(job):
+    job.write_program(step_count=0)
+    require_success(job.start_model(*OPTIONS, "--job=source"), "the source finishes")
+    job.write_program(step_count=2)
+    launcher = job.start_model(*OPTIONS, "--restart-from=source")
+    assert launcher.wait() == 1
+    assert "omit --restart-from" in launcher.stderr
 
 
 UNCHANGED_CASES = {
@@ -202,15 +202,15 @@ UNCHANGED_CASES = {
 
 
 @pytest.mark.parametrize("name", UNCHANGED_CASES)
-def test_new_steps_continue_what_the_source_has_changed(sandbox, name):
-    assert run_extension(sandbox, *UNCHANGED_CASES[name]) == [2, 3, 4, 5]
+def test_new_steps_continue_what_the_source_has_changed(job, name):
+    assert run_extension(job, *UNCHANGED_CASES[name]) == [2, 3, 4, 5]
 
 
 @pytest.mark.parametrize("kind", ["np.array", "np.ma.masked_array", "xarray.DataArray"])
-def test_changed_array_of_an_outdated_cache_is_not_reset(sandbox, kind):
+def test_changed_array_of_an_outdated_cache_is_not_reset(job, kind):
     setup = f"import xarray\n@functools.cache\ndef get(): print(FACTOR); return {kind}([1.0])"
     step, error = "total = get(); total += 1; value = total[0]", "an array that `get` has cached"
-    assert run_extension(sandbox, setup, step, error=error) == [2, 3, 4, 5]
+    assert run_extension(job, setup, step, error=error) == [2, 3, 4, 5]
 
 
 HAND_WRITTEN_CACHES = {
@@ -255,26 +255,26 @@ HAND_WRITTEN_CACHES = {
 
 
 @pytest.mark.parametrize("name", HAND_WRITTEN_CACHES)
-def test_hand_written_cache_of_a_changed_constant_is_refused(sandbox, name):
+def test_hand_written_cache_of_a_changed_constant_is_refused(job, name):
     setup, step, error = HAND_WRITTEN_CACHES[name]
-    assert run_extension(sandbox, setup, step, error=error) == [1, 1, 1, 1]
+    assert run_extension(job, setup, step, error=error) == [1, 1, 1, 1]
 
 
 @IS_OPEN
-def test_random_number_of_a_child_is_not_drawn_again(sandbox):
+def test_random_number_of_a_child_is_not_drawn_again(job):
     setup = 'import subprocess; number = int(subprocess.check_output(["date", "+%N"]))'
-    assert len(set(run_extension(sandbox, setup, "value = number"))) == 1
+    assert len(set(run_extension(job, setup, "value = number"))) == 1
 
 
-def test_late_module_keeps_its_copy_of_an_array_of_the_state(sandbox):
-    (sandbox.current_directory / "config.py").write_text("")
-    (sandbox.current_directory / "initial.py").write_text("import config\nu = config.u.copy()\n")
+def test_late_module_keeps_its_copy_of_an_array_of_the_state(job):
+    (job.directory / "config.py").write_text("")
+    (job.directory / "initial.py").write_text("import config\nu = config.u.copy()\n")
     step = 'config.u = state["u"]\nif step >= 3: import initial; state["u"] += initial.u'
-    sandbox.write_program("import config", step, step_count=6)
-    require_success(sandbox.start_launcher(*OPTIONS, "--job=source"), "the source finishes")
-    sandbox.write_program("import config", step, step_count=8)
-    expected = sandbox.run_reference(rank_count=1)
-    sandbox.assert_output(sandbox.start_launcher(*OPTIONS, "--restart-from=source"), expected)
+    job.write_program("import config", step, step_count=6)
+    require_success(job.start_model(*OPTIONS, "--job=source"), "the source finishes")
+    job.write_program("import config", step, step_count=8)
+    expected = job.run_reference(rank_count=1)
+    job.assert_output(job.start_model(*OPTIONS, "--restart-from=source"), expected)
 
 
 # The set-up, and the expression that a cached function returns.
@@ -295,19 +295,19 @@ CACHE_INPUTS = {
 
 
 @pytest.mark.parametrize("name", CACHE_INPUTS)
-def test_cached_function_is_computed_from_the_new_input(sandbox, name):
+def test_cached_function_is_computed_from_the_new_input(job, name):
     setup, expression = CACHE_INPUTS[name]
     setup += f"\n@functools.cache\ndef get(): return {expression}"
-    assert run_extension(sandbox, setup, "value = get()") == [1, 1, 2, 2]
+    assert run_extension(job, setup, "value = get()") == [1, 1, 2, 2]
 
 
 @pytest.mark.parametrize(
     ("file_name", "error"), [("1.nc", None), ("{FACTOR}.nc", "cannot be compared")]
 )
-def test_dataset_whose_source_file_is_missing(sandbox, file_name, error):
+def test_dataset_whose_source_file_is_missing(job, file_name, error):
     setup = (
         "import shutil, xarray; shutil.rmtree(str(FACTOR - 1), True)\n"
         "os.makedirs(str(FACTOR), exist_ok=True)\n"
         f"data = xarray.open_dataset(shutil.copy(f'{file_name}', f'{{FACTOR}}/a.nc'))"
     )
-    assert run_extension(sandbox, setup, 'value = data["a"].values[0]', error=error) == [1] * 4
+    assert run_extension(job, setup, 'value = data["a"].values[0]', error=error) == [1] * 4

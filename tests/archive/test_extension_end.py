@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.sandbox.harness import TIDEOVER, read_files
-from tests.sandbox.jobs import require_step, require_success
+from tests.harness.commands import TIDEOVER, read_files
+from tests.harness.operations import require_success
 
 PROGRAM = """\
 import os, sys, time
@@ -32,36 +32,36 @@ COMPARE_WITH_PREVIOUS = """change = state["u"][0] - previous[0]
     return change < 1 / limit"""
 
 
-def write_program(sandbox, body):
-    (sandbox.current_directory / "model.py").write_text(PROGRAM.format(body=body))
+def write_program(job, body):
+    (job.directory / "model.py").write_text(PROGRAM.format(body=body))
 
 
-def start_job(sandbox, name, limit, *options):
-    options = ("--store", sandbox.store, "--job", name, "--spares", 0, *options)
-    return sandbox.start_command(TIDEOVER, "run", *options, "model.py", limit)
+def start_job(job, name, limit, *options):
+    options = ("--store", job.store_location, "--job", name, "--spares", 0, *options)
+    return job.start_process(TIDEOVER, "run", *options, "model.py", limit)
 
 
-def assert_equals_single_run(sandbox, limit):
-    require_success(start_job(sandbox, "single", limit), "the single run finishes")
-    launcher = start_job(sandbox, "next", limit, "--restart-from", "job")
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    actual, expected = (read_files(sandbox.store / name / "output") for name in ("next", "single"))
+def assert_equals_single_run(job, limit):
+    require_success(start_job(job, "single", limit), "the single run finishes")
+    launcher = start_job(job, "next", limit, "--restart-from", "job")
+    assert launcher.wait() == 0, launcher.describe_result()
+    actual, expected = (read_files(job.store_path / name / "output") for name in ("next", "single"))
     assert actual == expected
 
 
 @pytest.mark.parametrize(
     "body", [COUNT_CALLS, LOG_CALLS, COMPARE_WITH_PREVIOUS], ids=["count", "log", "comparison"]
 )
-def test_import_of_a_stopped_job_repeats_no_effect_of_until(sandbox, body):
-    write_program(sandbox, body)
-    (sandbox.current_directory / "slow").touch()
-    sandbox.step_seconds = limit = 3000  # It is the program's argument.
-    launcher = sandbox.start_launcher("--spares", 0)
-    require_step(sandbox, 5)
-    require_success(sandbox.run_tideover("stop"), "the source stops")
-    launcher.wait_for_exit()
-    (sandbox.current_directory / "slow").unlink()
-    assert_equals_single_run(sandbox, limit)
+def test_import_of_a_stopped_job_repeats_no_effect_of_until(job, body):
+    write_program(job, body)
+    (job.directory / "slow").touch()
+    job.step_seconds = limit = 3000  # It is the program's argument.
+    launcher = job.start_model("--spares", 0)
+    job.wait_for_step(5)
+    require_success(job.try_command("stop"), "the source stops")
+    launcher.wait()
+    (job.directory / "slow").unlink()
+    assert_equals_single_run(job, limit)
 
 
 @pytest.mark.parametrize(
@@ -69,26 +69,26 @@ def test_import_of_a_stopped_job_repeats_no_effect_of_until(sandbox, body):
     [(COUNT_CALLS, 40), (LOG_CALLS, 40), ('return state["u"][0] > np.log(limit)', 20)],
     ids=["count", "log", "no further step"],
 )
-def test_extension_of_a_finished_job_repeats_no_effect_of_until(sandbox, body, limit):
-    write_program(sandbox, body)
-    require_success(start_job(sandbox, "job", 20), "the source finishes")
-    assert_equals_single_run(sandbox, limit)
+def test_extension_of_a_finished_job_repeats_no_effect_of_until(job, body, limit):
+    write_program(job, body)
+    require_success(start_job(job, "job", 20), "the source finishes")
+    assert_equals_single_run(job, limit)
 
 
-def test_extension_does_not_end_on_a_comparison_with_the_same_step(sandbox):
-    write_program(sandbox, COMPARE_WITH_PREVIOUS)
-    require_success(start_job(sandbox, "job", 20), "the source finishes")
-    launcher = start_job(sandbox, "next", 40, "--restart-from", "job")
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert "until has side effects" in launcher.stderr_path.read_text()
+def test_extension_does_not_end_on_a_comparison_with_the_same_step(job):
+    write_program(job, COMPARE_WITH_PREVIOUS)
+    require_success(start_job(job, "job", 20), "the source finishes")
+    launcher = start_job(job, "next", 40, "--restart-from", "job")
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert "until has side effects" in launcher.stderr
 
 
-def test_messages_of_until_are_no_side_effects(sandbox):
+def test_messages_of_until_are_no_side_effects(job):
     body = """import logging
     print("progress", state["u"], flush=True)
     logging.getLogger("model").info("progress %s", state["u"])
     sys.stderr.write("progress")
     return state["u"][0] > np.log(limit)"""
-    write_program(sandbox, body)
-    require_success(start_job(sandbox, "job", 20), "the source finishes")
-    assert_equals_single_run(sandbox, 20)
+    write_program(job, body)
+    require_success(start_job(job, "job", 20), "the source finishes")
+    assert_equals_single_run(job, 20)

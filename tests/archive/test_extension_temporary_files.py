@@ -3,7 +3,7 @@
 import pytest
 
 from tests.archive.test_changed_constants import run_extension
-from tests.sandbox.jobs import require_success
+from tests.harness.operations import require_success
 
 WRITE_PART = '(scratch / f"part_{step}").write_text("1")'
 COUNT_PARTS = 'value = 1 + len(list(scratch.glob("part_*")))'
@@ -23,25 +23,25 @@ IMPORTS = "import pathlib, tempfile\n"
 
 @pytest.mark.xfail(reason="TOOL-23", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("name", CASES)
-def test_new_steps_find_the_files_of_the_source(sandbox, name):
+def test_new_steps_find_the_files_of_the_source(job, name):
     setup, step = CASES[name]
-    assert run_extension(sandbox, IMPORTS + setup, step) == [2, 3, 4, 5]
+    assert run_extension(job, IMPORTS + setup, step) == [2, 3, 4, 5]
 
 
-def test_open_file_that_only_setup_writes_has_the_new_content(sandbox):
+def test_open_file_that_only_setup_writes_has_the_new_content(job):
     setup = 'file = tempfile.NamedTemporaryFile("w"); file.write(str(FACTOR)); file.flush()'
     step = "value = pathlib.Path(file.name).read_text()"
-    assert run_extension(sandbox, IMPORTS + setup, step) == [1, 1, 2, 2]
+    assert run_extension(job, IMPORTS + setup, step) == [1, 1, 2, 2]
 
 
-def test_files_of_the_source_are_not_changed(sandbox):
+def test_files_of_the_source_are_not_changed(job):
     setup = CASES["process_directory"][0]
-    run_extension(sandbox, IMPORTS + setup, 'value = (scratch / "last").write_text(str(step))')
-    paths = sandbox.current_directory.glob("scratch_*/last")
+    run_extension(job, IMPORTS + setup, 'value = (scratch / "last").write_text(str(step))')
+    paths = job.directory.glob("scratch_*/last")
     assert sorted(path.read_text() for path in paths) == ["3", "5"]
 
 
-def test_state_may_name_a_file_of_step_0_of_the_source(sandbox):
+def test_state_may_name_a_file_of_step_0_of_the_source(job):
     options = ("--nodes=1", "--spares=0")
     setup = IMPORTS + 'state["paths"] = []'
     step = """
@@ -50,12 +50,12 @@ def test_state_may_name_a_file_of_step_0_of_the_source(sandbox):
     """
     end = '(output_directory / "all").write_text("".join(open(x).read() for x in state["paths"]))'
     for step_count, option in ((3, "--job=source"), (5, "--restart-from=source")):
-        sandbox.write_program(setup, step, end, step_count)
-        require_success(sandbox.start_launcher(*options, option), "the job finishes")
-    assert sandbox.read_output()["all"] == b"01234"
+        job.write_program(setup, step, end, step_count)
+        require_success(job.start_model(*options, option), "the job finishes")
+    assert job.read_output()["all"] == b"01234"
 
 
-def test_removed_cache_is_computed_with_the_new_constant(sandbox):
+def test_removed_cache_is_computed_with_the_new_constant(job):
     options = ("--nodes=1", "--spares=0")
     setup = IMPORTS + 'FACTOR = "{}"; cache = pathlib.Path(tempfile.gettempdir(), "table")'
     step = """
@@ -64,6 +64,6 @@ def test_removed_cache_is_computed_with_the_new_constant(sandbox):
     """
     end = '(output_directory / "factor").write_text(cache.read_text()); cache.unlink()'
     for factor, option in ((1, "--job=source"), (2, "--restart-from=source")):
-        sandbox.write_program(setup.format(factor), step, end, step_count=3 * factor)
-        require_success(sandbox.start_launcher(*options, option), "the job finishes")
-    assert sandbox.read_output()["factor"] == b"2"
+        job.write_program(setup.format(factor), step, end, step_count=3 * factor)
+        require_success(job.start_model(*options, option), "the job finishes")
+    assert job.read_output()["factor"] == b"2"

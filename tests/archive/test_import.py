@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.archive.support import commit_states, create_job, run_command
 from tests.compatibility.stored_job import MODEL, RANK_COUNT, STORE_PATH, STORED_JOB_NAME
-from tests.end_to_end.harness import read_files
+from tests.harness.commands import read_files
 from tests.state.support import describe_state
 from tideover import load_checkpoint
 from tideover.agent.startup.registration import register_job

@@ -7,24 +7,17 @@ from textwrap import dedent
 import numpy as np
 import pytest
 
-from tests.sandbox.harness import (
+from tests.harness.commands import (
     PYTHON,
     TIDEOVER,
     TIMEOUT_SECONDS,
+    poll_until,
     require_precondition,
     send_signal,
-    wait_until,
 )
-from tests.sandbox.jobs import (
-    UNBOUNDED_STEP_COUNT,
-    describe_job,
-    list_store_steps,
-    require_step,
-    require_success,
-    start_file_server,
-    start_request,
-)
-from tests.sandbox.proxy import TcpProxy, start_agent_with_store_proxy
+from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.operations import list_store_steps, require_success, start_file_server
+from tests.harness.proxy import TcpProxy, start_agent_with_store_proxy
 
 SHORT_INTERVALS = ("--checkpoint-interval", "500ms", "--store-interval", "1s")
 
@@ -36,23 +29,23 @@ SHORT_INTERVALS = ("--checkpoint-interval", "500ms", "--store-interval", "1s")
         pytest.param(False, id="control"),
     ],
 )
-def test_successful_stop_ends_resumed_job(sandbox, is_before_resume):
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    sandbox.start_launcher(*SHORT_INTERVALS)
-    require_step(sandbox, 10, "store_step")
-    sandbox.kill_processes()
+def test_successful_stop_ends_resumed_job(job, is_before_resume):
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    job.start_model(*SHORT_INTERVALS)
+    job.wait_for_step(10, "store_step")
+    job.kill_processes()
     if is_before_resume:
-        command = sandbox.start_command(TIDEOVER, "stop", "--store", sandbox.store)
-        is_waiting = wait_until(lambda: "waiting" in command.stderr_path.read_text())
+        command = job.start_process(TIDEOVER, "stop", "--store", job.store_location)
+        is_waiting = poll_until(lambda: "waiting" in command.stderr)
         require_precondition(is_waiting, "`stop` waits for a coordinator")
-        launcher = sandbox.start_launcher(*SHORT_INTERVALS)
+        launcher = job.start_model(*SHORT_INTERVALS)
     else:
-        launcher = sandbox.start_launcher(*SHORT_INTERVALS)
-        sandbox.wait_for_status(lambda status: status.get("state") == "running")
-        command = sandbox.start_command(TIDEOVER, "stop", "--store", sandbox.store)
-    if command.wait_for_exit() == 0:
-        has_exited = wait_until(launcher.has_exited, TIMEOUT_SECONDS / 3)
-        assert has_exited, f"`stop` exited with 0, but the job is {sandbox.get_status()['state']}"
+        launcher = job.start_model(*SHORT_INTERVALS)
+        job.wait_for_status(lambda status: status.state == "running")
+        command = job.start_process(TIDEOVER, "stop", "--store", job.store_location)
+    if command.wait() == 0:
+        has_exited = poll_until(launcher.has_exited, TIMEOUT_SECONDS / 3)
+        assert has_exited, f"`stop` exited with 0, but the job is {job.read_status().state}"
 
 
 @pytest.mark.parametrize(
@@ -62,8 +55,8 @@ def test_successful_stop_ends_resumed_job(sandbox, is_before_resume):
         pytest.param("sys.stderr", id="control"),
     ],
 )
-def test_logs_has_lines_of_step_that_failed_before_resume(sandbox, stream):
-    sandbox.write_program(
+def test_logs_has_lines_of_step_that_failed_before_resume(job, stream):
+    job.write_program(
         step=f"""
         if step == 20:
             try:
@@ -75,10 +68,10 @@ def test_logs_has_lines_of_step_that_failed_before_resume(sandbox, stream):
         """,
         step_count=25,
     )
-    require_precondition(sandbox.start_launcher().wait_for_exit() == 1, "step 20 fails")
-    np.save(sandbox.current_directory / "forcing.npy", [1])
-    require_success(sandbox.start_launcher(), "the command succeeds")
-    text = sandbox.run_tideover("logs").stdout_path.read_text()
+    require_precondition(job.start_model().wait() == 1, "step 20 fails")
+    np.save(job.directory / "forcing.npy", [1])
+    require_success(job.start_model(), "the command succeeds")
+    text = job.try_command("logs").stdout
     assert text.count("result of step 20") == 2
 
 
@@ -89,8 +82,8 @@ def test_logs_has_lines_of_step_that_failed_before_resume(sandbox, stream):
         pytest.param(2, id="control"),
     ],
 )
-def test_export_has_every_entry_with_dataclass_key(sandbox, sink_index):
-    sandbox.write_program(
+def test_export_has_every_entry_with_dataclass_key(job, sink_index):
+    job.write_program(
         setup=f"""
         from dataclasses import dataclass
 
@@ -106,12 +99,12 @@ def test_export_has_every_entry_with_dataclass_key(sandbox, sink_index):
         """,
         step_count=3,
     )
-    require_success(sandbox.start_launcher(), "the command succeeds")
+    require_success(job.start_model(), "the command succeeds")
     require_success(
-        sandbox.run_tideover("export", "--format", "npz", "--output", "exported"),
+        job.try_command("export", "--format", "npz", "--output", "exported"),
         "the command succeeds",
     )
-    with np.load(sandbox.current_directory / "exported" / "rank-0.npz") as archive:
+    with np.load(job.directory / "exported" / "rank-0.npz") as archive:
         values = [float(archive[name]) for name in archive if name.startswith("flux.")]
     assert values == [10.0, -3.0]
 
@@ -123,7 +116,7 @@ def test_export_has_every_entry_with_dataclass_key(sandbox, sink_index):
         pytest.param("seconds", id="control"),
     ],
 )
-def test_verify_finds_wrong_printed_mean_beside_printed_time(sandbox, label):
+def test_verify_finds_wrong_printed_mean_beside_printed_time(job, label):
     """The restart files omit `total`, so a restart changes the printed mean."""
     source = f"""
         import time
@@ -145,10 +138,10 @@ def test_verify_finds_wrong_printed_mean_beside_printed_time(sandbox, label):
                 client.end_checkpoint()
         print("%.9f" % (time.time() - start_time), "{label}")
         """
-    (sandbox.current_directory / "model.py").write_text(dedent(source))
-    command = sandbox.start_command(TIDEOVER, "verify", "--exec", PYTHON, "model.py")
-    command.wait_for_exit(4 * TIMEOUT_SECONDS)
-    assert command.stdout_path.read_text().startswith("NOT SAFE")
+    (job.directory / "model.py").write_text(dedent(source))
+    command = job.start_process(TIDEOVER, "verify", "--exec", PYTHON, "model.py")
+    command.wait(4 * TIMEOUT_SECONDS)
+    assert command.stdout.startswith("NOT SAFE")
 
 
 @pytest.mark.parametrize(
@@ -158,12 +151,12 @@ def test_verify_finds_wrong_printed_mean_beside_printed_time(sandbox, label):
         pytest.param([], id="control"),
     ],
 )
-def test_checkpoint_confirms_only_existing_checkpoint(sandbox, options):
-    sandbox.write_program(step_count=3)
-    require_success(sandbox.start_launcher(), "the command succeeds")
-    require_success(sandbox.run_tideover("clean", *options), "the command succeeds")
-    command = sandbox.run_tideover("checkpoint")
-    assert command.returncode or list_store_steps(sandbox), command.stdout_path.read_text()
+def test_checkpoint_confirms_only_existing_checkpoint(job, options):
+    job.write_program(step_count=3)
+    require_success(job.start_model(), "the command succeeds")
+    require_success(job.try_command("clean", *options), "the command succeeds")
+    command = job.try_command("checkpoint")
+    assert command.returncode or list_store_steps(job), command.stdout
 
 
 @pytest.mark.parametrize(
@@ -173,42 +166,42 @@ def test_checkpoint_confirms_only_existing_checkpoint(sandbox, options):
         pytest.param(False, id="control"),
     ],
 )
-def test_drain_does_not_report_suspended_node_as_exited(sandbox, has_fault):
+def test_drain_does_not_report_suspended_node_as_exited(job, has_fault):
     """A drain waits for a replacement, and its node is silent for a failure timeout."""
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     for _ in range(3):
-        sandbox.start_agent("--nodes", 3, "--failure-timeout", "2s")
-    status = require_precondition(sandbox.wait_for_step(20), "the job runs")
-    node = next(item for item in status["nodes"] if not item["is_coordinator"])
-    drain = start_request(sandbox, "drain", node["id"])
-    require_precondition(wait_until(drain.stderr_path.read_text), "the drain waits")
-    processes = sandbox.list_node_processes(node) if has_fault else []
+        job.start_model_agent("--nodes", 3, "--failure-timeout", "2s")
+    status = job.wait_for_step(20)
+    node = next(item for item in status.nodes if not item.is_coordinator)
+    drain = job.start_command("drain", node.id)
+    require_precondition(poll_until(drain.stderr_path.read_text), "the drain waits")
+    processes = job.list_node_processes(node) if has_fault else []
     send_signal(processes, signal.SIGSTOP)
-    wait_until(drain.has_exited, 10)
+    poll_until(drain.has_exited, 10)
     send_signal(processes, signal.SIGCONT)
-    require_precondition(sandbox.wait_for_step(sandbox.get_status()["step"] + 50), "the job runs")
-    is_running = any(item["id"] == node["id"] for item in sandbox.get_status()["nodes"])
-    message = f"drain printed {drain.stdout_path.read_text()!r}, but {describe_job(sandbox)}"
+    require_precondition(job.wait_for_step(job.read_status().step + 50), "the job runs")
+    is_running = any(item.id == node.id for item in job.read_status().nodes)
+    message = f"drain printed {drain.stdout!r}, but {job.read_status()}"
     assert not (drain.poll() == 0 and is_running), message
 
 
 @pytest.mark.parametrize("has_fault", [True, False], ids=["fault", "control"])
-def test_logs_has_lines_of_node_that_leaves_during_store_outage(sandbox, has_fault):
+def test_logs_has_lines_of_node_that_leaves_during_store_outage(job, has_fault):
     """A node has no store access from shortly before its notice."""
-    sandbox.write_program(step='print(f"line {comm.rank} {step}.")', step_count=500)
-    proxy = TcpProxy(start_file_server(sandbox))
-    agent = sandbox.start_agent()
-    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
-    warned_agent = start_agent_with_store_proxy(sandbox, proxy)
-    require_precondition(sandbox.wait_for_step(5), "the job runs")
-    sandbox.start_agent()
-    require_precondition(sandbox.wait_for_status(lambda item: len(item["nodes"]) == 3), "a spare")
+    job.write_program(step='print(f"line {comm.rank} {step}.")', step_count=500)
+    proxy = TcpProxy(start_file_server(job))
+    agent = job.start_model_agent()
+    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
+    warned_agent = start_agent_with_store_proxy(job, proxy)
+    job.wait_for_step(5)
+    job.start_model_agent()
+    require_precondition(job.wait_for_status(lambda item: len(item.nodes) == 3), "a spare")
     if has_fault:
         proxy.close()
     time.sleep(1)
-    warned_agent.terminate()
-    assert agent.wait_for_exit(2 * TIMEOUT_SECONDS) == 0, agent.describe_result()
-    text = sandbox.run_tideover("logs").stdout_path.read_text()
+    warned_agent.process.terminate()
+    assert agent.wait(2 * TIMEOUT_SECONDS) == 0, agent.describe_result()
+    text = job.try_command("logs").stdout
     missing_count = 2 * 500 - text.count("] line ")
     assert not missing_count or "dropped" in text, f"{missing_count=}, with no mark"
 
@@ -221,37 +214,35 @@ def test_logs_has_lines_of_node_that_leaves_during_store_outage(sandbox, has_fau
         pytest.param('failure-timeout = "control"', id="control"),
     ],
 )
-def test_invalid_setting_has_no_traceback(sandbox, line):
-    sandbox.write_program(step_count=5)
-    (sandbox.current_directory / "tideover.toml").write_text(line)
-    command = sandbox.start_launcher()
-    command.wait_for_exit()
-    assert "Traceback" not in command.stderr_path.read_text()
+def test_invalid_setting_has_no_traceback(job, line):
+    job.write_program(step_count=5)
+    (job.directory / "tideover.toml").write_text(line)
+    command = job.start_model()
+    command.wait()
+    assert "Traceback" not in command.stderr
 
 
-def test_logs_has_lines_of_warned_node_without_store_access_before_it_exits(sandbox):
+def test_logs_has_lines_of_warned_node_without_store_access_before_it_exits(job):
     """Without a spare the agent stays until it is killed."""
-    sandbox.write_program(step='print(f"line {step}.")', step_count=UNBOUNDED_STEP_COUNT)
+    job.write_program(step='print(f"line {step}.")', step_count=UNBOUNDED_STEP_COUNT)
     proxy, options = (
-        TcpProxy(start_file_server(sandbox)),
+        TcpProxy(start_file_server(job)),
         ("--pack-delay", "never", "--notice", "1h"),
     )
-    sandbox.start_agent(*options)
-    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
-    warned_agent = start_agent_with_store_proxy(sandbox, proxy, *options)
-    require_step(sandbox, 5)
+    job.start_model_agent(*options)
+    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
+    warned_agent = start_agent_with_store_proxy(job, proxy, *options)
+    job.wait_for_step(5)
     proxy.close()
-    step = require_step(sandbox, require_step(sandbox, 5)["step"] + 50)["step"] - 1
-    warned_agent.terminate()
-    assert wait_until(
-        lambda: sandbox.run_tideover("logs").stdout_path.read_text().count(f"line {step}.") == 2
-    )
+    step = job.wait_for_step(job.wait_for_step(5).step + 50).step - 1
+    warned_agent.process.terminate()
+    assert poll_until(lambda: job.try_command("logs").stdout.count(f"line {step}.") == 2)
 
 
-def test_job_that_fails_at_once_has_a_resume_command(sandbox):
-    sandbox.write_program(step="raise ValueError", step_count=2)
-    assert sandbox.start_launcher("--nodes", 1).wait_for_exit() == 1
-    status = sandbox.get_status()
-    assert "model.py" in status["resume_command"]
+def test_job_that_fails_at_once_has_a_resume_command(job):
+    job.write_program(step="raise ValueError", step_count=2)
+    assert job.start_model("--nodes", 1).wait() == 1
+    status = job.read_status()
+    assert "model.py" in status.resume_command
     # An earlier write would be a periodic one, which occurs only by chance.
-    assert status["reported_at"] >= max(sandbox.store.glob("job/log/*/0*.json")).stat().st_mtime
+    assert status.reported_at >= max(job.store_path.glob("job/log/*/0*.json")).stat().st_mtime

@@ -6,32 +6,26 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from tests.sandbox.harness import TIDEOVER, require_precondition, send_signal, wait_until
-from tests.sandbox.jobs import (
-    UNBOUNDED_STEP_COUNT,
-    find_agent,
-    require_step,
-    require_success,
-    start_file_server,
-    start_request,
-)
-from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket, create_error
-from tests.sandbox.mounts import UNSHARE
+from tests.harness.commands import TIDEOVER, poll_until, require_precondition, send_signal
+from tests.harness.loopback_s3 import LoopbackServer, RemoteBucket, create_error
+from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.mounts import UNSHARE
+from tests.harness.operations import find_agent, require_success, start_file_server
 
 with_deletions = pytest.mark.parametrize("is_fresh", [False, True], ids=["clean", "fresh"])
 
 
-def delete_job(sandbox, is_fresh):
+def delete_job(job, is_fresh):
     if not is_fresh:
-        return sandbox.run_tideover("clean", "--delete-job")
-    launcher = sandbox.start_launcher("--fresh")
-    launcher.wait_for_exit()
+        return job.try_command("clean", "--delete-job")
+    launcher = job.start_model("--fresh")
+    launcher.wait()
     return launcher
 
 
-def start_small_store(sandbox):
+def start_small_store(job):
     """Serve a private file system of 16 MB. Return a function that fills it."""
-    sandbox.store.mkdir()
+    job.store_path.mkdir()
     script = """
         mount -t tmpfs -o size=16m none "$1" || exit
         "$2" store serve "$1" --listen 127.0.0.1:0 &
@@ -40,95 +34,95 @@ def start_small_store(sandbox):
         touch "$1.full"
         wait
     """
-    server = sandbox.start_command(*UNSHARE, "sh", "-c", script, "sh", sandbox.store, TIDEOVER)
-    text = require_precondition(wait_until(server.stdout_path.read_text), "the server starts")
-    sandbox.store = text.split()[-1]
+    server = job.start_process(*UNSHARE, "sh", "-c", script, "sh", job.store_location, TIDEOVER)
+    text = require_precondition(poll_until(server.stdout_path.read_text), "the server starts")
+    job.store_location = text.split()[-1]
 
     def fill_store():
-        (sandbox.root / "store.fill").touch()
-        require_precondition(wait_until((sandbox.root / "store.full").exists), "the store is full")
+        (job.root / "store.fill").touch()
+        require_precondition(poll_until((job.root / "store.full").exists), "the store is full")
 
     return fill_store
 
 
 @with_deletions
-def test_job_is_deleted_from_a_full_store(sandbox, is_fresh):
-    sandbox.write_program(setup='state["field"] = np.arange(1e5)', step_count=5)
-    fill_store = start_small_store(sandbox)
-    require_success(sandbox.start_launcher(), "the job finishes")
+def test_job_is_deleted_from_a_full_store(job, is_fresh):
+    job.write_program(setup='state["field"] = np.arange(1e5)', step_count=5)
+    fill_store = start_small_store(job)
+    require_success(job.start_model(), "the job finishes")
     fill_store()
-    sandbox.write_program(step_count=5)  # The next job must fit into the room that becomes free.
-    command = delete_job(sandbox, is_fresh)
+    job.write_program(step_count=5)  # The next job must fit into the room that becomes free.
+    command = delete_job(job, is_fresh)
     assert command.returncode == 0, command.describe_result()
-    assert sandbox.get_status().get("state") == ("finished" if is_fresh else None)
+    assert job.read_status().state == ("finished" if is_fresh else None)
 
 
-def test_silence_on_a_full_store_is_no_proof_that_the_job_has_ended(sandbox):
-    sandbox.write_program(setup='state["field"] = np.arange(1e5)', step_count=UNBOUNDED_STEP_COUNT)
-    fill_store = start_small_store(sandbox)
-    sandbox.start_agent("--nodes", 1)
-    status = require_step(sandbox, 5)
-    require_success(sandbox.run_tideover("checkpoint"), "the store has a checkpoint")
-    send_signal(sandbox.list_node_processes(status["nodes"][0]), signal.SIGSTOP)
+def test_silence_on_a_full_store_is_no_proof_that_the_job_has_ended(job):
+    job.write_program(setup='state["field"] = np.arange(1e5)', step_count=UNBOUNDED_STEP_COUNT)
+    fill_store = start_small_store(job)
+    job.start_model_agent("--nodes", 1)
+    status = job.wait_for_step(5)
+    require_success(job.try_command("checkpoint"), "the store has a checkpoint")
+    send_signal(job.list_node_processes(status.nodes[0]), signal.SIGSTOP)
     fill_store()
-    command = sandbox.run_tideover("clean", "--delete-job")
-    assert "may be running" in command.stderr_path.read_text(), command.describe_result()
-    assert sandbox.run_tideover("export").returncode == 0
+    command = job.try_command("clean", "--delete-job")
+    assert "may be running" in command.stderr, command.describe_result()
+    assert job.try_command("export").returncode == 0
 
 
 @with_deletions
 @pytest.mark.parametrize("uses_server", [False, True], ids=["directory", "server"])
-def test_deletion_refuses_a_linked_output_directory(sandbox, is_fresh, uses_server):
-    sandbox.write_program(step_count=5)
-    job_directory = sandbox.store / "job"
+def test_deletion_refuses_a_linked_output_directory(job, is_fresh, uses_server):
+    job.write_program(step_count=5)
+    job_directory = job.store_path / "job"
     if uses_server:
-        start_file_server(sandbox)
-    require_success(sandbox.start_launcher(), "the job finishes")
+        start_file_server(job)
+    require_success(job.start_model(), "the job finishes")
     expected = (job_directory / "job.json").read_bytes()
-    (job_directory / "output").symlink_to((job_directory / "output").rename(sandbox.root / "moved"))
-    command = delete_job(sandbox, is_fresh)
+    (job_directory / "output").symlink_to((job_directory / "output").rename(job.root / "moved"))
+    command = delete_job(job, is_fresh)
     assert command.returncode == 1, command.describe_result()
-    assert "symbolic link" in command.stderr_path.read_text()
+    assert "symbolic link" in command.stderr
     assert (job_directory / "job.json").read_bytes() == expected
 
 
 @pytest.mark.parametrize("uses_server", [False, True], ids=["directory", "server"])
-def test_link_in_the_output_does_not_reach_the_next_job(sandbox, uses_server):
-    sandbox.write_program(step_count=5)
-    require_success(sandbox.start_launcher(), "the job finishes")
-    expected = sandbox.read_output()
-    (target := sandbox.root / "moved.npy").write_text("stale")
-    (sandbox.store / "job" / "output" / "final_2.npy").symlink_to(target)
-    directory = sandbox.store
+def test_link_in_the_output_does_not_reach_the_next_job(job, uses_server):
+    job.write_program(step_count=5)
+    require_success(job.start_model(), "the job finishes")
+    expected = job.read_output()
+    (target := job.root / "moved.npy").write_text("stale")
+    (job.store_path / "job" / "output" / "final_2.npy").symlink_to(target)
+    directory = job.store_location
     if uses_server:
-        start_file_server(sandbox)
-    launcher = sandbox.start_launcher("--fresh")
-    sandbox.store = directory
-    sandbox.assert_output(launcher, expected)
+        start_file_server(job)
+    launcher = job.start_model("--fresh")
+    job.store_location = directory
+    job.assert_output(launcher, expected)
     assert target.exists()
 
 
 @pytest.mark.parametrize("end", [-5, 0], ids=["truncated", "empty"])
-def test_logs_and_report_continue_after_a_damaged_object(sandbox, end):
-    sandbox.write_program(step='print("step", step)', step_count=60)
-    require_success(sandbox.start_launcher(), "the job finishes")
-    batch_path = min(sandbox.store.glob("job/rank-logs/*/*/*"))
-    segment_path = min(sandbox.store.glob("job/events/**/*.jsonl"))
+def test_logs_and_report_continue_after_a_damaged_object(job, end):
+    job.write_program(step='print("step", step)', step_count=60)
+    require_success(job.start_model(), "the job finishes")
+    batch_path = min(job.store_path.glob("job/rank-logs/*/*/*"))
+    segment_path = min(job.store_path.glob("job/events/**/*.jsonl"))
     for path in (batch_path, segment_path):
         path.write_bytes(path.read_bytes()[:end])
 
-    logs = sandbox.run_tideover("logs")
-    assert "the job finished" in logs.stdout_path.read_text(), logs.describe_result()
+    logs = job.try_command("logs")
+    assert "the job finished" in logs.stdout, logs.describe_result()
     assert logs.returncode == 1
-    assert batch_path.name in logs.stderr_path.read_text()
-    report = sandbox.run_tideover("report")
+    assert batch_path.name in logs.stderr
+    report = job.try_command("report")
     assert report.returncode == 0, report.describe_result()
-    assert segment_path.name in (sandbox.current_directory / "job-report.html").read_text()
-    assert sandbox.run_tideover("check").returncode == 1
+    assert segment_path.name in (job.directory / "job-report.html").read_text()
+    assert job.try_command("check").returncode == 1
 
 
-def test_export_has_every_entry_with_an_enum_key(sandbox):
-    sandbox.write_program(
+def test_export_has_every_entry_with_an_enum_key(job):
+    job.write_program(
         setup="""
         import enum
 
@@ -145,36 +139,36 @@ def test_export_has_every_entry_with_an_enum_key(sandbox):
         """,
         step_count=3,
     )
-    require_success(sandbox.start_launcher(), "the job finishes")
-    command = sandbox.run_tideover("export", "--format", "npz", "--output", "exported")
+    require_success(job.start_model(), "the job finishes")
+    command = job.try_command("export", "--format", "npz", "--output", "exported")
     assert command.returncode == 0, command.describe_result()
-    with np.load(sandbox.current_directory / "exported" / "rank-0.npz") as archive:
+    with np.load(job.directory / "exported" / "rank-0.npz") as archive:
         assert [archive[name] for name in archive if "HEAT" in name] == [1, 2, 3, 4, 5]
 
 
-def test_commands_reach_the_successor_of_a_coordinator_that_left_on_a_full_store(sandbox):
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    status_path = sandbox.store / "job" / "status.json"
-    server, is_full = RemoteBucket(start_file_server(sandbox)), False
+def test_commands_reach_the_successor_of_a_coordinator_that_left_on_a_full_store(job):
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    status_path = job.store_path / "job" / "status.json"
+    server, is_full = RemoteBucket(start_file_server(job)), False
 
     def handle_request(request):
         is_rejected = is_full and request.method != "GET"
         return create_error(507, "Full") if is_rejected else server.send_request(request)
 
     with closing(LoopbackServer(handle_request)) as proxy:
-        sandbox.store = proxy.url
-        agents = [sandbox.start_agent() for _ in range(3)]
-        require_step(sandbox, 1, "committed_step")
-        has_nodes = wait_until(
+        job.store_location = proxy.url
+        agents = [job.start_model_agent() for _ in range(3)]
+        job.wait_for_step(1, "committed_step")
+        has_nodes = poll_until(
             lambda: status_path.exists() and status_path.read_text().count('"address"') == 3
         )
         require_precondition(has_nodes, "the stored status has all nodes")
-        node = next(item for item in require_step(sandbox, 10)["nodes"] if item["is_coordinator"])
+        node = next(item for item in job.wait_for_step(10).nodes if item.is_coordinator)
         is_full = True
-        drain = sandbox.run_tideover("drain", node["id"])
+        drain = job.try_command("drain", node.id)
         assert drain.returncode == 0, drain.describe_result()
-        assert find_agent(agents, node).wait_for_exit() == 75
-        stop = start_request(sandbox, "stop")
-        assert sandbox.wait_for_status(lambda item: item.get("state") == "stopping")
+        assert find_agent(agents, node).wait() == 75
+        stop = job.start_command("stop")
+        assert job.wait_for_status(lambda item: item.state == "stopping")
         is_full = False
-        assert stop.wait_for_exit() == 0, stop.describe_result()
+        assert stop.wait() == 0, stop.describe_result()

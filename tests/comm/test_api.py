@@ -12,7 +12,7 @@ import pytest
 
 from tests.comm import api_program, generated_program
 from tests.comm.harness import RankError, run_ranks
-from tests.end_to_end.harness import MPIEXEC
+from tests.harness.commands import MPIEXEC
 from tideover.errors import ProgramError
 from tideover.rank.mpi import api as mpi
 from tideover.rank.mpi.install import create_serial_world

@@ -6,31 +6,31 @@ import subprocess
 
 import pytest
 
-from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition
+from tests.harness.commands import TIMEOUT_SECONDS
 
 # Runs a command in a private UTS namespace, with the next argument as the host name.
 HOSTNAME_SCRIPT = 'hostname "$0" && exec "$@"'
 HOSTNAME_PREFIX = ("unshare", "--map-root-user", "--uts", "sh", "-c", HOSTNAME_SCRIPT)
 
 
-def start_hosts_and_reclaim_node(sandbox):
+def start_hosts_and_reclaim_node(job):
     """Run 2 ranks on one of 3 agents with distinct host names. Return an agent with no notice."""
     if not shutil.which("unshare") or subprocess.run([*HOSTNAME_PREFIX, "a", "true"]).returncode:
         pytest.skip("unshare cannot create a UTS namespace")
     options = ("--nodes", 1, "--ranks-per-node", 2)
     agents = [
-        sandbox.start_agent(*options, prefix=(*HOSTNAME_PREFIX, f"machine{index}"))
+        job.start_model_agent(*options, prefix=(*HOSTNAME_PREFIX, f"machine{index}"))
         for index in range(3)
     ]
-    status = require_precondition(sandbox.wait_for_step(40), "the job reaches step 40")
-    sandbox.reclaim_node(status)
-    reclaimed_pids = {node["pid"] for node in status["nodes"] if node["ranks"]}
+    status = job.wait_for_step(40)
+    job.reclaim_node(status)
+    reclaimed_pids = {node.pid for node in status.nodes if node.ranks}
     return next(agent for agent in agents if agent.pid not in reclaimed_pids)
 
 
-def test_processor_name_is_consistent_in_replacement(sandbox):
+def test_processor_name_is_consistent_in_replacement(job):
     """The first rank of each host writes a file. Each agent has a host name of its own."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         host_name = MPI.Get_processor_name()
         local_rank = comm.allgather(host_name)[: comm.rank].count(host_name)
@@ -40,13 +40,13 @@ def test_processor_name_is_consistent_in_replacement(sandbox):
             np.save(output_directory / f"host_{comm.rank}_{step}.npy", state["u"])
         """,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(start_hosts_and_reclaim_node(sandbox), expected)
+    expected = job.run_reference()
+    job.assert_output(start_hosts_and_reclaim_node(job), expected)
 
 
-def test_waitany_completes_broadcast_that_later_send_flushed(sandbox):
+def test_waitany_completes_broadcast_that_later_send_flushed(job):
     """The 1.2 MB of the Ibcast exceed the ring, and the following Isend writes the remainder."""
-    sandbox.write_program(
+    job.write_program(
         setup="field, halo = np.zeros(150_000), np.zeros(4)",
         step="""
         if comm.rank == 0:
@@ -64,13 +64,13 @@ def test_waitany_completes_broadcast_that_later_send_flushed(sandbox):
         """,
         step_count=3,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher("--nodes", 1, "--ranks-per-node", 2), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model("--nodes", 1, "--ranks-per-node", 2), expected)
 
 
-def test_neighbor_collective_keeps_block_of_null_neighbor(sandbox):
+def test_neighbor_collective_keeps_block_of_null_neighbor(job):
     """Each rank sets the column of its PROC_NULL neighbor while the exchange is in progress."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         grid = comm.Create_cart([2], periods=[False])
         field = state["field"] = np.full((4, 6), 1.0 + comm.rank)
@@ -86,13 +86,13 @@ def test_neighbor_collective_keeps_block_of_null_neighbor(sandbox):
         """,
         step_count=10,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_persistent_collective_copies_counts_at_creation(sandbox):
+def test_persistent_collective_copies_counts_at_creation(job):
     """Set-up reuses the list `counts` for a second request. mpi4py copies it in each call."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         counts, exchanges = [0, 0], []
         for sizes in ([3, 1], [1, 3]):
@@ -109,13 +109,13 @@ def test_persistent_collective_copies_counts_at_creation(sandbox):
         """,
         step_count=10,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_copy_of_request_waits_for_send(sandbox):
+def test_copy_of_request_waits_for_send(job):
     """`MPI.Request(request)` is mpi4py's copy constructor, which subclasses use."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         class SendRequest(MPI.Request):
             pass
@@ -133,13 +133,13 @@ def test_copy_of_request_waits_for_send(sandbox):
         """,
         step_count=10,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_slow_reduction_operation_is_no_communication_failure(sandbox):
+def test_slow_reduction_operation_is_no_communication_failure(job):
     """The root waits 2 s for its operand, and then combines for 4 failure timeouts."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         def merge_values(left, right):
             time.sleep(8)
@@ -152,15 +152,15 @@ def test_slow_reduction_operation_is_no_communication_failure(sandbox):
         """,
         step_count=8,
     )
-    expected = sandbox.run_reference()
-    launcher = sandbox.start_launcher("--failure-timeout", "2s")
-    launcher.wait_for_exit(3 * TIMEOUT_SECONDS)
-    sandbox.assert_output(launcher, expected)
+    expected = job.run_reference()
+    launcher = job.start_model("--failure-timeout", "2s")
+    launcher.wait(3 * TIMEOUT_SECONDS)
+    job.assert_output(launcher, expected)
 
 
-def test_pack_accepts_array_larger_than_extent(sandbox):
+def test_pack_accepts_array_larger_than_extent(job):
     """The array has 192 bytes and the column type an extent of 152, so mpi4py packs one item."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         field, packed = np.arange(24.0).reshape(4, 6), np.zeros(4)
         column_type = MPI.DOUBLE.Create_vector(4, 1, 6).Commit()
@@ -171,12 +171,12 @@ def test_pack_accepts_array_larger_than_extent(sandbox):
         """,
         step_count=3,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_persistent_request_outlives_freed_communicator(sandbox):
-    sandbox.write_program(
+def test_persistent_request_outlives_freed_communicator(job):
+    job.write_program(
         setup="""
         duplicate, incoming, outgoing, peer = comm.Dup(), np.zeros(4), np.ones(4), 1 - comm.rank
         requests = [duplicate.Recv_init(incoming, peer), duplicate.Send_init(outgoing, peer)]
@@ -189,13 +189,13 @@ def test_persistent_request_outlives_freed_communicator(sandbox):
         """,
         step_count=3,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_struct_keeps_extent_of_resized_member(sandbox):
+def test_struct_keeps_extent_of_resized_member(job):
     """A packed record has 12 bytes, so a struct of 3 records has an extent of 36 bytes, not 40."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         from mpi4py.util import dtlib
 
@@ -210,25 +210,25 @@ def test_struct_keeps_extent_of_resized_member(sandbox):
         """,
         step_count=3,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_mismatched_element_type_in_gatherv_is_an_error(sandbox):
+def test_mismatched_element_type_in_gatherv_is_an_error(job):
     """Rank 1 sends 4 items of float32 into a block of 4 items of float64."""
-    sandbox.write_program(
+    job.write_program(
         setup='values, fields = np.ones(4, "f4" if comm.rank else "f8"), np.zeros(8)',
         step="comm.Gatherv(values, [fields, [4, 4]])",
         step_count=2,
     )
-    launcher = sandbox.start_launcher()
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert "Gather" in launcher.stderr_path.read_text(), launcher.describe_result()
+    launcher = job.start_model()
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert "Gather" in launcher.stderr, launcher.describe_result()
 
 
-def test_gatherv_accepts_types_with_equal_components(sandbox):
+def test_gatherv_accepts_types_with_equal_components(job):
     """The root's call takes the general path, and the other rank's the fast one."""
-    sandbox.write_program(
+    job.write_program(
         step="""
         for dtype, datatype, count in (("u1", MPI.CHAR, 4), ("c16", MPI.DOUBLE, 8)):
             values, fields = np.full(4, step + comm.rank, dtype), np.zeros(8, dtype)
@@ -237,13 +237,13 @@ def test_gatherv_accepts_types_with_equal_components(sandbox):
         """,
         step_count=4,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_unversioned_dlpack_array_is_a_receive_buffer(sandbox):
+def test_unversioned_dlpack_array_is_a_receive_buffer(job):
     """The exporter's `__dlpack__` has no `max_version`, as before DLPack 1.0."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         class Tensor:
             def __init__(self, array):
@@ -258,16 +258,16 @@ def test_unversioned_dlpack_array_is_a_receive_buffer(sandbox):
         step='comm.Allreduce(MPI.IN_PLACE, Tensor(state["u"]))',
         step_count=3,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_mismatched_collective_after_run_is_an_error(sandbox):
+def test_mismatched_collective_after_run_is_an_error(job):
     """Each rank names itself as the root. The code after job.run counts as a step."""
-    sandbox.write_program(end='comm.Bcast(state["u"], root=comm.rank)', step_count=2)
-    launcher = sandbox.start_launcher()
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    is_named = re.search("Bcast|not received", launcher.stderr_path.read_text())
+    job.write_program(end='comm.Bcast(state["u"], root=comm.rank)', step_count=2)
+    launcher = job.start_model()
+    assert launcher.wait() == 1, launcher.describe_result()
+    is_named = re.search("Bcast|not received", launcher.stderr)
     assert is_named, launcher.describe_result()
 
 
@@ -282,16 +282,16 @@ def test_mismatched_collective_after_run_is_an_error(sandbox):
     ],
     ids=["message", "receive"],
 )
-def test_operation_left_after_run_is_an_error(sandbox, call, expected):
-    sandbox.write_program(end=f"if comm.rank == 0: {call}", step_count=2)
-    launcher = sandbox.start_launcher()
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert re.search(expected, launcher.stderr_path.read_text()), launcher.describe_result()
+def test_operation_left_after_run_is_an_error(job, call, expected):
+    job.write_program(end=f"if comm.rank == 0: {call}", step_count=2)
+    launcher = job.start_model()
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert re.search(expected, launcher.stderr), launcher.describe_result()
 
 
-def test_waitall_waits_with_over_2_to_the_24_buffered_messages(sandbox):
+def test_waitall_waits_with_over_2_to_the_24_buffered_messages(job):
     """So many messages take 4 GB, so the program only skips their entries of the engine's table."""
-    sandbox.write_program(
+    job.write_program(
         end="""
         from tideover.transport.engine.state import Operations
 
@@ -316,13 +316,13 @@ def test_waitall_waits_with_over_2_to_the_24_buffered_messages(sandbox):
         """,
         step_count=1,
     )
-    launcher = sandbox.start_launcher("--nodes", 1, "--ranks-per-node", 2, "--spares", 0)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    assert launcher.stdout_path.read_text() == "8\n"
+    launcher = job.start_model("--nodes", 1, "--ranks-per-node", 2, "--spares", 0)
+    assert launcher.wait() == 0, launcher.describe_result()
+    assert launcher.stdout == "8\n"
 
 
-def test_derived_types_and_copied_requests_equal_those_of_mpich(sandbox):
-    sandbox.write_program(
+def test_derived_types_and_copied_requests_equal_those_of_mpich(job):
+    job.write_program(
         end="""
         import itertools
 
@@ -351,20 +351,20 @@ def test_derived_types_and_copied_requests_equal_those_of_mpich(sandbox):
         """,
         step_count=1,
     )
-    expected = sandbox.run_reference()
-    launcher = sandbox.start_launcher()
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    assert sandbox.read_output() == expected
+    expected = job.run_reference()
+    launcher = job.start_model()
+    assert launcher.wait() == 0, launcher.describe_result()
+    assert job.read_output() == expected
 
 
-def test_maximum_and_minimum_of_objects_keep_nan_of_any_rank(sandbox):
-    sandbox.write_program(
+def test_maximum_and_minimum_of_objects_keep_nan_of_any_rank(job):
+    job.write_program(
         step="""
         for operation in (MPI.MAX, MPI.MIN):
             print(comm.allreduce(float("nan") if comm.rank == step else 1.0, op=operation))
         """,
         step_count=2,
     )
-    launcher = sandbox.start_launcher()
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    assert launcher.stdout_path.read_text().split() == ["nan"] * 8
+    launcher = job.start_model()
+    assert launcher.wait() == 0, launcher.describe_result()
+    assert launcher.stdout.split() == ["nan"] * 8

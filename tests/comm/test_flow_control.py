@@ -29,10 +29,10 @@ np.save(job.output_directory / f"final_{{comm.rank}}.npy", state["u"])
 """
 
 
-def write_program(sandbox, message_bytes, step_count):
+def write_program(job, message_bytes, step_count):
     """Rank 0 only sends, or does nothing. Ranks 1 and 2 are slow, and wait for each other."""
     source = PROGRAM.format(message_bytes=message_bytes, step_count=step_count)
-    (sandbox.current_directory / "model.py").write_text(source)
+    (job.directory / "model.py").write_text(source)
 
 
 @pytest.mark.parametrize(
@@ -43,13 +43,13 @@ def write_program(sandbox, message_bytes, step_count):
         (4 << 20, 40, MAX_INTERVAL_SENT_BYTES // (4 << 20)),
     ],
 )
-def test_lead_of_fast_rank_is_bounded(sandbox, message_bytes, step_count, max_lead):
-    write_program(sandbox, message_bytes, step_count)
-    sandbox.step_seconds = 3 / step_count
-    launcher = sandbox.start_launcher("--nodes", 3, "--spares", 0)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+def test_lead_of_fast_rank_is_bounded(job, message_bytes, step_count, max_lead):
+    write_program(job, message_bytes, step_count)
+    job.step_seconds = 3 / step_count
+    launcher = job.start_model("--nodes", 3, "--spares", 0)
+    assert launcher.wait() == 0, launcher.describe_result()
     steps, leads = [0, 0, 0], []
-    for _, rank, step in sorted(map(json.loads, launcher.stdout_path.read_text().splitlines())):
+    for _, rank, step in sorted(map(json.loads, launcher.stdout.splitlines())):
         steps[rank] = step
         leads.append(max(steps) - min(steps))
     assert len(leads) == 3 * step_count
@@ -57,13 +57,13 @@ def test_lead_of_fast_rank_is_bounded(sandbox, message_bytes, step_count, max_le
     assert statistics.median(leads) <= 3 * MAX_LEAD_STEPS
 
 
-def test_reclaim_with_send_only_rank_loses_at_most_max_loss(sandbox):
+def test_reclaim_with_send_only_rank_loses_at_most_max_loss(job):
     """Commits follow the slow ranks, and the notice repeats no step."""
-    write_program(sandbox, 256 << 10, 400)
-    expected = sandbox.run_reference(3)
-    launcher = sandbox.start_launcher("--nodes", 3, "--checkpoint-interval", "1s")
-    status = sandbox.wait_for_step(100, "committed_step")
-    assert status and status["committed_step"] < 400, launcher.describe_result()
-    sandbox.reclaim_node(status, rank=2)
-    sandbox.assert_output(launcher, expected)
-    assert "rolled back" not in launcher.stderr_path.read_text()
+    write_program(job, 256 << 10, 400)
+    expected = job.run_reference(3)
+    launcher = job.start_model("--nodes", 3, "--checkpoint-interval", "1s")
+    status = job.wait_for_step(100, "committed_step")
+    assert status and status.committed_step < 400, launcher.describe_result()
+    job.reclaim_node(status, rank=2)
+    job.assert_output(launcher, expected)
+    assert "rolled back" not in launcher.stderr

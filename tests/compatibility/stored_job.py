@@ -12,7 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
+from tests.harness.commands import MPIEXEC, TIMEOUT_SECONDS, read_files
 from tideover.protocol.records import FORMAT_VERSION
 
 MODEL = Path(__file__).with_name("model.py")

@@ -17,7 +17,7 @@ from tests.compatibility.stored_job import (
     STORED_JOB_NAME,
     STORED_STEP_COUNT,
 )
-from tests.end_to_end.harness import read_files
+from tests.harness.commands import read_files
 from tests.state.support import describe_state
 from tideover import load_checkpoint
 from tideover.errors import ConfigurationError

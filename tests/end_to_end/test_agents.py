@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
+from tests.harness import gated_jobs as gated
 from tideover.analysis.event_index import EventIndex
 from tideover.analysis.report.nodes import list_nodes
 

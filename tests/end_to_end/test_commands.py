@@ -10,8 +10,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import STENCIL, is_running, read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import is_running, read_files, wait_until
+from tests.harness.driver import STENCIL
 from tests.stencil.oracle import compute_expected_result
 
 

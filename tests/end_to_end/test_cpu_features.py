@@ -5,8 +5,8 @@ import platform
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files
 from tideover.agent.startup.cpu_features import LEVEL_KEY
 from tideover.agent.startup.rank_environment import list_supported_levels
 from tideover.store.commit_log import CommitLog

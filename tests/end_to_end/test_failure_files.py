@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.sandbox.compiled_models import build_model, run_job
-from tests.sandbox.harness import read_files
-from tests.sandbox.jobs import read_messages, require_step
-from tests.sandbox.loopback_s3 import create_error
-from tests.store.gates import WAIT_FOR_GATE, open_gate
+from tests.harness.builds import build_model
+from tests.harness.commands import read_files
+from tests.harness.loopback_s3 import create_error
+from tests.harness.model import WAIT_FOR_GATE
+from tests.harness.operations import read_messages
 
 OPEN_LOG = 'log = open(output_directory / f"log_{comm.rank}.txt", "w")'
 FAIL_STEP = """
@@ -24,67 +24,67 @@ EXPECTED_FILES = {
 }
 
 
-def read_failure_files(sandbox, run_number=1):
-    return read_files(sandbox.store / "job" / "failures" / str(run_number))
+def read_failure_files(job, run_number=1):
+    return read_files(job.store_path / "job" / "failures" / str(run_number))
 
 
 @pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
-def test_files_of_an_aborted_model_are_saved_without_its_inputs(sandbox, is_shared):
+def test_files_of_an_aborted_model_are_saved_without_its_inputs(job, is_shared):
     abort = """
     if (step == 15 && rank == 1) {
         fputs("NaN at i=17", fopen("blow_up.txt", "w"));
         MPI_Abort(MPI_COMM_WORLD, 3);
     }
     """
-    build_model(sandbox, "c", step=abort)
-    (sandbox.current_directory / "input.txt").write_text("unchanged")
-    options = ("--shared-directory", sandbox.root / "shared") * is_shared
-    launcher = run_job(sandbox, "--input", "input.txt", *options)
+    build_model(job, "c", step=abort)
+    (job.directory / "input.txt").write_text("unchanged")
+    options = ("--shared-directory", job.root / "shared") * is_shared
+    launcher = job.start("--exec", job.root / "model", "--input", "input.txt", *options)
 
     assert launcher.returncode == 1, launcher.describe_result()
-    assert read_failure_files(sandbox) == {f"rank-{int(not is_shared)}/blow_up.txt": b"NaN at i=17"}
-    assert f"{sandbox.store}/job/failures/1/" in launcher.stderr_path.read_text()
-    assert "the job 'job' failed" in launcher.stderr_path.read_text().splitlines()[-1]
-    assert sandbox.read_output() == {}
+    assert read_failure_files(job) == {f"rank-{int(not is_shared)}/blow_up.txt": b"NaN at i=17"}
+    assert f"{job.store_location}/job/failures/1/" in launcher.stderr
+    assert "the job 'job' failed" in launcher.stderr.splitlines()[-1]
+    assert job.read_output() == {}
 
 
-def test_all_agents_save_only_what_changed_after_the_last_commit(sandbox):
+def test_all_agents_save_only_what_changed_after_the_last_commit(job):
     early_file = 'if step == 1:\n    (output_directory / f"early_{comm.rank}").write_text("a")'
     step = early_file + WAIT_FOR_GATE + FAIL_STEP.replace("FAILED_STEP", "190")
-    sandbox.write_program(setup=OPEN_LOG, step=step)
-    sandbox.step_seconds = 0
-    agents = [sandbox.start_agent("--checkpoint-interval", "1s") for _ in range(2)]
-    require_step(sandbox, 10, "committed_step")
-    open_gate(sandbox)
+    job.write_program(setup=OPEN_LOG, step=step)
+    job.step_seconds = 0
+    agents = [job.start_model_agent("--checkpoint-interval", "1s") for _ in range(2)]
+    job.wait_for_step(10, "committed_step")
+    job.gates.release()
 
-    assert [agent.wait_for_exit() for agent in agents] == [1, 1], read_messages(agents)
-    assert read_failure_files(sandbox) == EXPECTED_FILES
-    assert sandbox.read_output().keys() == {"early_0", "early_1", "log_0.txt", "log_1.txt"}
-    assert all("job/failures/1/" in agent.stderr_path.read_text() for agent in agents)
+    assert [agent.wait() for agent in agents] == [1, 1], read_messages(agents)
+    assert read_failure_files(job) == EXPECTED_FILES
+    assert job.read_output().keys() == {"early_0", "early_1", "log_0.txt", "log_1.txt"}
+    assert all("job/failures/1/" in agent.stderr for agent in agents)
 
 
-def test_each_failed_run_has_its_own_directory(sandbox):
+def test_each_failed_run_has_its_own_directory(job):
     invalid_name = '(output_directory / f"a\\nb{comm.rank}").touch()\n    comm.Barrier()'
     step = FAIL_STEP.replace("FAILED_STEP", "0").replace("comm.Barrier()", invalid_name)
-    sandbox.write_program(setup=OPEN_LOG, step=step)
+    job.write_program(setup=OPEN_LOG, step=step)
     for run_number in (1, 2):
-        launcher = sandbox.start_launcher("--spares", 0)
+        launcher = job.start_model("--spares", 0)
 
-        assert launcher.wait_for_exit() == 1, launcher.describe_result()
-        assert read_failure_files(sandbox, run_number) == EXPECTED_FILES | {"rank-0/log_0.txt": b""}
-        assert f"job/failures/{run_number}/" in launcher.stderr_path.read_text()
-        assert "'rank-0/a\\nb0' was not saved" in launcher.stderr_path.read_text()
+        assert launcher.wait() == 1, launcher.describe_result()
+        assert read_failure_files(job, run_number) == EXPECTED_FILES | {"rank-0/log_0.txt": b""}
+        assert f"job/failures/{run_number}/" in launcher.stderr
+        assert "'rank-0/a\\nb0' was not saved" in launcher.stderr
 
 
-def test_job_ends_although_the_store_rejects_the_files(sandbox, s3):
+def test_job_ends_although_the_store_rejects_the_files(job, s3):
     def reject_files(request):
         is_rejected = "/failures/" in request.key
         return create_error(403, "AccessDenied") if is_rejected else s3.forward_request(request)
 
     s3.handle_request = reject_files
-    sandbox.write_program(setup=OPEN_LOG, step=FAIL_STEP.replace("FAILED_STEP", "0"))
-    launcher = sandbox.start_launcher("--spares", 0)
+    job.write_program(setup=OPEN_LOG, step=FAIL_STEP.replace("FAILED_STEP", "0"))
+    launcher = job.start_model("--spares", 0)
 
-    assert launcher.wait_for_exit() == 1, launcher.describe_result()
-    assert "not all files of the failed run were saved" in launcher.stderr_path.read_text()
-    assert "FloatingPointError" in launcher.stderr_path.read_text()
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert "not all files of the failed run were saved" in launcher.stderr
+    assert "FloatingPointError" in launcher.stderr

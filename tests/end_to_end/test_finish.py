@@ -1,7 +1,7 @@
 """The output does not wait for the final flush, which would take half an hour at this rate."""
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files, wait_until
 from tideover.protocol import history
 
 ARGUMENTS = ("--nodes", 2, "--flush-bandwidth", "20kB/s", gated.PROGRAMS / "large_state_model.py")

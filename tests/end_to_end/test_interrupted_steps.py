@@ -4,8 +4,7 @@ from textwrap import dedent
 
 import pytest
 
-from tests.sandbox.harness import require_precondition, wait_until
-from tests.sandbox.jobs import kill_nodes, require_step
+from tests.harness.commands import poll_until, require_precondition
 
 # In step 20, `wait_for_loss` keeps the last rank from sending until the test has killed its node.
 GATE_SETUP = """
@@ -30,29 +29,29 @@ if comm.rank == 0:
 """
 
 
-def run_with_interruption(sandbox, setup, step, rank_count=2):
+def run_with_interruption(job, setup, step, rank_count=2):
     """Assert mpiexec's output after one rollback. Return the launcher's standard error."""
-    gate = sandbox.root / "gate"
+    gate = job.root / "gate"
     gate.touch(0o600)
-    sandbox.write_program(GATE_SETUP.format(gate=str(gate)) + dedent(setup), step, step_count=30)
-    expected, sandbox.step_seconds = sandbox.run_reference(rank_count), 0.01
+    job.write_program(GATE_SETUP.format(gate=str(gate)) + dedent(setup), step, step_count=30)
+    expected, job.step_seconds = job.run_reference(rank_count), 0.01
     gate.chmod(0o700)
     options = ("--nodes", rank_count, "--checkpoint-interval", "5m", "--takeover", "copy")
-    launcher = sandbox.start_launcher(*options)
+    launcher = job.start_model(*options)
     require_precondition(
-        wait_until(lambda: launcher.stderr_path.read_text().count("gate of") >= rank_count),
+        poll_until(lambda: launcher.stderr.count("gate of") >= rank_count),
         "all ranks reach the gate",
     )
-    status = require_step(sandbox, 1, "committed_step")
-    kill_nodes(sandbox, [node for node in status["nodes"] if rank_count - 1 in node["ranks"]])
+    status = job.wait_for_step(1, "committed_step")
+    job.kill_nodes([node for node in status.nodes if rank_count - 1 in node.ranks])
     gate.chmod(0o600)
-    sandbox.assert_output(launcher, expected)
-    summary = sandbox.read_summary()
+    job.assert_output(launcher, expected)
+    summary = job.read_summary()
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
-    return launcher.stderr_path.read_text()
+    return launcher.stderr
 
 
-def test_rollback_while_netcdf_file_is_open_in_attribute(sandbox):
+def test_rollback_while_netcdf_file_is_open_in_attribute(job):
     setup = """
 class HistoryWriter:
     def write_record(self, u, step):
@@ -74,10 +73,10 @@ writer = HistoryWriter()
     if step % 5 == 0:
         writer.write_record(state["u"], step)
     """
-    run_with_interruption(sandbox, HISTORY_SETUP + setup, step)
+    run_with_interruption(job, HISTORY_SETUP + setup, step)
 
 
-def test_rollback_while_netcdf_file_is_open_in_local_variable(sandbox):
+def test_rollback_while_netcdf_file_is_open_in_local_variable(job):
     """A reference cycle keeps the file open. `gc.disable` makes that independent of timing."""
     step = """
     if step % 5 == 0:
@@ -89,10 +88,10 @@ def test_rollback_while_netcdf_file_is_open_in_local_variable(sandbox):
             file["temp"][step // 5] = np.concatenate(parts)
             file.close()
     """
-    run_with_interruption(sandbox, HISTORY_SETUP + "import gc\ngc.disable()", step)
+    run_with_interruption(job, HISTORY_SETUP + "import gc\ngc.disable()", step)
 
 
-def test_rollback_while_pyplot_figure_is_open(sandbox):
+def test_rollback_while_pyplot_figure_is_open(job):
     """Only the step function imports the library."""
     step = """
     if step in (20, 25):
@@ -108,20 +107,20 @@ def test_rollback_while_pyplot_figure_is_open(sandbox):
             plt.savefig(output_directory / f"section_{step}.png")
             plt.close()
     """
-    run_with_interruption(sandbox, "", step)
+    run_with_interruption(job, "", step)
 
 
-def test_rollback_while_lock_is_held(sandbox):
+def test_rollback_while_lock_is_held(job):
     step = """
     assert lock.acquire(blocking=False)
     wait_for_loss(step)
     comm.Barrier()
     lock.release()
     """
-    run_with_interruption(sandbox, "from threading import Lock\nlock = Lock()", step)
+    run_with_interruption(job, "from threading import Lock\nlock = Lock()", step)
 
 
-def test_rollback_while_descriptor_holds_file_lock(sandbox):
+def test_rollback_while_descriptor_holds_file_lock(job):
     step = """
     descriptor = os.open(output_directory / f"{step}_{comm.rank}", os.O_WRONLY | os.O_CREAT)
     os.lockf(descriptor, os.F_TLOCK, 0)
@@ -129,11 +128,11 @@ def test_rollback_while_descriptor_holds_file_lock(sandbox):
     os.write(descriptor, b"%d" % comm.allreduce(step))
     os.close(descriptor)
     """
-    assert run_with_interruption(sandbox, "", step).count("process of rank 0") > 1
+    assert run_with_interruption(job, "", step).count("process of rank 0") > 1
 
 
 @pytest.mark.parametrize("call", ["send(None, 1)", "Send(np.zeros(4), 1)"])
-def test_send_in_finally_block_does_not_stop_rollback(sandbox, call):
+def test_send_in_finally_block_does_not_stop_rollback(job, call):
     """The send must not return, since its receiver may not have been interrupted yet."""
     step = f"""
     try:
@@ -145,12 +144,12 @@ def test_send_in_finally_block_does_not_stop_rollback(sandbox, call):
             comm.{call}
             print("after the send", file=sys.stderr)
     """
-    text = run_with_interruption(sandbox, "", step, rank_count=3)
+    text = run_with_interruption(job, "", step, rank_count=3)
     assert "before the send" in text
     assert "after the send" not in text
 
 
-def test_step_that_retries_after_any_exception_gets_new_process(sandbox):
+def test_step_that_retries_after_any_exception_gets_new_process(job):
     step = """
     while True:
         try:
@@ -161,4 +160,4 @@ def test_step_that_retries_after_any_exception_gets_new_process(sandbox):
         except:
             time.sleep(0.1)
     """
-    run_with_interruption(sandbox, "", step)
+    run_with_interruption(job, "", step)

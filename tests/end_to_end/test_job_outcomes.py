@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sandbox.harness import require_precondition
+from tests.harness.commands import require_precondition
 
 
 @pytest.mark.parametrize(
@@ -12,7 +12,7 @@ from tests.sandbox.harness import require_precondition
         pytest.param(False, id="control"),
     ],
 )
-def test_exception_with_long_message_stops_job(sandbox, has_fault):
+def test_exception_with_long_message_stops_job(job, has_fault):
     """The message has 20 MB. That of the control has 10 MB."""
     item_count = 1_000_000 if has_fault else 500_000
     step = f"""
@@ -20,12 +20,12 @@ def test_exception_with_long_message_stops_job(sandbox, has_fault):
         field = np.random.default_rng(0).random({item_count})
         raise ValueError(f"unstable field: {{field.tolist()}}")
     """
-    sandbox.write_program(step=step)
-    agents = [sandbox.start_agent("--pack-delay", "never")]
-    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator runs")
-    agents.append(sandbox.start_agent("--pack-delay", "never"))
-    assert [agent.wait_for_exit() for agent in agents] == [1, 1]
-    assert "unstable field" in sandbox.get_status()["message"]
+    job.write_program(step=step)
+    agents = [job.start_model_agent("--pack-delay", "never")]
+    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator runs")
+    agents.append(job.start_model_agent("--pack-delay", "never"))
+    assert [agent.wait() for agent in agents] == [1, 1]
+    assert "unstable field" in job.read_status().message
 
 
 OVERWRITE_CODE = {
@@ -47,18 +47,18 @@ OVERWRITE_CODE = {
         pytest.param("replace", id="control_replace"),
     ],
 )
-def test_overwrite_file_of_other_rank_after_run(sandbox, variant):
-    sandbox.write_program(
+def test_overwrite_file_of_other_rank_after_run(job, variant):
+    job.write_program(
         setup="path = output_directory / 'result.txt'",
         step="if comm.rank == 1:\n    path.write_text(f'step {step}')",
         end=f"comm.Barrier()\nif comm.rank == 0:\n    {OVERWRITE_CODE[variant]}",
         step_count=10,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model("--spares", 0), expected)
 
 
-def test_ranks_overwrite_one_file_in_turn_after_run(sandbox):
+def test_ranks_overwrite_one_file_in_turn_after_run(job):
     end = """
     for rank in (0, 1, 0, 1):
         if comm.rank == rank:
@@ -70,12 +70,12 @@ def test_ranks_overwrite_one_file_in_turn_after_run(sandbox):
         if comm.rank == 0:
             file.write("summary")
     """
-    sandbox.write_program(end=end, step_count=10)
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+    job.write_program(end=end, step_count=10)
+    expected = job.run_reference()
+    job.assert_output(job.start_model("--spares", 0), expected)
 
 
-def test_empty_file_outlives_an_earlier_removal_by_another_rank(sandbox):
+def test_empty_file_outlives_an_earlier_removal_by_another_rank(job):
     step = """
     if (step, comm.rank) == (0, 0):
         (output_directory / "flag").touch()
@@ -85,35 +85,35 @@ def test_empty_file_outlives_an_earlier_removal_by_another_rank(sandbox):
     if (step, comm.rank) == (30, 1):
         (output_directory / "flag").touch()
     """
-    sandbox.write_program(step=step, step_count=40)
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
+    job.write_program(step=step, step_count=40)
+    expected = job.run_reference()
+    job.assert_output(job.start_model("--spares", 0), expected)
 
 
-def test_emptying_file_of_other_rank_without_barrier_is_an_error(sandbox):
-    sandbox.write_program(
+def test_emptying_file_of_other_rank_without_barrier_is_an_error(job):
+    job.write_program(
         step="if comm.rank == 1: (output_directory / 'result').write_text('data')",
         end="if comm.rank == 0: (output_directory / 'result').write_text('')",
         step_count=10,
     )
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 1
-    assert "rank 0 emptied output file 'result' of rank 1" in launcher.stderr_path.read_text()
+    launcher = job.start_model("--spares", 0)
+    assert launcher.wait() == 1
+    assert "rank 0 emptied output file 'result' of rank 1" in launcher.stderr
 
 
-def test_progress_text_without_newline_is_bounded(sandbox):
-    sandbox.write_program(step='print("#" * 20_000, end="\\r")', step_count=40)
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+def test_progress_text_without_newline_is_bounded(job):
+    job.write_program(step='print("#" * 20_000, end="\\r")', step_count=40)
+    launcher = job.start_model("--spares", 0)
+    assert launcher.wait() == 0, launcher.describe_result()
     text = launcher.stdout_path.read_bytes()
     assert text.count(b"#") == 2 * 40 * 20_000
     assert max(map(len, text.split(b"\n"))) < 300_000
 
 
-def test_error_in_the_final_publication_ends_a_job_that_skips_its_final_flush(sandbox):
-    sandbox.write_program(
+def test_error_in_the_final_publication_ends_a_job_that_skips_its_final_flush(job):
+    job.write_program(
         end='(output_directory / "summary.txt").write_text(str(comm.rank))', step_count=10
     )
-    launcher = sandbox.start_launcher("--skip-final-flush")
-    assert launcher.wait_for_exit() == 1
-    assert "summary.txt" in launcher.stderr_path.read_text()
+    launcher = job.start_model("--skip-final-flush")
+    assert launcher.wait() == 1
+    assert "summary.txt" in launcher.stderr

@@ -4,8 +4,8 @@ import urllib.request
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import TIMEOUT_SECONDS, read_files, wait_until
 
 PROGRAM = gated.PROGRAMS / "printing_model.py"
 

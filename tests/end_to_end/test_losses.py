@@ -1,6 +1,6 @@
 """After a sudden loss the survivors roll back in place, and the result does not change."""
 
-from tests.end_to_end import gated_jobs as gated
+from tests.harness import gated_jobs as gated
 from tideover.protocol import history
 
 

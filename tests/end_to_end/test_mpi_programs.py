@@ -2,8 +2,8 @@
 
 import os
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
 from tideover.protocol import history
 
 PROGRAM = [gated.PROGRAMS / "mpi_model.py", os.environ.get("GENERATED_PROGRAM_SEED", "1")]

@@ -6,8 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.sandbox.harness import list_process_tree, require_precondition, send_signal, wait_until
-from tests.sandbox.jobs import require_step
+from tests.harness.commands import list_process_tree, poll_until, require_precondition, send_signal
 from tideover.rank import recent_children
 from tideover.rank.shared_words import create_shared_words
 
@@ -25,62 +24,62 @@ assert signal.getsignal(signal.SIGTERM) is signal.signal(signal.SIGTERM, handler
 """
 
 
-def list_gated_processes(sandbox, launcher):
+def list_gated_processes(job, launcher):
     """Wait for the line `gated`. Return the agent of rank 0, followed by its descendants."""
-    is_waiting = wait_until(lambda: "gated" in launcher.stderr_path.read_text())
+    is_waiting = poll_until(lambda: "gated" in launcher.stderr)
     require_precondition(is_waiting, "the program waits")
-    node = next(item for item in require_step(sandbox, 5)["nodes"] if 0 in item["ranks"])
-    return sandbox.list_node_processes(node)
+    node = next(item for item in job.wait_for_step(5).nodes if 0 in item.ranks)
+    return job.list_node_processes(node)
 
 
-def assert_survives_node_signal(sandbox, *options):
+def assert_survives_node_signal(job, *options):
     """The program prints `gated` in step 10, and stays there while the file `gate` exists."""
-    expected = sandbox.run_reference()
-    (gate_path := sandbox.current_directory / "gate").touch()
-    launcher = sandbox.start_launcher(*options)
-    send_signal(list_gated_processes(sandbox, launcher), signal.SIGTERM)
+    expected = job.run_reference()
+    (gate_path := job.directory / "gate").touch()
+    launcher = job.start_model(*options)
+    send_signal(list_gated_processes(job, launcher), signal.SIGTERM)
     gate_path.unlink()
-    sandbox.assert_output(launcher, expected)
+    job.assert_output(launcher, expected)
 
 
 @pytest.mark.parametrize("function", ["os.system", "ctypes.CDLL(None).system"])
-def test_child_that_ends_by_sigterm_to_its_node_is_started_again(sandbox, function):
+def test_child_that_ends_by_sigterm_to_its_node_is_started_again(job, function):
     command = "echo gated >&2; while [ -e gate ]; do sleep 0.1; done; echo 1 > %b/result"
-    sandbox.write_program(
+    job.write_program(
         setup="import ctypes",
         step=f'if step == 10 and not comm.rank: {function}(b"{command}" % bytes(output_directory))',
         step_count=40,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(job)
 
 
-def test_own_handler_does_not_get_the_signal_of_the_node(sandbox):
-    sandbox.write_program(
+def test_own_handler_does_not_get_the_signal_of_the_node(job):
+    job.write_program(
         setup=HANDLER_SETUP + 'os.system("true")',
         step=WAIT_FOR_GATE + 'state["u"] += len(numbers)',
     )
-    assert_survives_node_signal(sandbox)
-    assert sandbox.read_summary()["rollback_count"] == 0
+    assert_survives_node_signal(job)
+    assert job.read_summary()["rollback_count"] == 0
 
 
-def test_step_that_ignores_the_signal_for_a_time_does_not_roll_back(sandbox):
-    sandbox.write_program(
+def test_step_that_ignores_the_signal_for_a_time_does_not_roll_back(job):
+    job.write_program(
         setup="import signal",
         step=f"old = signal.signal(15, signal.SIG_IGN){WAIT_FOR_GATE}signal.signal(15, old)",
     )
-    assert_survives_node_signal(sandbox)
-    assert sandbox.read_summary()["rollback_count"] == 0
+    assert_survives_node_signal(job)
+    assert job.read_summary()["rollback_count"] == 0
 
 
-def test_own_handler_gets_the_signal_of_the_program(sandbox):
+def test_own_handler_gets_the_signal_of_the_program(job):
     step = 'if step == 3: signal.raise_signal(signal.SIGTERM)\nstate["u"] += len(numbers)'
-    sandbox.write_program(setup=HANDLER_SETUP, step=step, step_count=10)
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    job.write_program(setup=HANDLER_SETUP, step=step, step_count=10)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_handler_of_event_loop_does_not_get_the_signal_of_the_node(sandbox):
-    sandbox.write_program(
+def test_handler_of_event_loop_does_not_get_the_signal_of_the_node(job):
+    job.write_program(
         setup="""
         import asyncio, signal
         loop, numbers = asyncio.new_event_loop(), []
@@ -90,11 +89,11 @@ def test_handler_of_event_loop_does_not_get_the_signal_of_the_node(sandbox):
         + 'loop.run_until_complete(asyncio.sleep(0.001))\nstate["u"] += len(numbers)',
         step_count=40,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(job)
 
 
-def test_child_of_rank_with_native_handler_can_be_terminated(sandbox):
-    sandbox.write_program(
+def test_child_of_rank_with_native_handler_can_be_terminated(job):
+    job.write_program(
         setup="import faulthandler, multiprocessing\nfaulthandler.register(15, chain=True)",
         end="""
         (child := multiprocessing.get_context("fork").Process(target=time.sleep, args=[30])).start()
@@ -104,22 +103,22 @@ def test_child_of_rank_with_native_handler_can_be_terminated(sandbox):
         """,
         step_count=4,
     )
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    launcher = job.start_model("--spares", 0)
+    assert launcher.wait() == 0, launcher.describe_result()
 
 
-def test_native_handler_gets_the_signal_of_the_program(sandbox):
-    sandbox.write_program(
+def test_native_handler_gets_the_signal_of_the_program(job):
+    job.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)\nlibc.signal(15, libc.srand)",
         step='if step in (3, 5): libc["raise"](15); state["u"] += libc.rand()',
         step_count=10,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
-    sandbox.write_program(
+def test_native_handler_does_not_get_the_signal_of_the_node(job):
+    job.write_program(
         setup="""
         import ctypes, signal
         libc = ctypes.CDLL(None)
@@ -128,11 +127,11 @@ def test_native_handler_does_not_get_the_signal_of_the_node(sandbox):
         step=WAIT_FOR_GATE + 'state["u"] += libc.rand()',
         step_count=40,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(job)
 
 
-def test_forked_child_keeps_the_native_handler(sandbox):
-    sandbox.write_program(
+def test_forked_child_keeps_the_native_handler(job):
+    job.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)\nlibc.signal(15, libc._exit)",
         end="""
         if not (pid := os.fork()):
@@ -141,68 +140,62 @@ def test_forked_child_keeps_the_native_handler(sandbox):
         """,
         step_count=4,
     )
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    launcher = job.start_model("--spares", 0)
+    assert launcher.wait() == 0, launcher.describe_result()
 
 
-def test_native_handler_of_the_running_step_does_not_get_the_signal_of_the_node(sandbox):
-    sandbox.write_program(
+def test_native_handler_of_the_running_step_does_not_get_the_signal_of_the_node(job):
+    job.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)",
         step="libc.signal(15, libc.srand)" + WAIT_FOR_GATE + 'state["u"] += libc.rand()',
         step_count=40,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(job)
 
 
 @pytest.mark.parametrize("options", [(), ("--checkpoint-interval", "1ms")], ids=["auto", "1ms"])
-def test_native_handler_that_the_step_removes_again_does_not_change_the_result(sandbox, options):
+def test_native_handler_that_the_step_removes_again_does_not_change_the_result(job, options):
     """After a checkpoint at step 10, a digest of the changed state is due before any capture."""
     if options:
-        sandbox.step_seconds = 0.2
-    sandbox.write_program(
+        job.step_seconds = 0.2
+    job.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)",
         step="libc.sigaction(15, None, action := ctypes.create_string_buffer(256))\n"
         f"libc.signal(15, libc.srand){WAIT_FOR_GATE}libc.sigaction(15, action, None)\n"
         'state["u"] += libc.rand()',
         step_count=40,
     )
-    assert_survives_node_signal(sandbox, *options)
+    assert_survives_node_signal(job, *options)
 
 
-def test_ranks_that_end_by_sigterm_to_their_nodes_do_not_fail_the_job(sandbox):
+def test_ranks_that_end_by_sigterm_to_their_nodes_do_not_fail_the_job(job):
     """Three nodes in turn get the signal in the same step. None of them coordinates."""
     command = "echo $PPID > pid_{comm.rank}; while [ -e gate ]; do sleep 0.1; done"
-    sandbox.write_program(
-        step=f'if step == 10 and comm.rank: os.system(f"{command}")', step_count=20
-    )
-    expected = sandbox.run_reference()
-    (gate_path := sandbox.current_directory / "gate").touch()
-    first_agent = sandbox.start_agent()
-    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
+    job.write_program(step=f'if step == 10 and comm.rank: os.system(f"{command}")', step_count=20)
+    expected = job.run_reference()
+    (gate_path := job.directory / "gate").touch()
+    first_agent = job.start_model_agent()
+    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
     for _ in range(3):
-        agent = sandbox.start_agent()
+        agent = job.start_model_agent()
 
         def has_child(agent=agent):
-            pids = {path.read_text().strip() for path in sandbox.current_directory.glob("pid_*")}
+            pids = {path.read_text().strip() for path in job.directory.glob("pid_*")}
             return any(str(item.pid) in pids for item in list_process_tree(agent.process))
 
-        assert wait_until(has_child), first_agent.describe_result()
-        failure_count = first_agent.stderr_path.read_text().count("signal 15")
+        assert poll_until(has_child), first_agent.describe_result()
+        failure_count = first_agent.stderr.count("signal 15")
         send_signal(list_process_tree(agent.process), signal.SIGTERM)
-        assert wait_until(
-            lambda count=failure_count: (
-                first_agent.stderr_path.read_text().count("signal 15") > count
-            )
-        )
+        assert poll_until(lambda count=failure_count: first_agent.stderr.count("signal 15") > count)
         send_signal(list_process_tree(agent.process), signal.SIGKILL)
     gate_path.unlink()
-    sandbox.start_agent()
-    sandbox.assert_output(first_agent, expected)
+    job.start_model_agent()
+    job.assert_output(first_agent, expected)
 
 
-def test_own_handler_does_not_run_in_a_replica(sandbox):
+def test_own_handler_does_not_run_in_a_replica(job):
     """Each replica sends itself the signal before it is isolated."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         import signal
         signal.signal(15, lambda *_: (output_directory / "emergency").touch())
@@ -220,14 +213,14 @@ def test_own_handler_does_not_run_in_a_replica(sandbox):
         """,
         step_count=20,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
-    require_precondition((sandbox.current_directory / "signalled").exists(), "a replica exists")
+    expected = job.run_reference()
+    job.assert_output(job.start_model("--spares", 0), expected)
+    require_precondition((job.directory / "signalled").exists(), "a replica exists")
 
 
-def test_signal_during_the_fork_of_a_replica_does_not_roll_back(sandbox):
+def test_signal_during_the_fork_of_a_replica_does_not_roll_back(job):
     """The first rank that forks signals its parent and itself, while the intermediate exists."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         def signal_node():
             if os.getpid() == rank_pid and not comm.rank and not os.path.exists("signalled"):
@@ -240,14 +233,14 @@ def test_signal_during_the_fork_of_a_replica_does_not_roll_back(sandbox):
         """,
         step_count=20,
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher("--spares", 0), expected)
-    require_precondition((sandbox.current_directory / "signalled").exists(), "a replica exists")
-    assert sandbox.read_summary()["rollback_count"] == 0
+    expected = job.run_reference()
+    job.assert_output(job.start_model("--spares", 0), expected)
+    require_precondition((job.directory / "signalled").exists(), "a replica exists")
+    assert job.read_summary()["rollback_count"] == 0
 
 
-def test_thread_in_sigwait_does_not_hang_the_job(sandbox):
-    sandbox.write_program(
+def test_thread_in_sigwait_does_not_hang_the_job(job):
+    job.write_program(
         setup="""
         import signal, threading
         signal.pthread_sigmask(signal.SIG_BLOCK, [15])
@@ -256,17 +249,17 @@ def test_thread_in_sigwait_does_not_hang_the_job(sandbox):
         step=WAIT_FOR_GATE,
         step_count=40,
     )
-    assert_survives_node_signal(sandbox, "--notice", "600s")
+    assert_survives_node_signal(job, "--notice", "600s")
 
 
 @pytest.mark.xfail(reason="OPS-26: no process checks for the signal after the exit", strict=False)
-def test_process_that_outlives_its_rank_is_started_again(sandbox):
+def test_process_that_outlives_its_rank_is_started_again(job):
     """The process prints `gated` once its rank has been reaped."""
     script = (
         "exec > result; echo first; while [ -e /proc/$1 ]; do sleep 0.1; done; echo gated >&2; "
         "while [ -e $0 ]; do sleep 0.1; done; echo second"
     )
-    sandbox.write_program(
+    job.write_program(
         setup="import subprocess",
         end=f"""
         command = ["sh", "-c", {script!r}, os.path.abspath("gate"), str(os.getpid())]
@@ -275,12 +268,12 @@ def test_process_that_outlives_its_rank_is_started_again(sandbox):
         """,
         step_count=20,
     )
-    (gate_path := sandbox.current_directory / "gate").touch()
-    launcher = sandbox.start_launcher()
-    send_signal(list_gated_processes(sandbox, launcher), signal.SIGTERM)
+    (gate_path := job.directory / "gate").touch()
+    launcher = job.start_model()
+    send_signal(list_gated_processes(job, launcher), signal.SIGTERM)
     gate_path.unlink()
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    assert sandbox.read_output()["result"] == b"first\nsecond\n"
+    assert launcher.wait() == 0, launcher.describe_result()
+    assert job.read_output()["result"] == b"first\nsecond\n"
 
 
 GATED_COMMAND = (
@@ -291,7 +284,7 @@ GATED_COMMAND = (
 @pytest.mark.xfail(reason="OPS-27: only the handler of SIGTERM ends the rank", strict=False)
 @pytest.mark.parametrize("ending", ["child.wait()", "assert not child.wait()"])
 @pytest.mark.parametrize("phase", ["step", "end"])
-def test_child_of_rank_that_ignores_the_signal_is_started_again(sandbox, phase, ending):
+def test_child_of_rank_that_ignores_the_signal_is_started_again(job, phase, ending):
     """The next capture, the exit or the program's error follows the child's end."""
     code = f"""
         if not comm.rank and {"step == 10" if phase == "step" else True}:
@@ -302,13 +295,13 @@ def test_child_of_rank_that_ignores_the_signal_is_started_again(sandbox, phase, 
             {ending}
             signal.signal(15, old)
         """
-    sandbox.write_program(setup="import signal, subprocess", step_count=20, **{phase: code})
-    assert_survives_node_signal(sandbox)
+    job.write_program(setup="import signal, subprocess", step_count=20, **{phase: code})
+    assert_survives_node_signal(job)
 
 
-def assert_daemon_survives_node_signal(sandbox, start_daemon):
+def assert_daemon_survives_node_signal(job, start_daemon):
     """`start_daemon` leaves an orphan that answers each request on `remote`."""
-    sandbox.write_program(
+    job.write_program(
         setup="import socket, subprocess\nconnection, remote = socket.socketpair()\n"
         f"{start_daemon}\nremote.close()",
         step=WAIT_FOR_GATE
@@ -321,18 +314,18 @@ def assert_daemon_survives_node_signal(sandbox, start_daemon):
 """,
         step_count=20,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(job)
 
 
 @pytest.mark.xfail(reason="OPS-27: an orphan does not count as a child", strict=False)
-def test_background_process_from_setup_is_started_again(sandbox):
+def test_background_process_from_setup_is_started_again(job):
     command = "exec 3<&0; (while read line <&3; do printf 1; done) &"
     start_daemon = f"subprocess.run({command!r}, shell=True, stdin=remote, stdout=remote)"
-    assert_daemon_survives_node_signal(sandbox, start_daemon)
+    assert_daemon_survives_node_signal(job, start_daemon)
 
 
 @pytest.mark.xfail(reason="OPS-27: an orphan does not count as a child", strict=False)
-def test_daemon_without_exec_is_started_again(sandbox):
+def test_daemon_without_exec_is_started_again(job):
     start_daemon = """
 if not (pid := os.fork()):
     if not os.fork():
@@ -344,17 +337,17 @@ if not (pid := os.fork()):
             os._exit(0)
     os._exit(0)
 os.waitpid(pid, 0)"""
-    assert_daemon_survives_node_signal(sandbox, start_daemon)
+    assert_daemon_survives_node_signal(job, start_daemon)
 
 
 @pytest.mark.xfail(reason="OPS-27: the kernel does not count a child that it reaps", strict=False)
-def test_child_of_rank_that_ignores_sigchld_is_started_again(sandbox):
-    sandbox.write_program(
+def test_child_of_rank_that_ignores_sigchld_is_started_again(job):
+    job.write_program(
         setup="import signal\nsignal.signal(signal.SIGCHLD, signal.SIG_IGN)",
         step=f'if step == 10 and not comm.rank: os.system(f"{GATED_COMMAND}")',
         step_count=20,
     )
-    assert_survives_node_signal(sandbox)
+    assert_survives_node_signal(job)
 
 
 def test_capture_after_a_notice_waits_for_the_signal_of_the_node(monkeypatch):
@@ -377,9 +370,9 @@ def test_capture_after_a_notice_waits_for_the_signal_of_the_node(monkeypatch):
     assert waits == [(0.5, True)]
 
 
-def test_rank_does_not_sleep_after_its_globals_are_deleted(sandbox):
+def test_rank_does_not_sleep_after_its_globals_are_deleted(job):
     """A daemon thread would run meanwhile, and fail with `NameError`."""
-    sandbox.write_program(
+    job.write_program(
         setup="import threading, weakref",
         end="""
         def record_sleep(seconds, sleep=time.sleep):
@@ -392,19 +385,19 @@ def test_rank_does_not_sleep_after_its_globals_are_deleted(sandbox):
         """,
         step_count=4,
     )
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    assert not (sandbox.current_directory / "slept").exists()
+    launcher = job.start_model("--spares", 0)
+    assert launcher.wait() == 0, launcher.describe_result()
+    assert not (job.directory / "slept").exists()
 
 
-def test_rank_that_ignores_the_signal_with_its_children_does_not_roll_back(sandbox):
-    sandbox.write_program(
+def test_rank_that_ignores_the_signal_with_its_children_does_not_roll_back(job):
+    job.write_program(
         setup="import signal\nsignal.signal(15, signal.SIG_IGN)",
         step=WAIT_FOR_GATE + 'os.system("true")',
         step_count=60,
     )
-    assert_survives_node_signal(sandbox)
-    assert sandbox.read_summary()["rollback_count"] == 0
+    assert_survives_node_signal(job)
+    assert job.read_summary()["rollback_count"] == 0
 
 
 @pytest.mark.parametrize(
@@ -420,24 +413,24 @@ def test_rank_that_ignores_the_signal_with_its_children_does_not_roll_back(sandb
     ],
     ids=["ignored", "orphan", "child"],
 )
-def test_program_that_signals_its_process_group_finishes(sandbox, handler, start_helper):
-    sandbox.write_program(
+def test_program_that_signals_its_process_group_finishes(job, handler, start_helper):
+    job.write_program(
         setup=f"import signal, subprocess\n{start_helper}",
         end=f"signal.signal(15, {handler})\ncomm.Barrier()\nos.killpg(0, 15)",
         step_count=4,
     )
-    launcher = sandbox.start_launcher()
+    launcher = job.start_model()
 
     def has_killed_rank():
-        return "killed by signal 15" in launcher.stderr_path.read_text()
+        return "killed by signal 15" in launcher.stderr
 
-    assert wait_until(lambda: launcher.has_exited() or has_killed_rank())
+    assert poll_until(lambda: launcher.has_exited() or has_killed_rank())
     assert not has_killed_rank()
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
+    assert launcher.wait() == 0, launcher.describe_result()
 
 
-def test_rank_with_a_child_and_no_free_descriptor_reports_its_error(sandbox):
-    sandbox.write_program(
+def test_rank_with_a_child_and_no_free_descriptor_reports_its_error(job):
+    job.write_program(
         setup="import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))",
         step="""
         if step == 2 and not comm.rank:
@@ -447,19 +440,19 @@ def test_rank_with_a_child_and_no_free_descriptor_reports_its_error(sandbox):
         """,
         step_count=4,
     )
-    launcher = sandbox.start_launcher("--spares", 0)
-    assert launcher.wait_for_exit() == 1
-    assert "rank 0 failed in step 2" in launcher.stderr_path.read_text()
+    launcher = job.start_model("--spares", 0)
+    assert launcher.wait() == 1
+    assert "rank 0 failed in step 2" in launcher.stderr
 
 
 @pytest.mark.xfail(reason="OPS-28: a peer stores the digest of a changed state", strict=False)
-def test_native_handler_that_changes_a_message_does_not_fail_the_job(sandbox):
-    sandbox.step_seconds = 0.2
-    sandbox.write_program(
+def test_native_handler_that_changes_a_message_does_not_fail_the_job(job):
+    job.step_seconds = 0.2
+    job.write_program(
         setup="import ctypes\nlibc = ctypes.CDLL(None)",
         step="libc.sigaction(15, None, action := ctypes.create_string_buffer(256))\n"
         f"libc.signal(15, libc.srand){WAIT_FOR_GATE}libc.sigaction(15, action, None)\n"
         'state["u"] += comm.allreduce(libc.rand())',
         step_count=30,
     )
-    assert_survives_node_signal(sandbox, "--checkpoint-interval", "1ms")
+    assert_survives_node_signal(job, "--checkpoint-interval", "1ms")

@@ -2,8 +2,8 @@
 
 import json
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
 
 
 def test_local_cluster_is_saved_drained_stopped_and_resumed(job):

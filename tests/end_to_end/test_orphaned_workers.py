@@ -2,13 +2,13 @@
 
 import pytest
 
-from tests.sandbox.harness import require_precondition, wait_until
+from tests.harness.commands import poll_until, require_precondition
 
 
 @pytest.mark.xfail(reason="OPS-30: a killed rank's worker continues", strict=False)
-def test_worker_ends_with_its_rank(sandbox):
+def test_worker_ends_with_its_rank(job):
     """The worker ends once the file `gate` is removed."""
-    sandbox.write_program(
+    job.write_program(
         setup="import subprocess",
         step="""
         if step == 10 and not comm.rank and not os.path.exists("pid"):
@@ -24,11 +24,11 @@ def test_worker_ends_with_its_rank(sandbox):
         """,
         step_count=20,
     )
-    (gate_path := sandbox.current_directory / "gate").touch()
+    (gate_path := job.directory / "gate").touch()
     running_path, ended_path = (gate_path.with_name(name) for name in ("running", "ended"))
     try:
-        sandbox.start_launcher("--spares", 0)
-        has_result = wait_until(lambda: running_path.exists() or ended_path.exists())
+        job.start_model("--spares", 0)
+        has_result = poll_until(lambda: running_path.exists() or ended_path.exists())
     finally:
         gate_path.unlink()
     require_precondition(has_result, "the relaunched rank finishes its steps")

@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files, wait_until
 
 ARGUMENTS = [*gated.FREQUENT_CHECKPOINTS, "--store-interval", "0.3s", gated.VARIED_MODEL]
 

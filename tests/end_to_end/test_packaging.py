@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.harness import RANK_VARIABLES, read_files
+from tests.harness.commands import read_files
+from tests.harness.driver import RANK_VARIABLES
 from tideover.compiled.calls.build import build_libraries
 
 pytestmark = pytest.mark.packaging

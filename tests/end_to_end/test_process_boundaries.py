@@ -3,8 +3,8 @@
 import hashlib
 import random
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files
 from tideover.store.commit_log import CommitLog
 
 PROGRAM = """

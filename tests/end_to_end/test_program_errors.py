@@ -6,8 +6,8 @@ import textwrap
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files
 from tideover.protocol import history
 
 PREAMBLE = """

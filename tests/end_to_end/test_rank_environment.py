@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.end_to_end.harness import RANK_VARIABLES
+from tests.harness.driver import RANK_VARIABLES
 
 # The interpreter and the libraries read the variables at their start, so check the effects too.
 PROGRAM = """

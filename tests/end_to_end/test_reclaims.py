@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
+from tests.harness import gated_jobs as gated
 
 
 @pytest.mark.parametrize("is_coordinator", [False, True])

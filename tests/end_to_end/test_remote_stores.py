@@ -5,8 +5,9 @@ import signal
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import JOB_NAME, TOKEN, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
+from tests.harness.driver import JOB_NAME, TOKEN
 from tests.store import servers
 from tests.store.minio import BUCKET, run_minio
 

@@ -14,8 +14,9 @@ from tests.compatibility.stored_job import (
     STORED_STEP_COUNT,
     run_reference,
 )
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import JOB_NAME, read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files, wait_until
+from tests.harness.driver import JOB_NAME
 from tideover import load_checkpoint
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store

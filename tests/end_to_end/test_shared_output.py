@@ -2,8 +2,8 @@
 
 import re
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import read_files, wait_until
 
 
 def remove_process_ids(files):

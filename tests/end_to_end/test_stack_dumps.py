@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sandbox.harness import wait_until
+from tests.harness.commands import poll_until
 from tideover.rank.stack_dumps import NATIVE_STACK_DUMP_SIGNAL, STACK_DUMP_SIGNAL
 
 
@@ -11,10 +11,10 @@ from tideover.rank.stack_dumps import NATIVE_STACK_DUMP_SIGNAL, STACK_DUMP_SIGNA
     [STACK_DUMP_SIGNAL, NATIVE_STACK_DUMP_SIGNAL],
     ids=["python_handler", "native_handler"],
 )
-def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox, signal_number):
+def test_stack_dumps_do_not_crash_rank_that_runs_python_code(job, signal_number):
     """The child sends the agent's signal 1,000 times, while the rank pushes and pops frames."""
-    sandbox.environment["NUMBER"] = str(int(signal_number))
-    sandbox.write_program(
+    job.environment["NUMBER"] = str(int(signal_number))
+    job.write_program(
         setup="""
         import subprocess
 
@@ -32,15 +32,15 @@ def test_stack_dumps_do_not_crash_rank_that_runs_python_code(sandbox, signal_num
         """,
         step_count=2,
     )
-    launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0)
-    assert launcher.wait_for_exit() == 0
-    text = launcher.stderr_path.read_text()
+    launcher = job.start_model("--nodes", 1, "--spares", 0)
+    assert launcher.wait() == 0
+    text = launcher.stderr
     assert "in count_calls" in text
     assert "Segmentation fault" not in text
 
 
-def test_stack_of_rank_that_stalls_in_native_code_is_printed(sandbox):
-    sandbox.write_program(
+def test_stack_of_rank_that_stalls_in_native_code_is_printed(job):
+    job.write_program(
         setup="""
         import ctypes
 
@@ -49,16 +49,16 @@ def test_stack_of_rank_that_stalls_in_native_code_is_printed(sandbox):
         """,
         step="if step == 2: wait_for_data()",
     )
-    launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
-    assert wait_until(lambda: "in wait_for_data" in launcher.stderr_path.read_text())
+    launcher = job.start_model("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
+    assert poll_until(lambda: "in wait_for_data" in launcher.stderr)
 
 
-def test_stack_dump_does_not_call_handler_of_program(sandbox):
-    sandbox.write_program(
+def test_stack_dump_does_not_call_handler_of_program(job):
+    job.write_program(
         setup="import signal\nsignal.signal(signal.SIGUSR2, lambda *_: os.write(2, b'handled\\n'))",
         step="if step == 2: time.sleep(600)",
     )
-    launcher = sandbox.start_launcher("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
+    launcher = job.start_model("--nodes", 1, "--spares", 0, "--step-timeout", "16s")
     path = launcher.stderr_path
-    assert wait_until(lambda: "in advance" in path.read_text() or "handled" in path.read_text())
+    assert poll_until(lambda: "in advance" in path.read_text() or "handled" in path.read_text())
     assert "handled" not in path.read_text()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sandbox.harness import require_precondition, wait_until
+from tests.harness.commands import poll_until, require_precondition
 
 WAIT_FOR_GATE = """
 if step == 8:
@@ -24,34 +24,34 @@ pytestmark = pytest.mark.xfail(reason="K9", raises=AssertionError, strict=True)
     ],
     ids=["listing", "native_test", "until"],
 )
-def test_file_that_appears_stops_the_job(sandbox, step, has_until):
-    directory = sandbox.current_directory
+def test_file_that_appears_stops_the_job(job, step, has_until):
+    directory = job.directory
     setup = "import ctypes; libc = ctypes.CDLL(None)"
-    sandbox.write_program(setup=setup, step=step + WAIT_FOR_GATE, step_count=12)
+    job.write_program(setup=setup, step=step + WAIT_FOR_GATE, step_count=12)
     if has_until:
         source = (directory / "model.py").read_text()
         until = "until=lambda state: state['u'][0] > 80"
         (directory / "model.py").write_text(source.replace("step_count=12", until))
     (directory / "inputs").mkdir()
     (directory / "gate").touch()
-    launcher = sandbox.start_launcher("--spares", 0)
-    is_waiting = wait_until(lambda: "gated" in launcher.stderr_path.read_text())
+    launcher = job.start_model("--spares", 0)
+    is_waiting = poll_until(lambda: "gated" in launcher.stderr)
     require_precondition(is_waiting, "the program waits")
     (directory / "gate").rename(directory / "inputs" / "storm")
-    assert launcher.wait_for_exit() == 1
+    assert launcher.wait() == 1
 
 
-def test_file_that_appears_while_the_job_is_stopped_stops_the_resume(sandbox):
-    directory = sandbox.current_directory
+def test_file_that_appears_while_the_job_is_stopped_stops_the_resume(job):
+    directory = job.directory
     step = EXISTENCE_TEST + '\nif os.path.exists("gate") if step else False: time.sleep(0.3)'
-    sandbox.write_program(step=step, step_count=1000)
-    sandbox.step_seconds = 0
+    job.write_program(step=step, step_count=1000)
+    job.step_seconds = 0
     (directory / "inputs").mkdir()
     (directory / "gate").touch()
-    launcher = sandbox.start_launcher("--spares", 0)
-    require_precondition(sandbox.wait_for_step(3), "the job runs")
-    sandbox.run_tideover("stop")
-    launcher.wait_for_exit()
+    launcher = job.start_model("--spares", 0)
+    job.wait_for_step(3)
+    job.try_command("stop")
+    launcher.wait()
     (directory / "gate").unlink()
     (directory / "inputs" / "storm").touch()
-    assert sandbox.start_launcher("--spares", 0).wait_for_exit() == 1
+    assert job.start_model("--spares", 0).wait() == 1

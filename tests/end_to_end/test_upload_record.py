@@ -1,8 +1,8 @@
 """The event log proves every upload of a store commit, also if the store fails right after it."""
 
 from benchmarks.promise_audit.history import check_history
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
 from tideover.protocol import history
 from tideover.store.commit_log import CommitLog
 

@@ -2,11 +2,11 @@ import contextlib
 
 import pytest
 
-from tests.faults.driver import FaultDriver
+from tests.harness.workload import FaultDriver
 
 
 @pytest.fixture
-def job(tmp_path):
-    with contextlib.closing(FaultDriver(tmp_path)) as driver:
+def job(kernel_support, tmp_path, tmp_path_factory):
+    with contextlib.closing(FaultDriver(tmp_path, tmp_path_factory.mktemp("root"))) as driver:
         yield driver
-    driver.print_errors()
+    driver.print_logs()

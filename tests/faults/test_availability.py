@@ -11,22 +11,22 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.sandbox.harness import (
+from tests.harness.commands import (
     PYTHON,
     TIMEOUT_SECONDS,
+    poll_until,
     read_files,
     require_precondition,
     send_signal,
-    wait_until,
 )
 
 UNBOUNDED_STEP_COUNT = 10**7
 
 
-def test_three_simultaneous_rank_crashes_do_not_fail_job(sandbox):
-    sandbox.write_program(step_count=120)
-    expected = sandbox.run_reference(rank_count=4)
-    sandbox.write_program(
+def test_three_simultaneous_rank_crashes_do_not_fail_job(job):
+    job.write_program(step_count=120)
+    expected = job.run_reference(rank_count=4)
+    job.write_program(
         setup="""
         import signal
         executed_steps = []
@@ -39,37 +39,37 @@ def test_three_simultaneous_rank_crashes_do_not_fail_job(sandbox):
         """,
         step_count=120,
     )
-    launcher = sandbox.start_launcher("--nodes", 4, "--checkpoint-interval", "500ms")
-    sandbox.assert_output(launcher, expected)
-    sandbox.require_interruption()
+    launcher = job.start_model("--nodes", 4, "--checkpoint-interval", "500ms")
+    job.assert_output(launcher, expected)
+    job.require_interruption()
 
 
-def test_suspended_fork_server_on_spare_does_not_stall_job(sandbox):
+def test_suspended_fork_server_on_spare_does_not_stall_job(job):
     """The spare's agent answers, but all its descendants are suspended.
 
     The launcher starts a healthy spare at the notice, and the job must continue with that one.
     """
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    launcher = sandbox.start_launcher("--notice", "6s", "--failure-timeout", "3s")
-    status = require_precondition(sandbox.wait_for_step(100), "the job runs")
-    spare = next(node for node in status["nodes"] if not node["ranks"])
-    descendants = require_precondition(sandbox.list_node_processes(spare)[1:], "a fork server")
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    launcher = job.start_model("--notice", "6s", "--failure-timeout", "3s")
+    status = job.wait_for_step(100)
+    spare = next(node for node in status.nodes if not node.ranks)
+    descendants = require_precondition(job.list_node_processes(spare)[1:], "a fork server")
     send_signal(descendants, signal.SIGSTOP)
-    warned_id = next(node["id"] for node in status["nodes"] if 0 in node["ranks"])
-    sandbox.reclaim_node(status)
+    warned_id = next(node.id for node in status.nodes if 0 in node.ranks)
+    job.reclaim_node(status)
 
     def has_resumed(status):
-        hosts = [node["id"] for node in status["nodes"] if node["ranks"]]
-        return status.get("state") == "running" and hosts and warned_id not in hosts
+        hosts = [node.id for node in status.nodes if node.ranks]
+        return status.state == "running" and hosts and warned_id not in hosts
 
-    status = sandbox.wait_for_status(has_resumed, 0.8 * TIMEOUT_SECONDS)
-    assert status, f"the job is stalled: {describe_job(sandbox)}; {launcher.describe_result()}"
-    assert sandbox.wait_for_step(status["step"] + 20), launcher.describe_result()
+    status = job.wait_for_status(has_resumed, 0.8 * TIMEOUT_SECONDS)
+    assert status, f"the job is stalled: {job.read_status()}; {launcher.describe_result()}"
+    assert job.wait_for_step(status.step + 20), launcher.describe_result()
 
 
-def describe_job(sandbox):
-    status = sandbox.get_status()
-    nodes = [(node["id"], node["ranks"], node["incoming_ranks"]) for node in status["nodes"]]
+def describe_job(job):
+    status = job.read_status()
+    nodes = [(node.id, node.ranks, node.incoming_ranks) for node in status.nodes]
     return f"state={status.get('state')}, (id, ranks, incoming_ranks)={nodes}"
 
 
@@ -80,10 +80,10 @@ def has_seccomp_listener(process):
     return False
 
 
-def test_killed_file_monitor_does_not_fail_job(sandbox):
+def test_killed_file_monitor_does_not_fail_job(job):
     """The monitor dies while a rank waits in open(), and the fork server is scheduled late."""
-    (sandbox.current_directory / "forcing.txt").write_text("1")
-    sandbox.write_program(
+    (job.directory / "forcing.txt").write_text("1")
+    job.write_program(
         step="""
         with open("forcing.txt") as forcing:
             state["u"] += float(forcing.read())
@@ -91,17 +91,17 @@ def test_killed_file_monitor_does_not_fail_job(sandbox):
         step_count=UNBOUNDED_STEP_COUNT,
     )
     # Unlike a launcher's nodes, agents share a scheduling group with the busy loops below.
-    agents = [sandbox.start_agent("--checkpoint-interval", "500ms") for _ in range(3)]
-    status = require_precondition(sandbox.wait_for_step(20), "the job runs")
-    node = next(node for node in status["nodes"] if 0 in node["ranks"])
-    monitors = list(filter(has_seccomp_listener, sandbox.list_node_processes(node)))
+    agents = [job.start_model_agent("--checkpoint-interval", "500ms") for _ in range(3)]
+    status = job.wait_for_step(20)
+    node = next(node for node in status.nodes if 0 in node.ranks)
+    monitors = list(filter(has_seccomp_listener, job.list_node_processes(node)))
     if not monitors:
         pytest.skip("no process of the node has a seccomp listener")
     monitor, core = monitors[0], max(os.sched_getaffinity(0))
     fork_servers = monitor.children()
     busy_loop = "import time\nend = time.time() + 3\nwhile time.time() < end: pass"
     for _ in range(4):
-        os.sched_setaffinity(sandbox.start_command(PYTHON, "-c", busy_loop).pid, {core})
+        os.sched_setaffinity(job.start_process(PYTHON, "-c", busy_loop).pid, {core})
     for process in fork_servers:
         os.sched_setaffinity(process.pid, {core})
         os.sched_setscheduler(process.pid, os.SCHED_IDLE, os.sched_param(0))
@@ -112,52 +112,52 @@ def test_killed_file_monitor_does_not_fail_job(sandbox):
         send_signal(fork_servers, signal.SIGCONT)
         time.sleep(0.005)
     monitor.kill()
-    survivor = next(agent for agent in agents if agent.pid != node["pid"])
-    assert sandbox.wait_for_step(status["step"] + 150), survivor.describe_result()
+    survivor = next(agent for agent in agents if agent.pid != node.pid)
+    assert job.wait_for_step(status.step + 150), survivor.describe_result()
 
 
-def test_packed_ranks_move_back_to_node_that_returns_from_partition(sandbox):
+def test_packed_ranks_move_back_to_node_that_returns_from_partition(job):
     events = [
         {"time_s": 1, "kind": "no_capacity", "duration_s": 600},
         {"time_s": 3, "kind": "partition", "selector": "newest", "duration_s": 9},
     ]
-    trace_path = sandbox.root / "faults.json"
+    trace_path = job.root / "faults.json"
     trace_path.write_text(json.dumps({"events": events}))
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     options = ("--nodes", 3, "--spares", 0, "--pack-delay", "2s", "--failure-timeout", "2s")
-    sandbox.start_launcher(*options, "--faults", trace_path)
+    job.start_model(*options, "--faults", trace_path)
 
     def get_rank_counts(status):
-        return sorted(len(node["ranks"]) for node in status["nodes"])
+        return sorted(len(node.ranks) for node in status.nodes)
 
-    is_packed = sandbox.wait_for_status(lambda status: get_rank_counts(status) == [1, 2])
+    is_packed = job.wait_for_status(lambda status: get_rank_counts(status) == [1, 2])
     require_precondition(is_packed, "two ranks share a node during the partition")
-    has_returned = sandbox.wait_for_status(lambda status: len(status["nodes"]) == 3)
+    has_returned = job.wait_for_status(lambda status: len(status.nodes) == 3)
     require_precondition(has_returned, "the node returns after the partition")
-    is_unpacked = sandbox.wait_for_status(
+    is_unpacked = job.wait_for_status(
         lambda status: get_rank_counts(status) == [1, 1, 1], TIMEOUT_SECONDS / 2
     )
-    assert is_unpacked, f"the ranks stay packed after the node's return: {describe_job(sandbox)}"
+    assert is_unpacked, f"the ranks stay packed after the node's return: {job.read_status()}"
 
 
-def test_one_of_two_simultaneous_launchers_finishes_job(sandbox):
+def test_one_of_two_simultaneous_launchers_finishes_job(job):
     """The launchers have different values of TMPDIR, as two batch jobs have."""
-    sandbox.write_program(step_count=100)
-    expected = sandbox.run_reference(rank_count=6)
+    job.write_program(step_count=100)
+    expected = job.run_reference(rank_count=6)
     launchers = []
     for index in range(2):
-        temporary_directory = sandbox.root / f"tmp{index}"
+        temporary_directory = job.root / f"tmp{index}"
         temporary_directory.mkdir()
-        sandbox.environment["TMPDIR"] = str(temporary_directory)
-        launchers.append(sandbox.start_launcher("--nodes", 3, "--ranks-per-node", 2))
-    exit_codes = [launcher.wait_for_exit() for launcher in launchers]
+        job.environment["TMPDIR"] = str(temporary_directory)
+        launchers.append(job.start_model("--nodes", 3, "--ranks-per-node", 2))
+    exit_codes = [launcher.wait() for launcher in launchers]
     assert 0 in exit_codes, f"exit codes {exit_codes}; the first: {launchers[0].describe_result()}"
-    sandbox.assert_output(launchers[exit_codes.index(0)], expected)
+    job.assert_output(launchers[exit_codes.index(0)], expected)
 
 
-def test_checkpoint_command_covers_steps_completed_before_call(sandbox):
+def test_checkpoint_command_covers_steps_completed_before_call(job):
     """The coordinator's node goes silent shortly after a flush, and a restore takes 3 s."""
-    sandbox.write_program(
+    job.write_program(
         setup="""
         class SlowComponent:
             def state_dict(self):
@@ -172,28 +172,28 @@ def test_checkpoint_command_covers_steps_completed_before_call(sandbox):
         step_count=UNBOUNDED_STEP_COUNT,
     )
     options = ("--nodes", 3, "--takeover", "copy", "--failure-timeout", "3s")
-    agents = [sandbox.start_agent(*options) for _ in range(3)]
+    agents = [job.start_model_agent(*options) for _ in range(3)]
 
     def get_completed_step():
-        text = "".join(agent.stderr_path.read_text() for agent in agents)
+        text = "".join(agent.stderr for agent in agents)
         matches = re.findall(r"completed (\d+) on rank (\d+)\n", text)
         last_steps = {rank: int(step) for step, rank in matches}
         return min(last_steps.values())
 
     def run_checkpoint():
-        command = sandbox.run_tideover("checkpoint")
+        command = job.try_command("checkpoint")
         assert command.returncode == 0, command.describe_result()
-        return int(re.search(r"step (\d+)", command.stdout_path.read_text())[1])
+        return int(re.search(r"step (\d+)", command.stdout)[1])
 
-    status = require_precondition(sandbox.wait_for_step(20), "the job runs")
-    sandbox.start_agent(*options)
-    coordinator = next(node for node in status["nodes"] if node["is_coordinator"])
-    processes = sandbox.list_node_processes(coordinator)
+    status = job.wait_for_step(20)
+    job.start_model_agent(*options)
+    coordinator = next(node for node in status.nodes if node.is_coordinator)
+    processes = job.list_node_processes(coordinator)
     # The fault needs a status.json that is not newer than the flushed checkpoint.
     for _ in range(6):
         store_step = run_checkpoint()
-        wait_until(lambda step=store_step: get_completed_step() >= step + 10, period_seconds=0.005)
-        if json.loads((sandbox.store / "job/status.json").read_text())["step"] <= store_step:
+        poll_until(lambda step=store_step: get_completed_step() >= step + 10, period_seconds=0.005)
+        if json.loads((job.store_path / "job/status.json").read_text())["step"] <= store_step:
             break
     send_signal(processes, signal.SIGSTOP)
     completed_step = get_completed_step()
@@ -201,21 +201,21 @@ def test_checkpoint_command_covers_steps_completed_before_call(sandbox):
     assert confirmed_step >= completed_step, f"{confirmed_step=} is below {completed_step=}"
 
 
-def test_notice_during_agent_start_gives_exit_code_75(sandbox):
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+def test_notice_during_agent_start_gives_exit_code_75(job):
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     for _ in range(2):
-        sandbox.start_agent()
-    require_precondition(sandbox.wait_for_step(5), "the job runs")
-    agent = sandbox.start_agent()
+        job.start_model_agent()
+    job.wait_for_step(5)
+    agent = job.start_model_agent()
     time.sleep(0.5)
-    agent.terminate()
-    assert agent.wait_for_exit() == 75, agent.describe_result()
+    agent.process.terminate()
+    assert agent.wait() == 75, agent.describe_result()
 
 
-def test_interval_timer_does_not_interrupt_os_replace(sandbox):
+def test_interval_timer_does_not_interrupt_os_replace(job):
     """A sampling profiler installs such a handler. The job has no fault."""
-    sandbox.step_seconds = 0.001
-    sandbox.write_program(
+    job.step_seconds = 0.001
+    job.write_program(
         setup="""
         import signal
         signal.signal(signal.SIGALRM, lambda *_: None)
@@ -229,18 +229,18 @@ def test_interval_timer_does_not_interrupt_os_replace(sandbox):
         """,
         end="signal.setitimer(signal.ITIMER_REAL, 0)",
     )
-    expected = sandbox.run_reference()
-    sandbox.assert_output(sandbox.start_launcher(), expected)
+    expected = job.run_reference()
+    job.assert_output(job.start_model(), expected)
 
 
-def test_long_checkpoint_interval_is_used_or_reported(sandbox):
+def test_long_checkpoint_interval_is_used_or_reported(job):
     """The job must use 30m, or refuse it, or print a warning that names the option."""
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    launcher = sandbox.start_launcher("--checkpoint-interval", "30m")
-    status = sandbox.wait_for_step(60)
-    if not re.search("checkpoint.interval|max-loss", launcher.stderr_path.read_text()):
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    launcher = job.start_model("--checkpoint-interval", "30m")
+    status = job.wait_for_step(60)
+    if not re.search("checkpoint.interval|max-loss", launcher.stderr):
         assert status, launcher.describe_result()
-        interval_seconds = status["checkpoint_interval_seconds"]
+        interval_seconds = status.checkpoint_interval_seconds
         assert interval_seconds == 1800, f"{interval_seconds=}, and no message reports the change"
 
 
@@ -254,19 +254,19 @@ def list_staged_files(store):
     return paths
 
 
-def kill_node_during_upload(sandbox, status):
+def kill_node_during_upload(job, status):
     """Kill the first node that has a staged file open, unless the job ends without one."""
-    nodes = [sandbox.list_node_processes(node) for node in status["nodes"]]
-    launcher = sandbox.job_commands[0]
+    nodes = [job.list_node_processes(node) for node in status.nodes]
+    launcher = job.job_commands[0]
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not launcher.has_exited() and time.monotonic() < deadline:
-        if not list_staged_files(sandbox.store):
+        if not list_staged_files(job.store_location):
             time.sleep(0.001)
             continue
         all_processes = [process for processes in nodes for process in processes]
         send_signal(all_processes, signal.SIGSTOP)
         time.sleep(0.1)
-        staged_names = {path.name for path in list_staged_files(sandbox.store)}
+        staged_names = {path.name for path in list_staged_files(job.store_location)}
         writer = next((item for item in nodes if staged_names & list_open_names(item)), [])
         send_signal(writer, signal.SIGKILL)
         send_signal(all_processes, signal.SIGCONT)
@@ -282,32 +282,34 @@ def list_open_names(processes):
     return names
 
 
-def test_clean_removes_partial_upload_of_killed_node(sandbox):
-    sandbox.write_program(
+def test_clean_removes_partial_upload_of_killed_node(job):
+    job.write_program(
         setup='state["field"] = np.random.default_rng(comm.rank).random(8_000_000)',
         step='state["field"][::100] += 1',
     )
-    launcher = sandbox.start_launcher("--checkpoint-interval", "500ms", "--store-interval", "1s")
-    status = require_precondition(sandbox.wait_for_step(5), "the job runs")
-    kill_node_during_upload(sandbox, status)
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    for path in list_staged_files(sandbox.store):
+    launcher = job.start_model("--checkpoint-interval", "500ms", "--store-interval", "1s")
+    status = job.wait_for_step(5)
+    kill_node_during_upload(job, status)
+    assert launcher.wait() == 0, launcher.describe_result()
+    for path in list_staged_files(job.store_location):
         os.utime(path, (time.time() - 86_400,) * 2)  # Satisfies a minimum age for the deletion.
-    clean = sandbox.run_tideover("clean", "--final-state")
+    clean = job.try_command("clean", "--final-state")
     assert clean.returncode == 0, clean.describe_result()
-    sizes = {name: len(content) for name, content in read_files(sandbox.store).items()}
+    sizes = {name: len(content) for name, content in read_files(job.store_location).items()}
     large_files = {name: size for name, size in sizes.items() if size > 1_000_000}
     assert not large_files, f"files above 1 MB remain after clean --final-state: {large_files}"
 
 
 @pytest.mark.parametrize(("option", "value"), [("--replicas", "3"), ("--max-loss", "1m")])
-def test_agent_with_different_job_parameter_is_refused(sandbox, option, value):
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+def test_agent_with_different_job_parameter_is_refused(job, option, value):
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     for _ in range(3):
-        sandbox.start_agent("--nodes", 3)
-    require_precondition(sandbox.wait_for_step(5), "the job runs")
-    agent = sandbox.start_agent("--nodes", 3, option, value)
-    sandbox.wait_for_status(lambda status: agent.has_exited() or len(status["nodes"]) == 4)
-    wait_until(agent.has_exited, timeout_seconds=3)
-    assert agent.poll() == 1, f"the agent with {option} {value} has {agent.describe_result()}"
-    assert sandbox.get_status()["state"] == "running"
+        job.start_model_agent("--nodes", 3)
+    job.wait_for_step(5)
+    agent = job.start_model_agent("--nodes", 3, option, value)
+    job.wait_for_status(lambda status: agent.has_exited() or len(status.nodes) == 4)
+    poll_until(agent.has_exited, timeout_seconds=3)
+    assert agent.process.poll() == 1, (
+        f"the agent with {option} {value} has {agent.describe_result()}"
+    )
+    assert job.read_status().state == "running"

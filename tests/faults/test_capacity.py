@@ -3,7 +3,12 @@
 import os
 import signal
 
-from tests.faults.driver import FOREVER_SECONDS, FREQUENT_CHECKPOINTS, LONG_TIMEOUT, SHORT_TIMEOUT
+from tests.harness.workload import (
+    FOREVER_SECONDS,
+    FREQUENT_CHECKPOINTS,
+    LONG_TIMEOUT,
+    SHORT_TIMEOUT,
+)
 from tideover.protocol import history
 
 SQUEEZE_OPTIONS = ("--checkpoint-interval=300ms", "--store-interval=2s", "--pack-delay=never")

@@ -2,12 +2,12 @@
 
 import threading
 
-from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, wait_until
-from tests.sandbox.jobs import UNBOUNDED_STEP_COUNT
-from tests.sandbox.loopback_s3 import OUTPUT_PREFIX
+from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition
+from tests.harness.loopback_s3 import OUTPUT_PREFIX
+from tests.harness.model import UNBOUNDED_STEP_COUNT
 
 
-def test_publication_waits_for_the_upload_of_a_warned_node(sandbox, s3):
+def test_publication_waits_for_the_upload_of_a_warned_node(job, s3):
     has_chunk, has_piece, may_store_piece, has_output = (threading.Event() for _ in range(4))
 
     def handle_request(request):
@@ -23,10 +23,10 @@ def test_publication_waits_for_the_upload_of_a_warned_node(sandbox, s3):
 
     s3.handle_request = handle_request
     step = 'if step == 0: (output_directory / "frame").write_text("values")'
-    sandbox.write_program(step=step, step_count=UNBOUNDED_STEP_COUNT)
-    agent = sandbox.start_agent("--nodes=1", "--checkpoint-interval=5m", "--notice=5m")
+    job.write_program(step=step, step_count=UNBOUNDED_STEP_COUNT)
+    agent = job.start_model_agent("--nodes=1", "--checkpoint-interval=5m", "--notice=5m")
     require_precondition(has_chunk.wait(TIMEOUT_SECONDS), "a publication starts")
-    agent.terminate()
+    agent.process.terminate()
     require_precondition(has_piece.wait(TIMEOUT_SECONDS), "the evacuation starts")
     is_published_early = has_output.wait(2)
     may_store_piece.set()
@@ -34,7 +34,7 @@ def test_publication_waits_for_the_upload_of_a_warned_node(sandbox, s3):
     assert has_output.wait(TIMEOUT_SECONDS)
 
 
-def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(sandbox, s3):
+def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(job, s3):
     has_output = threading.Event()
 
     def handle_request(request):
@@ -45,16 +45,16 @@ def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(sandbo
         return s3.forward_request(request)
 
     def are_nodes_warned():
-        return all("notice" in agent.stderr_path.read_text() for agent in agents)
+        return all("notice" in agent.stderr for agent in agents)
 
     s3.handle_request = handle_request
     setup = 'state["field"] = np.random.default_rng(comm.rank).random(250_000)'
     end = 'while not os.path.exists("gate"): time.sleep(0.01)'
-    sandbox.write_program(setup, end=end, step_count=3)
-    agents = [sandbox.start_agent("--nodes=2", "--notice=10m") for _ in range(2)]
-    require_precondition(sandbox.wait_for_step(3, "committed_step"), "the last commit")
+    job.write_program(setup, end=end, step_count=3)
+    agents = [job.start_model_agent("--nodes=2", "--notice=10m") for _ in range(2)]
+    job.wait_for_step(3, "committed_step")
     for agent in agents:
-        agent.terminate()
-    require_precondition(wait_until(are_nodes_warned), "both nodes have a notice")
-    (sandbox.current_directory / "gate").touch()
+        agent.process.terminate()
+    require_precondition(poll_until(are_nodes_warned), "both nodes have a notice")
+    (job.directory / "gate").touch()
     assert has_output.wait(TIMEOUT_SECONDS)

@@ -7,15 +7,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from tests.sandbox.harness import require_precondition, send_signal, wait_until
-from tests.sandbox.jobs import (
-    UNBOUNDED_STEP_COUNT,
-    read_last_record,
-    require_step,
-    require_success,
-    start_file_server,
-)
-from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket, create_error
+from tests.harness.commands import poll_until, require_precondition, send_signal
+from tests.harness.loopback_s3 import LoopbackServer, RemoteBucket, create_error
+from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.operations import read_last_record, require_success, start_file_server
 from tideover.agent.startup.program import Program, compute_identity
 from tideover.protocol import history
 from tideover.store.directory import DirectoryStore
@@ -23,23 +18,23 @@ from tideover.store.event_log import read_events
 from tideover.store.s3 import SMALL_LIMITS
 
 
-def test_memory_error_of_the_program_fails_the_job(sandbox):
-    sandbox.write_program(step="if step == 20: np.empty(10**15)")
-    launcher = sandbox.start_launcher("--nodes", 1)
-    assert launcher.wait_for_exit() == 1
-    assert sandbox.get_status()["state"] == "failed", launcher.describe_result()
+def test_memory_error_of_the_program_fails_the_job(job):
+    job.write_program(step="if step == 20: np.empty(10**15)")
+    launcher = job.start_model("--nodes", 1)
+    assert launcher.wait() == 1
+    assert job.read_status().state == "failed", launcher.describe_result()
     # A commit of a new step resets the count, and a replacement may make one before step 20.
-    entries = read_events(DirectoryStore(sandbox.store / "job"))
+    entries = read_events(DirectoryStore(job.store_path / "job"))
     commits = [item for item in entries if isinstance(item, history.RecordAppended) and item.step]
     start_time = max(commits, key=lambda item: item.step).time if commits else 0
     problems = [item for item in entries if isinstance(item, history.Problem)]
     assert sum("evicting" in item.message and item.time > start_time for item in problems) <= 2
 
 
-def test_corrupt_download_of_step_digests_is_no_divergence(sandbox):
-    sandbox.write_program()
-    expected = sandbox.run_reference()
-    server, is_armed, corrupted_keys = RemoteBucket(start_file_server(sandbox)), False, set()
+def test_corrupt_download_of_step_digests_is_no_divergence(job):
+    job.write_program()
+    expected = job.run_reference()
+    server, is_armed, corrupted_keys = RemoteBucket(start_file_server(job)), False, set()
     # A key of the state in MessagePack, and the first byte of its digest.
     pattern = re.compile(rb"(state\['u'\]...)(.)", re.DOTALL)
 
@@ -53,31 +48,31 @@ def test_corrupt_download_of_step_digests_is_no_divergence(sandbox):
         return response
 
     with closing(LoopbackServer(handle_request)) as proxy:
-        directory, sandbox.store = sandbox.root / "store", proxy.url
+        directory, job.store_location = job.root / "store", proxy.url
         options = ("--checkpoint-interval", "1h", "--store-interval", "1h")
-        sandbox.start_launcher(*options)
-        require_step(sandbox, 20)
+        job.start_model(*options)
+        job.wait_for_step(20)
         paths = list(directory.glob("job/digests/*/*"))
         sizes = [path.stat().st_size for path in paths]
-        sandbox.run_tideover("checkpoint")
-        wait_until(
+        job.try_command("checkpoint")
+        poll_until(
             lambda: all(p.stat().st_size > size for p, size in zip(paths, sizes, strict=True))
         )
-        sandbox.job_commands[0].kill()
-        sandbox.job_commands[0].wait()
+        job.job_commands[0].kill()
+        job.job_commands[0].wait()
         is_armed = True
-        launcher = sandbox.start_launcher(*options)
-        exit_code = launcher.wait_for_exit()
+        launcher = job.start_model(*options)
+        exit_code = launcher.wait()
     require_precondition(corrupted_keys, "a download is corrupted")
     assert exit_code == 0, launcher.describe_result()
-    sandbox.store = directory
-    sandbox.assert_output(launcher, expected)
+    job.store_location = directory
+    job.assert_output(launcher, expected)
 
 
-def test_corrupt_download_of_an_index_does_not_fail_an_import(sandbox):
-    sandbox.write_program(step_count=10)
-    server, corrupted_keys = RemoteBucket(start_file_server(sandbox)), set()
-    require_success(sandbox.start_launcher(), "the source finishes")
+def test_corrupt_download_of_an_index_does_not_fail_an_import(job):
+    job.write_program(step_count=10)
+    server, corrupted_keys = RemoteBucket(start_file_server(job)), set()
+    require_success(job.start_model(), "the source finishes")
 
     def handle_request(request):
         response = server.send_request(request)
@@ -87,30 +82,30 @@ def test_corrupt_download_of_an_index_does_not_fail_an_import(sandbox):
             response.body = re.sub(rb'"digest":"....', b'"digest":"0000', response.body)
         return response
 
-    sandbox.write_program(step_count=20)
+    job.write_program(step_count=20)
     with closing(LoopbackServer(handle_request)) as proxy:
-        sandbox.store = proxy.url
-        launcher = sandbox.start_launcher("--job", "next", "--restart-from", "job")
-        exit_code = launcher.wait_for_exit()
+        job.store_location = proxy.url
+        launcher = job.start_model("--job", "next", "--restart-from", "job")
+        exit_code = launcher.wait()
     require_precondition(corrupted_keys, "a download is corrupted")
     assert exit_code == 0, launcher.describe_result()
 
 
-def test_check_accepts_a_resume_after_a_kill_during_the_flush_of_a_failed_job(sandbox):
-    sandbox.write_program(
+def test_check_accepts_a_resume_after_a_kill_during_the_flush_of_a_failed_job(job):
+    job.write_program(
         setup='state["large"] = np.random.default_rng(0).random(500_000)',
-        step=f"assert step != 40 or os.path.exists('{sandbox.root}/repaired')",
+        step=f"assert step != 40 or os.path.exists('{job.root}/repaired')",
         step_count=50,
     )
-    launcher = sandbox.start_launcher("--store-bandwidth", "500kB/s")
-    wait_until(lambda: read_last_record(sandbox).get("failure"))
-    send_signal(sandbox.list_own_processes(), signal.SIGKILL)
+    launcher = job.start_model("--store-bandwidth", "500kB/s")
+    poll_until(lambda: read_last_record(job).get("failure"))
+    send_signal(job.list_own_processes(), signal.SIGKILL)
     launcher.wait()
-    require_precondition(not read_last_record(sandbox).get("outcome"), "the run has no outcome")
-    (sandbox.root / "repaired").touch()
-    require_success(sandbox.start_launcher(), "the resume finishes")
-    check = sandbox.run_tideover("check")
-    assert check.returncode == 0, check.stdout_path.read_text()
+    require_precondition(not read_last_record(job).get("outcome"), "the run has no outcome")
+    (job.root / "repaired").touch()
+    require_success(job.start_model(), "the resume finishes")
+    check = job.try_command("check")
+    assert check.returncode == 0, check.stdout
 
 
 def test_concurrent_scans_of_the_program_agree(tmp_path):
@@ -133,11 +128,11 @@ def test_concurrent_scans_of_the_program_agree(tmp_path):
     assert identities == [identities[0]] * 8
 
 
-def test_identity_check_does_not_wait_for_a_store_that_rejects_writes(sandbox):
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    server, write_count = RemoteBucket(start_file_server(sandbox)), 0
-    sandbox.start_agent("--nodes", 1)
-    require_step(sandbox, 10)
+def test_identity_check_does_not_wait_for_a_store_that_rejects_writes(job):
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    server, write_count = RemoteBucket(start_file_server(job)), 0
+    job.start_model_agent("--nodes", 1)
+    job.wait_for_step(10)
 
     def handle_request(request):
         nonlocal write_count
@@ -147,29 +142,29 @@ def test_identity_check_does_not_wait_for_a_store_that_rejects_writes(sandbox):
         )
 
     with closing(LoopbackServer(handle_request)) as proxy:
-        sandbox.store = proxy.url
-        assert sandbox.run_tideover("stop").returncode == 0
+        job.store_location = proxy.url
+        assert job.try_command("stop").returncode == 0
     assert write_count <= 1 + SMALL_LIMITS.retry_count
 
 
-def test_status_reaches_a_coordinator_that_cannot_record_itself(sandbox):
+def test_status_reaches_a_coordinator_that_cannot_record_itself(job):
     """The store rejects all writes, so the coordinator delegates to a node that fares no better."""
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    server, is_full = RemoteBucket(start_file_server(sandbox)), False
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    server, is_full = RemoteBucket(start_file_server(job)), False
 
     def handle_request(request):
         is_rejected = is_full and request.method != "GET"
         return create_error(507, "Full") if is_rejected else server.send_request(request)
 
     def find_coordinator(status):
-        return next((node["id"] for node in status["nodes"] if node["is_coordinator"]), None)
+        return next((node.id for node in status.nodes if node.is_coordinator), None)
 
     with closing(LoopbackServer(handle_request)) as proxy:
-        sandbox.store = proxy.url
+        job.store_location = proxy.url
         for _ in range(2):
-            sandbox.start_agent("--failure-timeout", "2s", "--checkpoint-interval", "1s")
-        first_id = find_coordinator(require_step(sandbox, 10))
+            job.start_model_agent("--failure-timeout", "2s", "--checkpoint-interval", "1s")
+        first_id = find_coordinator(job.wait_for_step(10))
         is_full = True
-        assert sandbox.wait_for_status(
-            lambda item: not item["is_outdated"] and find_coordinator(item) != first_id
+        assert job.wait_for_status(
+            lambda item: not item.is_outdated and find_coordinator(item) != first_id
         )

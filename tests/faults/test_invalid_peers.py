@@ -7,8 +7,9 @@ import struct
 
 import pytest
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS, TOKEN
-from tests.faults.driver import FREQUENT_CHECKPOINTS, LONG_TIMEOUT
+from tests.harness.commands import TIMEOUT_SECONDS
+from tests.harness.driver import TOKEN
+from tests.harness.workload import FREQUENT_CHECKPOINTS, LONG_TIMEOUT
 from tideover.agent.connections import requests
 from tideover.agent.connections.framing import MAX_FRAME_BYTES, encode_frame
 from tideover.agent.connections.handshake import Credentials

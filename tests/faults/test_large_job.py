@@ -2,9 +2,9 @@
 
 import os
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS
-from tests.faults.driver import LONG_TIMEOUT, Workload
-from tests.faults.fault_sequence import SQUEEZE_SHARE, FaultSequence
+from tests.harness.commands import TIMEOUT_SECONDS
+from tests.harness.fault_sequence import SQUEEZE_SHARE, FaultSequence
+from tests.harness.workload import LONG_TIMEOUT, Workload
 from tideover.memory import read_memory
 from tideover.protocol import history
 from tideover.protocol.coordinator.pacing import MIN_PACED_MEMBER_COUNT

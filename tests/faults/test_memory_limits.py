@@ -10,34 +10,34 @@ from pathlib import Path
 
 import pytest
 
-from tests.sandbox.compiled_models import build_model
-from tests.sandbox.harness import TIDEOVER, TIMEOUT_SECONDS, wait_until
-from tests.sandbox.jobs import read_messages
+from tests.harness.builds import build_model
+from tests.harness.commands import TIDEOVER, TIMEOUT_SECONDS, poll_until
+from tests.harness.operations import read_messages
 
 
 class LimitedAgents:
     """Runs each agent in a new child of this process's control group."""
 
-    def __init__(self, sandbox):
+    def __init__(self, job):
         lines = Path("/proc/self/cgroup").read_text().splitlines()
         names = [line.split(":", 2)[2] for line in lines if ":memory:" in line]
         self._parent = Path(f"/sys/fs/cgroup/memory{names[0]}") if names else None
         self.has_limit = bool(self._parent and os.access(self._parent, os.W_OK))
-        self._sandbox, self._groups = sandbox, []
+        self._sandbox, self._groups = job, []
 
     def run(self, limit_mib, *arguments):
         """Return the exit codes of two agents."""
-        sandbox, agents = self._sandbox, []
+        job, agents = self._sandbox, []
         for index in range(2):
-            agent = sandbox.start_command(
+            agent = job.start_process(
                 *self._create_prefix(limit_mib),
-                *(TIDEOVER, "agent", "--store", sandbox.store, "--job", "job"),
+                *(TIDEOVER, "agent", "--store", job.store_location, "--job", "job"),
                 *("--listen", "127.0.0.1:0", "--failure-domain", f"pool{index}"),
                 *("--checkpoint-interval", "1s", "--bind-to", "none"),
                 *arguments,
             )
             agents.append(agent)
-        return [agent.wait_for_exit(4 * TIMEOUT_SECONDS) for agent in agents]
+        return [agent.wait(4 * TIMEOUT_SECONDS) for agent in agents]
 
     def count_kills(self):
         texts = [(path / "memory.oom_control").read_text() for path in self._groups]
@@ -46,7 +46,7 @@ class LimitedAgents:
     def close(self):
         self._sandbox.kill_processes()
         for path in self._groups:
-            wait_until(lambda path=path: _remove_group(path))
+            poll_until(lambda path=path: _remove_group(path))
 
     def _create_prefix(self, limit_mib):
         if not self.has_limit:
@@ -65,26 +65,26 @@ def _remove_group(path):
 
 
 @pytest.fixture
-def agents(sandbox):
-    with contextlib.closing(LimitedAgents(sandbox)) as instance:
+def agents(job):
+    with contextlib.closing(LimitedAgents(job)) as instance:
         yield instance
 
 
-def test_process_images_fit_in_four_times_their_size(sandbox, agents):
+def test_process_images_fit_in_four_times_their_size(job, agents):
     build_model(
-        sandbox,
+        job,
         "c",
         step_count=150,
         step_seconds=0.04,
         setup="long count = 32L << 20, *field = memset(malloc(8 * count), 1, 8 * count);",
         step="for (long index = step % 8; index < count; index += 512) field[index] += step;",
     )
-    assert agents.run(1100, "--exec", sandbox.root / "model") == [0, 0]
-    assert agents.count_kills() == 0, read_messages(sandbox.commands)
+    assert agents.run(1100, "--exec", job.root / "model") == [0, 0]
+    assert agents.count_kills() == 0, read_messages(job.commands)
 
 
-def test_cache_leaves_memory_for_temporary_arrays(sandbox, agents):
-    sandbox.write_program(
+def test_cache_leaves_memory_for_temporary_arrays(job, agents):
+    job.write_program(
         setup='state["field"] = np.random.default_rng(comm.rank).random(1 << 24)',
         step="""
         field = state["field"]
@@ -95,10 +95,10 @@ def test_cache_leaves_memory_for_temporary_arrays(sandbox, agents):
         step_count=40,
     )
     assert agents.run(950, "model.py", 0) == [0, 0]
-    assert agents.count_kills() == 0, read_messages(sandbox.commands)
+    assert agents.count_kills() == 0, read_messages(job.commands)
 
 
-def test_rank_that_exceeds_the_limit_is_diagnosed_and_its_agent_survives(sandbox, agents):
-    sandbox.write_program(step="if step == 10 and comm.rank: np.ones(80 << 20)", step_count=20)
+def test_rank_that_exceeds_the_limit_is_diagnosed_and_its_agent_survives(job, agents):
+    job.write_program(step="if step == 10 and comm.rank: np.ones(80 << 20)", step_count=20)
     assert agents.run(500, "model.py", 0) == [int(agents.has_limit)] * 2
-    assert ("for lack of memory" in read_messages(sandbox.commands)) == agents.has_limit
+    assert ("for lack of memory" in read_messages(job.commands)) == agents.has_limit

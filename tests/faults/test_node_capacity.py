@@ -8,84 +8,84 @@ from pathlib import Path
 
 import pytest
 
-from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, send_signal, wait_until
-from tests.sandbox.jobs import (
-    UNBOUNDED_STEP_COUNT,
+from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition, send_signal
+from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.mounts import INODE_COUNT, create_disk_prefix, require_mount_namespaces
+from tests.harness.operations import (
     find_agent,
     read_messages,
     read_records,
     start_file_server,
     with_control,
 )
-from tests.sandbox.mounts import INODE_COUNT, create_disk_prefix, require_mount_namespaces
 
 FIELD_SETUP = 'state["field"] = np.random.default_rng(comm.rank).random({length})'
 FIELD_STEP = 'state["field"] += 1'
 
 
 @pytest.mark.parametrize("is_disk_full", [True, False], ids=["fault", "control"])
-def test_full_cache_disk_does_not_evict_healthy_nodes(sandbox, is_disk_full):
+def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
     """A replacement's cache disk has no free inode, so open(2) fails with ENOSPC."""
     require_mount_namespaces()
-    sandbox.write_program(
+    job.write_program(
         FIELD_SETUP.format(length=1_000_000), FIELD_STEP, step_count=UNBOUNDED_STEP_COUNT
     )
     options = (
         *("--cache-memory", "30MB", "--failure-timeout", "2s", "--takeover", "copy"),
         *("--checkpoint-interval", "500ms", "--store-interval", "1h"),
     )
-    healthy = [sandbox.start_agent(*options) for _ in range(2)]
-    require_precondition(sandbox.wait_for_step(20, "committed_step"), "the job commits")
-    directory = sandbox.root / "node"
+    healthy = [job.start_model_agent(*options) for _ in range(2)]
+    job.wait_for_step(20, "committed_step")
+    directory = job.root / "node"
     # The lowest node id receives the role of a coordinator that has a notice.
-    faulty = sandbox.start_agent(
+    faulty = job.start_model_agent(
         *(*options, "--node-id", "a", "--cache-directory", directory / "disk"),
         prefix=create_disk_prefix(directory, "200m"),
     )
-    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 3)
+    status = job.wait_for_status(lambda item: len(item.nodes) == 3)
     require_precondition(status, "the spare joins")
     with suppress(OSError):
         for index in range(INODE_COUNT if is_disk_full else 0):
             Path(f"/proc/{faulty.pid}/root{directory}/disk/file{index}").touch()
-    warned = find_agent(healthy, next(node for node in status["nodes"] if node["is_coordinator"]))
+    warned = find_agent(healthy, next(node for node in status.nodes if node.is_coordinator))
     warned.terminate()
     healthy.remove(warned)
-    healthy += [sandbox.start_agent(*options) for _ in range(3)]
-    warned.wait_for_exit()
-    assert sandbox.wait_for_step(sandbox.get_status()["step"] + 50, "committed_step")
+    healthy += [job.start_model_agent(*options) for _ in range(3)]
+    warned.wait()
+    assert job.wait_for_step(job.read_status().step + 50, "committed_step")
     evicted_ids = re.findall(r"evicting (host\S+):", read_messages([faulty, *healthy]))
     assert not evicted_ids, f"{evicted_ids=}; the faulty node has {faulty.describe_result()}"
 
 
 @pytest.mark.parametrize("disk_size", ["100m", "200m"], ids=["fault", "control"])
-def test_rank_crash_on_node_with_spilled_replicas_does_not_fail_job(sandbox, disk_size):
+def test_rank_crash_on_node_with_spilled_replicas_does_not_fail_job(job, disk_size):
     """The cache needs 6 x 20 MB, and has 45 MB of memory and at least 104 MB of disk."""
     require_mount_namespaces()
-    sandbox.write_program(
+    job.write_program(
         FIELD_SETUP.format(length=2_500_000)
         + '\nprint(f"pid {os.getpid()} of rank {comm.rank}.", file=sys.stderr, flush=True)',
         FIELD_STEP,
     )
-    expected = sandbox.run_reference()
+    expected = job.run_reference()
     agents = []
     for index in range(2):
-        directory = sandbox.root / f"node{index}"
+        directory = job.root / f"node{index}"
         agents.append(
-            sandbox.start_agent(
+            job.start_model_agent(
                 *("--cache-memory", "45MB", "--cache-directory", directory / "disk"),
                 *("--checkpoint-interval", "500ms"),
                 prefix=create_disk_prefix(directory, disk_size),
             )
         )
-    require_precondition(sandbox.wait_for_step(50, "committed_step"), read_messages(agents))
+    require_precondition(job.wait_for_step(50, "committed_step"), read_messages(agents))
     pid = int(re.search(r"pid (\d+) of rank 1\.", read_messages(agents))[1])
-    ranks = [process for process in sandbox.list_own_processes() if process.pid == pid]
+    ranks = [process for process in job.list_own_processes() if process.pid == pid]
     send_signal(require_precondition(ranks, "rank 1 runs"), signal.SIGKILL)
-    sandbox.assert_output(agents[0], expected)
+    job.assert_output(agents[0], expected)
 
 
 @pytest.mark.parametrize("disk_size", ["60m", "900m"], ids=["fault", "control"])
-def test_newest_commit_survives_full_caches(sandbox, disk_size):
+def test_newest_commit_survives_full_caches(job, disk_size):
     """The state outgrows the cache of every node in the same step, while the store is available."""
     require_mount_namespaces()
     step = f"""
@@ -93,35 +93,35 @@ def test_newest_commit_survives_full_caches(sandbox, disk_size):
     if step == 150:
         state["statistics"] = np.ones(10_000_000)
     """
-    sandbox.write_program(FIELD_SETUP.format(length=500_000), step)
+    job.write_program(FIELD_SETUP.format(length=500_000), step)
     agents = []
     for index in range(2):
-        directory = sandbox.root / f"node{index}"
+        directory = job.root / f"node{index}"
         agents.append(
-            sandbox.start_agent(
+            job.start_model_agent(
                 *("--cache-memory", "30MB", "--cache-directory", directory / "disk"),
                 *("--checkpoint-interval", "500ms", "--store-interval", "1h"),
                 prefix=create_disk_prefix(directory, disk_size),
             )
         )
     for agent in agents:
-        agent.wait_for_exit(2 * TIMEOUT_SECONDS)
+        agent.wait(2 * TIMEOUT_SECONDS)
     assert agent.returncode == 0 or "does not fit" in read_messages([agent])
-    commit = read_records(sandbox)[-1]["commits"][0]
+    commit = read_records(job)[-1]["commits"][0]
     assert commit["level"] == "store", f"step {commit['step']} is lost; {agent.describe_result()}"
 
 
-def start_agents_without_disk(sandbox, agent_count, cache_memory, *options):
+def start_agents_without_disk(job, agent_count, cache_memory, *options):
     """Start agents with 10 MB of state each, and a flush that outlasts several commits."""
     require_mount_namespaces()
-    sandbox.write_program(
+    job.write_program(
         FIELD_SETUP.format(length=1_250_000), FIELD_STEP, step_count=UNBOUNDED_STEP_COUNT
     )
     agents = []
     for index in range(agent_count):
-        directory = sandbox.root / f"node{index}"
+        directory = job.root / f"node{index}"
         agents.append(
-            sandbox.start_agent(
+            job.start_model_agent(
                 *("--nodes", 4, "--takeover", "copy", "--flush-bandwidth", "500kB/s"),
                 *("--cache-memory", cache_memory, "--cache-directory", directory / "disk"),
                 *("--checkpoint-interval", "2s", "--store-interval", "2s", *options),
@@ -132,54 +132,54 @@ def start_agents_without_disk(sandbox, agent_count, cache_memory, *options):
 
 
 def assert_notice_ends_no_other_agent(agents, status, expected_message):
-    node = next(node for node in status["nodes"] if node["ranks"] and not node["is_coordinator"])
+    node = next(node for node in status.nodes if node.ranks and not node.is_coordinator)
     warned = find_agent(agents, node)
     warned.terminate()
     others = [agent for agent in agents if agent is not warned]
-    assert wait_until(lambda: expected_message in read_messages(agents)), read_messages(agents)
+    assert poll_until(lambda: expected_message in read_messages(agents)), read_messages(agents)
     assert not any(agent.has_exited() for agent in others), read_messages(others)
     assert not re.findall("revoking|evicting", read_messages(agents))
 
 
 @pytest.mark.parametrize("cache_memory", ["65MB", "200MB"], ids=["fault", "control"])
-def test_notice_without_spare_fits_in_documented_cache(sandbox, cache_memory):
+def test_notice_without_spare_fits_in_documented_cache(job, cache_memory):
     """With a cache of 65 MB, a node has room for 7.5 times its state. README.md requires 7.4."""
-    agents = start_agents_without_disk(sandbox, 4, cache_memory, "--notice", "8s")
-    status = require_precondition(sandbox.wait_for_step(200, "committed_step"), "the job commits")
+    agents = start_agents_without_disk(job, 4, cache_memory, "--notice", "8s")
+    status = job.wait_for_step(200, "committed_step")
     assert_notice_ends_no_other_agent(agents, status, "outlived its notice")
 
 
 @pytest.mark.parametrize("cache_memory", ["65MB", "200MB"], ids=["fault", "control"])
-def test_takeover_in_store_outage_fits_in_documented_cache(sandbox, cache_memory):
+def test_takeover_in_store_outage_fits_in_documented_cache(job, cache_memory):
     """A spare is ready. The nodes hold the flush, the commit and the pending commit."""
-    start_file_server(sandbox)
-    server = sandbox.commands[-1]
-    agents = start_agents_without_disk(sandbox, 5, cache_memory)
-    status = require_precondition(sandbox.wait_for_step(200, "committed_step"), "the job commits")
-    require_precondition(len(status["nodes"]) == 5, "the spare has joined")
-    server.send_signal(signal.SIGSTOP)
+    start_file_server(job)
+    server = job.commands[-1]
+    agents = start_agents_without_disk(job, 5, cache_memory)
+    status = job.wait_for_step(200, "committed_step")
+    require_precondition(len(status.nodes) == 5, "the spare has joined")
+    server.process.send_signal(signal.SIGSTOP)
     time.sleep(5)
     assert_notice_ends_no_other_agent(agents, status, "took over")
 
 
 @with_control
-def test_replacement_with_small_disk_does_not_stop_job(sandbox, has_fault):
+def test_replacement_with_small_disk_does_not_stop_job(job, has_fault):
     """The first of two spares has a work directory of 448 KiB."""
-    sandbox.write_program(
+    job.write_program(
         step='(output_directory / f"frame_{comm.rank}").write_bytes(bytes(2 * step**2))',
         step_count=500,
     )
     options = ("--checkpoint-interval", "1s", "--takeover", "copy")
-    agents = [sandbox.start_agent(*options) for _ in range(2)]
-    require_precondition(sandbox.wait_for_step(5), "the job runs")
-    (directory := sandbox.root / "disk").mkdir()
+    agents = [job.start_model_agent(*options) for _ in range(2)]
+    job.wait_for_step(5)
+    (directory := job.root / "disk").mkdir()
     script = f'mount -t tmpfs -o size={"448k" if has_fault else "64m"} none "$0" && exec "$@"'
     prefix = ("unshare", "--map-root-user", "--mount", "sh", "-c", script, directory)
-    sandbox.start_agent(*options, "--work-directory", directory, "--node-id", "a", prefix=prefix)
-    sandbox.start_agent(*options)
-    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 4 and item["step"] > 100)
+    job.start_model_agent(*options, "--work-directory", directory, "--node-id", "a", prefix=prefix)
+    job.start_model_agent(*options)
+    status = job.wait_for_status(lambda item: len(item.nodes) == 4 and item.step > 100)
     require_precondition(status, "both spares join")
-    coordinator_pid = next(node["pid"] for node in status["nodes"] if node["is_coordinator"])
+    coordinator_pid = next(node.pid for node in status.nodes if node.is_coordinator)
     warned_agent, survivor = sorted(agents, key=lambda agent: agent.pid == coordinator_pid)
-    warned_agent.terminate()
-    assert survivor.wait_for_exit(2 * TIMEOUT_SECONDS) == 0, survivor.describe_result()
+    warned_agent.process.terminate()
+    assert survivor.wait(2 * TIMEOUT_SECONDS) == 0, survivor.describe_result()

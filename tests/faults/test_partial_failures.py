@@ -8,65 +8,60 @@ from textwrap import dedent
 import psutil
 import pytest
 
-from tests.sandbox.harness import TIMEOUT_SECONDS, require_precondition, send_signal, wait_until
-from tests.sandbox.jobs import (
-    UNBOUNDED_STEP_COUNT,
-    describe_job,
-    start_file_server,
-    start_request,
-    with_control,
-)
-from tests.sandbox.mounts import UNSHARE, require_mount_namespaces
-from tests.sandbox.proxy import TcpProxy, start_agent_behind_proxy, start_agent_with_store_proxy
+from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition, send_signal
+from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.mounts import UNSHARE, require_mount_namespaces
+from tests.harness.operations import start_file_server, with_control
+from tests.harness.proxy import TcpProxy, start_agent_behind_proxy, start_agent_with_store_proxy
 
 
 @with_control
-def test_spare_without_store_access_does_not_stall_recovery(sandbox, has_fault):
+def test_spare_without_store_access_does_not_stall_recovery(job, has_fault):
     """One of two spares cannot reach the store when a node is lost."""
-    sandbox.write_program(
+    job.write_program(
         step='if step == 3: (output_directory / f"frame_{comm.rank}").write_text(str(comm.rank))',
         step_count=UNBOUNDED_STEP_COUNT,
     )
-    proxy = TcpProxy(start_file_server(sandbox))
+    proxy = TcpProxy(start_file_server(job))
     options = ("--failure-timeout", "2s", "--checkpoint-interval", "1s")
     for _ in range(2):
-        sandbox.start_agent(*options)
-    require_precondition(sandbox.wait_for_step(10), "the job runs")
-    start_agent_with_store_proxy(sandbox, proxy, *options)
-    sandbox.start_agent(*options)
-    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 4 and item["step"] > 150)
+        job.start_model_agent(*options)
+    job.wait_for_step(10)
+    start_agent_with_store_proxy(job, proxy, *options)
+    job.start_model_agent(*options)
+    status = job.wait_for_status(lambda item: len(item.nodes) == 4 and item.step > 150)
     require_precondition(status, "both spares join")
     if has_fault:
         proxy.close()
-    node = next(item for item in status["nodes"] if item["ranks"] and not item["is_coordinator"])
-    send_signal(sandbox.list_node_processes(node), signal.SIGKILL)
-    has_progress = sandbox.wait_for_status(
-        lambda item: item.get("step", 0) > status["step"] + 100, 2 * TIMEOUT_SECONDS
+    node = next(item for item in status.nodes if item.ranks and not item.is_coordinator)
+    send_signal(job.list_node_processes(node), signal.SIGKILL)
+    has_progress = job.wait_for_status(
+        lambda item: item.step > status.step + 100, 2 * TIMEOUT_SECONDS
     )
-    assert has_progress, f"no progress for {2 * TIMEOUT_SECONDS:g} s: {describe_job(sandbox)}"
+    assert has_progress, f"no progress for {2 * TIMEOUT_SECONDS:g} s: {job.read_status()}"
 
 
 @with_control
-def test_node_without_store_access_does_not_prevent_finish(sandbox, has_fault):
+def test_node_without_store_access_does_not_prevent_finish(job, has_fault):
     """One node that runs ranks loses its access to the store. There is no other fault."""
-    sandbox.write_program(step_count=300)
-    proxy = TcpProxy(start_file_server(sandbox))
+    job.write_program(step_count=300)
+    proxy = TcpProxy(start_file_server(job))
     options = ("--nodes", 3, "--failure-timeout", "2s")
-    agent = sandbox.start_agent(*options)
-    sandbox.start_agent(*options)
-    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
-    start_agent_with_store_proxy(sandbox, proxy, *options)
-    require_precondition(sandbox.wait_for_step(10), "the job runs")
-    sandbox.start_agent(*options)
+    agent = job.start_model_agent(*options)
+    job.start_model_agent(*options)
+    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
+    start_agent_with_store_proxy(job, proxy, *options)
+    job.wait_for_step(10)
+    job.start_model_agent(*options)
     if has_fault:
         proxy.close()
-    has_exited = wait_until(agent.has_exited, 2.5 * TIMEOUT_SECONDS)
-    assert has_exited, f"the job does not finish: {describe_job(sandbox)}"
+    has_exited = poll_until(agent.has_exited, 2.5 * TIMEOUT_SECONDS)
+    assert has_exited, f"the job does not finish: {job.read_status()}"
     assert agent.returncode == 0, agent.describe_result()
 
 
 @with_control
-def test_link_that_drops_large_packets_does_not_fail_job(sandbox, has_fault):
+def test_link_that_drops_large_packets_does_not_fail_job(job, has_fault):
     """A link stalls at more than 1,400 bytes, as with a wrong MTU. The control's is reset."""
     source = """
     import time
@@ -86,54 +81,54 @@ def test_link_that_drops_large_packets_does_not_fail_job(sandbox, has_fault):
 
     job.run(advance, {"u": np.zeros(2000)}, step_count=10**7)
     """
-    (sandbox.current_directory / "model.py").write_text(dedent(source))
+    (job.directory / "model.py").write_text(dedent(source))
     options = ("--nodes=3", "--failure-timeout=2s", "--checkpoint-interval=2m", "--takeover=copy")
-    agent = sandbox.start_agent(*options)
-    require_precondition(sandbox.wait_for_status(lambda item: item["nodes"]), "a coordinator")
-    sandbox.start_agent(*options)
-    warned_agent = sandbox.start_agent(*options)
-    require_precondition(sandbox.wait_for_step(20), "the job runs")
+    agent = job.start_model_agent(*options)
+    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
+    job.start_model_agent(*options)
+    warned_agent = job.start_model_agent(*options)
+    job.wait_for_step(20)
     # The survivors open the connections to a replacement, so those pass through its proxy.
-    proxy = start_agent_behind_proxy(sandbox, *options)
-    warned_agent.terminate()
-    require_precondition(wait_until(warned_agent.has_exited), "the replacement takes over")
-    sandbox.start_agent(*options)
-    status = sandbox.wait_for_status(lambda item: len(item["nodes"]) == 4)
+    proxy = start_agent_behind_proxy(job, *options)
+    warned_agent.process.terminate()
+    require_precondition(poll_until(warned_agent.has_exited), "the replacement takes over")
+    job.start_model_agent(*options)
+    status = job.wait_for_status(lambda item: len(item.nodes) == 4)
     require_precondition(status, "a spare joins")
     if has_fault:
         proxy.max_read_bytes = 1400
     else:
         proxy.close()
-    has_progress = sandbox.wait_for_status(
-        lambda item: item.get("step", 0) > status["step"] + 100, 2 * TIMEOUT_SECONDS
+    has_progress = job.wait_for_status(
+        lambda item: item.step > status.step + 100, 2 * TIMEOUT_SECONDS
     )
     assert has_progress, agent.describe_result()
 
 
 @pytest.mark.parametrize("is_read_only", [True, False], ids=["fault", "control"])
-def test_flush_completes_if_one_node_cannot_write_to_store(sandbox, is_read_only):
+def test_flush_completes_if_one_node_cannot_write_to_store(job, is_read_only):
     """One node's mount of the store becomes read-only. The holder of its copies can write."""
     require_mount_namespaces()
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    sandbox.store.mkdir()
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    job.store_path.mkdir()
     script = 'mount --bind "$1" "$1" && shift && exec "$@"'
-    prefix = (*UNSHARE, "sh", "-c", script, "sh", sandbox.store)
+    prefix = (*UNSHARE, "sh", "-c", script, "sh", job.store_location)
     options = ("--nodes", 3, "--failure-timeout", "2s", "--checkpoint-interval", "1s")
     for _ in range(4):
-        sandbox.start_agent(*options, prefix=prefix)
-    status = require_precondition(sandbox.wait_for_step(50), "the job runs")
-    node = next(node for node in status["nodes"] if node["ranks"] and not node["is_coordinator"])
+        job.start_model_agent(*options, prefix=prefix)
+    status = job.wait_for_step(50)
+    node = next(node for node in status.nodes if node.ranks and not node.is_coordinator)
     remount = (
-        *("nsenter", "--user", "--mount", "--preserve-credentials", f"--target={node['pid']}"),
-        *("mount", "-o", f"remount,bind,{'ro' if is_read_only else 'rw'}", sandbox.store),
+        *("nsenter", "--user", "--mount", "--preserve-credentials", f"--target={node.pid}"),
+        *("mount", "-o", f"remount,bind,{'ro' if is_read_only else 'rw'}", job.store_location),
     )
-    is_remounted = wait_until(lambda: not subprocess.run(remount, check=False).returncode)
+    is_remounted = poll_until(lambda: not subprocess.run(remount, check=False).returncode)
     require_precondition(is_remounted, "the remount succeeds")
-    checkpoint = sandbox.run_tideover("checkpoint", "--timeout", f"{0.8 * TIMEOUT_SECONDS}s")
+    checkpoint = job.try_command("checkpoint", "--timeout", f"{0.8 * TIMEOUT_SECONDS}s")
     assert checkpoint.returncode == 0, checkpoint.describe_result()
 
 
-def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(sandbox):
+def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(job):
     """The monitor is suspended, so the child's execve is pending when the agent is killed."""
     step = """
     if step == 1:
@@ -141,10 +136,8 @@ def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(sandbox):
         os.system("sleep 1000")
     """
     # The kernel sends SIGHUP to an orphaned process group with a suspended member.
-    sandbox.write_program(
-        "import psutil, signal; signal.signal(signal.SIGHUP, signal.SIG_IGN)", step
-    )
-    agent = sandbox.start_agent("--nodes", 1)
+    job.write_program("import psutil, signal; signal.signal(signal.SIGHUP, signal.SIG_IGN)", step)
+    agent = job.start_model_agent("--nodes", 1)
 
     def find_blocked_children():
         monitors = [item for item in agent.process.children() if item.status() == "stopped"]
@@ -156,13 +149,13 @@ def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(sandbox):
             return process.status() == psutil.STATUS_ZOMBIE
         return True
 
-    children = require_precondition(wait_until(find_blocked_children), "a child is blocked")
-    sandbox.list_own_processes()  # The sandbox then also kills those that lose their parent.
-    agent.kill()
-    assert wait_until(lambda: all(map(has_exited, children)))
+    children = require_precondition(poll_until(find_blocked_children), "a child is blocked")
+    job.list_own_processes()  # The job then also kills those that lose their parent.
+    agent.process.kill()
+    assert poll_until(lambda: all(map(has_exited, children)))
 
 
-def test_checkpoint_waits_for_the_steps_of_ranks_that_get_new_processes(sandbox):
+def test_checkpoint_waits_for_the_steps_of_ranks_that_get_new_processes(job):
     """Steps 1 and 2 end, and a rank dies, between two samples of the ranks' steps."""
     step = """
     while step == 1 and not os.path.exists("gate"):
@@ -173,13 +166,13 @@ def test_checkpoint_waits_for_the_steps_of_ranks_that_get_new_processes(sandbox)
             psutil.Process().kill()
         comm.Barrier()
     """
-    sandbox.step_seconds = 0
-    sandbox.write_program("import psutil", step)
+    job.step_seconds = 0
+    job.write_program("import psutil", step)
     options = ("--spares=0", "--checkpoint-interval=5m", "--failure-timeout=30s")
-    launcher = sandbox.start_launcher(*options)
-    require_precondition(sandbox.wait_for_step(1, "committed_step"), "the first commit")
-    (sandbox.current_directory / "gate").touch()
-    has_rolled_back = wait_until(lambda: "rolled back" in launcher.stderr_path.read_text())
+    launcher = job.start_model(*options)
+    job.wait_for_step(1, "committed_step")
+    (job.directory / "gate").touch()
+    has_rolled_back = poll_until(lambda: "rolled back" in launcher.stderr)
     require_precondition(has_rolled_back, "the job rolls back")
-    command = start_request(sandbox, "checkpoint")
-    assert wait_until(lambda: "repeated the steps to 3" in command.stderr_path.read_text())
+    command = job.start_command("checkpoint")
+    assert poll_until(lambda: "repeated the steps to 3" in command.stderr)

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from tests.faults.driver import FREQUENT_CHECKPOINTS, LONG_TIMEOUT
+from tests.harness.workload import FREQUENT_CHECKPOINTS, LONG_TIMEOUT
 from tideover.protocol import history
 
 FAULTS = {

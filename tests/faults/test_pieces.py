@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.driver import FREQUENT_CHECKPOINTS, LONG_TIMEOUT, Workload
+from tests.harness.workload import FREQUENT_CHECKPOINTS, LONG_TIMEOUT, Workload
 from tideover.protocol import history
 from tideover.store.commit_log import CommitLog
 

@@ -1,34 +1,29 @@
 """Where the copies are after a recovery."""
 
-from tests.sandbox.harness import require_precondition
-from tests.sandbox.jobs import (
-    UNBOUNDED_STEP_COUNT,
-    describe_job,
-    kill_nodes,
-    require_step,
-    with_control,
-)
+from tests.harness.commands import require_precondition
+from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.operations import with_control
 
 
 @with_control
-def test_piece_has_holders_in_two_pools_after_rollback(sandbox, has_fault):
+def test_piece_has_holders_in_two_pools_after_rollback(job, has_fault):
     """The replacement is in the pool of the surviving holder, or in the control in another."""
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     options = ("--nodes=3", "--takeover=copy", "--store-interval=1h", "--checkpoint-interval=7m")
     for pool in "abc":
-        sandbox.start_agent(*options, "--failure-domain", pool)
-    nodes = require_step(sandbox, 1, "committed_step")["nodes"]
-    lost_node = next(node for node in nodes if not node["is_coordinator"])
-    holder = next(node for node in nodes if node["id"] in lost_node["replica_nodes"])
+        job.start_model_agent(*options, "--failure-domain", pool)
+    nodes = job.wait_for_step(1, "committed_step").nodes
+    lost_node = next(node for node in nodes if not node.is_coordinator)
+    holder = next(node for node in nodes if node.id in lost_node.replica_nodes)
     spare_pool = (holder if has_fault else lost_node)["failure_domain"]
-    sandbox.start_agent(*options, "--failure-domain", spare_pool)
-    require_precondition(sandbox.wait_for_status(lambda item: len(item["nodes"]) == 4), "a spare")
-    kill_nodes(sandbox, [lost_node])
+    job.start_model_agent(*options, "--failure-domain", spare_pool)
+    require_precondition(job.wait_for_status(lambda item: len(item.nodes) == 4), "a spare")
+    job.kill_nodes([lost_node])
 
     def has_two_pools(status):
-        nodes = [node for node in status["nodes"] if node["id"] != lost_node["id"]]
-        owners = [node for node in nodes if node["ranks"] == lost_node["ranks"]]
-        holder_ids = [item for node in owners for item in (node["id"], *node["replica_nodes"])]
-        return len({node["failure_domain"] for node in nodes if node["id"] in holder_ids}) >= 2
+        nodes = [node for node in status.nodes if node.id != lost_node.id]
+        owners = [node for node in nodes if node.ranks == lost_node.ranks]
+        holder_ids = [item for node in owners for item in (node.id, *node.replica_nodes)]
+        return len({node.failure_domain for node in nodes if node.id in holder_ids}) >= 2
 
-    assert sandbox.wait_for_status(has_two_pools), describe_job(sandbox)
+    assert job.wait_for_status(has_two_pools), job.read_status()

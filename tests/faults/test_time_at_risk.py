@@ -7,9 +7,9 @@ import socket
 import threading
 from contextlib import suppress
 
-from tests.end_to_end.harness import wait_until
-from tests.faults.driver import LONG_TIMEOUT, Workload
-from tests.sandbox.proxy import TcpProxy
+from tests.harness.commands import wait_until
+from tests.harness.proxy import TcpProxy
+from tests.harness.workload import LONG_TIMEOUT, Workload
 from tideover.protocol import history
 
 MAX_LOSS_SECONDS = 6

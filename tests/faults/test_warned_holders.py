@@ -5,8 +5,8 @@ import signal
 
 import psutil
 
-from tests.end_to_end.harness import wait_until
-from tests.faults.driver import FOREVER_SECONDS, LONG_TIMEOUT, Workload
+from tests.harness.commands import wait_until
+from tests.harness.workload import FOREVER_SECONDS, LONG_TIMEOUT, Workload
 from tideover.protocol import history
 from tideover.store.commit_log import CommitLog
 

@@ -1,17 +1,15 @@
 """The run directory's bytes in real jobs, through a kill, a reclaim and a resume."""
 
+import functools
 import shutil
 import sys
 from pathlib import Path
 
 import pytest
 
-from tests.end_to_end import harness
-from tests.end_to_end.harness import read_files, wait_until
-from tests.supervisor.conftest import sandbox_job
+from tests.harness.commands import read_files, wait_until
+from tests.harness.driver import JobDriver
 from tideover.store.commit_log import CommitLog
-
-__all__ = ["sandbox_job"]
 
 STOP_PROGRAM = b"""
 import os, time
@@ -26,44 +24,33 @@ open(f"result_{MPI.COMM_WORLD.rank}", "w").write(text)
 
 
 @pytest.fixture
-def job(tmp_path):
+def job(tmp_path, tmp_path_factory):
     """The fixture of all end-to-end tests, which this directory's `job` hides."""
-    driver = harness.JobDriver(tmp_path)
+    driver = JobDriver(tmp_path, tmp_path_factory.mktemp("root"))
     yield driver
     driver.close()
-    driver.print_errors()
+    driver.print_logs()
 
 
 @pytest.fixture
 def model_job(sandbox_job):
-    sandbox_job.add_programs()
     sandbox_job.add_input("model.py", Path(__file__).with_name("model.py").read_bytes())
     sandbox_job.add_input("scale.txt", b"2.5")
     sandbox_job.add_input("series.txt", b"an earlier line\n")
-    sandbox_job._input_names.remove("series.txt")  # FILE-5: it is an input and an output.
     return sandbox_job
 
 
-def limit_work_directory(job, monkeypatch, size):
+def limit_work_directory(job, size):
     """Give each `tideover run` a private tmpfs of `size` for the files of all its nodes."""
-    script = job.directory / "tmp" / "python"
-    mount = f'mount -t tmpfs -o size={size} none "$TMPDIR" && exec {sys.executable} "$@"'
-    script.write_text(f"#!/bin/sh\nexec unshare --map-root-user --mount sh -c '{mount}' - \"$@\"\n")
-    script.chmod(0o755)
-    start = job.start
-
-    def start_with_small_disk(*arguments):
-        with monkeypatch.context() as patch:
-            patch.setattr(sys, "executable", str(script))
-            return start(*arguments)
-
-    monkeypatch.setattr(job, "start", start_with_small_disk)
+    mount = f'mount -t tmpfs -o size={size} none "$TMPDIR" && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, "-"]
+    job.start = functools.partial(job.start, prefix=prefix)
 
 
-def test_output_of_ten_disks_moves_with_no_piece(model_job, monkeypatch):
+def test_output_of_ten_disks_moves_with_no_piece(model_job):
     """FILE-1 to FILE-3, and FILE-5. The host's inputs change after their first read."""
     job, frame_count = model_job.job, 80
-    limit_work_directory(job, monkeypatch, "16m")
+    limit_work_directory(job, "16m")
     model_job.start(2, 1, "model.py", frame_count)
     model_job.advance_to_gate(0)
     (job.directory / "scale.txt").write_text("edited")
@@ -109,7 +96,6 @@ def list_arguments(sandbox_job):
 def test_changed_input_stops_the_job_until_it_is_restored(sandbox_job):
     """K9. The job then runs until the user hands it a file."""
     job = sandbox_job.job
-    sandbox_job.add_programs()
     sandbox_job.add_input("model.py", STOP_PROGRAM)
     sandbox_job.add_input("forcing.bin", b"wind")
     sandbox_job.start(2, 1, "model.py")

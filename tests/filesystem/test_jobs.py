@@ -6,22 +6,20 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.harness import JobDriver, read_files
-from tests.supervisor.harness import SandboxJob
+from tests.harness.commands import read_files
+from tests.harness.driver import JobDriver
+from tests.harness.sandbox_job import SandboxJob
 
 
 @pytest.fixture
 def sandbox_job(kernel_support, tmp_path, tmp_path_factory):
-    with contextlib.closing(JobDriver(tmp_path)) as driver:
-        instance = SandboxJob(driver, tmp_path_factory.mktemp("reference"))
-        with contextlib.closing(instance.gates):
-            yield instance
-        driver.print_status()
+    with contextlib.closing(JobDriver(tmp_path, tmp_path_factory.mktemp("root"))) as driver:
+        yield SandboxJob(driver)
+    driver.print_logs()
 
 
 def test_files_of_all_kinds_equal_mpiexec_through_faults(sandbox_job):
     program = Path(__file__).with_name("programs") / "file_habits.py"
-    sandbox_job.add_programs()
     sandbox_job.add_input(program.name, program.read_bytes())
     sandbox_job.add_input("physics.py", b"advance = lambda a, b: (31 * a + b) % 1000003\n")
     sandbox_job.add_input("history.txt", b"an earlier run\n")

@@ -7,9 +7,9 @@ from textwrap import dedent
 
 import pytest
 
-from tests.sandbox.harness import TIDEOVER, require_precondition, wait_until
-from tests.sandbox.jobs import UNBOUNDED_STEP_COUNT
-from tests.sandbox.loopback_s3 import BUCKET_NAME, LoopbackServer, Response, create_error
+from tests.harness.commands import TIDEOVER, poll_until, require_precondition
+from tests.harness.loopback_s3 import BUCKET_NAME, LoopbackServer, Response, create_error
+from tests.harness.model import UNBOUNDED_STEP_COUNT
 
 TEMPLATE_PATH = Path(__file__).parents[2] / "examples" / "recipes" / "aws.yaml"
 AWS_STUB = """\
@@ -34,16 +34,16 @@ def read_machine_script():
     [(660, True), (60, True), (660, False)],
     ids=["fault", "control", "dead_job"],
 )
-def test_aws_replacement_never_scales_running_job_to_zero(sandbox, s3, age_seconds, is_running):
+def test_aws_replacement_never_scales_running_job_to_zero(job, s3, age_seconds, is_running):
     """STORE-11. S3 denies writes. A stub of `aws` reports that this began `age_seconds` ago."""
-    sandbox.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    agents = [sandbox.start_agent() for _ in range(2)]
-    require_precondition(sandbox.wait_for_step(10), "the job reaches step 10")
+    job.write_program(step_count=UNBOUNDED_STEP_COUNT)
+    agents = [job.start_model_agent() for _ in range(2)]
+    job.wait_for_step(10)
     key = "store/job/status.json"
-    has_nodes = wait_until(lambda: s3.list_keys(key) and b"address" in s3.read_object(key))
+    has_nodes = poll_until(lambda: s3.list_keys(key) and b"address" in s3.read_object(key))
     require_precondition(has_nodes, "the stored status has nodes")
     if not is_running:
-        sandbox.kill_processes()
+        job.kill_processes()
     s3.handle_request = lambda request: (
         s3.forward_request(request)
         if request.method == "GET"
@@ -52,24 +52,24 @@ def test_aws_replacement_never_scales_running_job_to_zero(sandbox, s3, age_secon
     metadata_service = LoopbackServer(
         lambda request: Response(200, b"127.0.0.1" if "ipv4" in request.target else b"dummy")
     )
-    root = sandbox.root / "machine"
+    root = job.root / "machine"
     home = root / "var" / "lib" / "tideover"
-    shutil.copytree(sandbox.current_directory, home / "job")
+    shutil.copytree(job.directory, home / "job")
     (home / "job" / "agent.sh").write_text(f"exec {TIDEOVER} agent --job job model.py 0.04")
     (home / "venv" / "bin").mkdir(parents=True)
     (home / "venv" / "bin" / "aws").write_text(AWS_STUB)
     (home / "venv" / "bin" / "aws").chmod(0o755)
     (root / "tideover-machine").write_text(read_machine_script())
     (root / "status.json").write_bytes(s3.read_object(key))
-    sandbox.environment.update(
+    job.environment.update(
         ROOT=str(root),
         STACK="stack",
         BUCKET=BUCKET_NAME,
         AWS_EC2_METADATA_SERVICE_ENDPOINT=metadata_service.url,
         STATUS_AGE_SECONDS=str(age_seconds),
     )
-    machine = sandbox.start_command("bash", root / "tideover-machine", "serve")
-    machine.wait_for_exit()
+    machine = job.start_process("bash", root / "tideover-machine", "serve")
+    machine.wait()
     metadata_service.close()
     assert [not agent.has_exited() for agent in agents] == [is_running] * 2
     assert ("--desired-capacity 0" not in (root / "aws-calls").read_text()) == is_running

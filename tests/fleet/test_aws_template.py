@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import TIMEOUT_SECONDS, read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import TIMEOUT_SECONDS, read_files, wait_until
 
 ROOT = Path(__file__).parents[2]
 TOOLS = ROOT / ".ci/aws/bin"

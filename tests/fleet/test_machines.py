@@ -12,7 +12,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from tests.end_to_end.harness import TIMEOUT_SECONDS, wait_until
+from tests.harness.commands import TIMEOUT_SECONDS, wait_until
 from tests.launcher.fake_cluster import create_settings
 from tideover.agent.cache import capacity
 from tideover.agent.startup import file_systems, preflight

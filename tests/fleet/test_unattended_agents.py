@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
 from tideover.protocol import history
 
 OPTIONS = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *gated.FREQUENT_CHECKPOINTS]

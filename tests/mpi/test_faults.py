@@ -3,11 +3,9 @@
 import sys
 
 from tests.mpi.harness import PROGRAMS
-from tests.supervisor.conftest import sandbox_job  # noqa: F401
 
 
-def test_objects_and_an_open_file_are_restored(sandbox_job):  # noqa: F811
-    sandbox_job.add_programs()
+def test_objects_and_an_open_file_are_restored(sandbox_job):
     sandbox_job.add_input("model.py", (PROGRAMS / "lasting_objects.py").read_bytes())
     sandbox_job.start(2, 2, "model.py")
 

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.harness import JOB_NAME, STENCIL, read_files
+from tests.harness.commands import read_files
+from tests.harness.driver import JOB_NAME, STENCIL
 from tideover.cli.main import main
 
 TRACES = Path(__file__).parents[2] / "examples" / "traces"

@@ -2,8 +2,8 @@
 
 import json
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
 from tests.report.histories import generate_fleet_history
 from tests.simulation.run import list_entries_of_separate_machines, run_scenario
 from tests.simulation.scenarios import Fault, Scenario

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.end_to_end.harness import JOB_NAME
+from tests.harness.driver import JOB_NAME
 from tests.report.histories import write_job
 from tideover.cli import report
 from tideover.errors import TideoverError

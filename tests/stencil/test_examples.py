@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS
+from tests.harness.commands import MPIEXEC, TIMEOUT_SECONDS
 from tests.stencil.oracle import compute_expected_digest, compute_expected_result
 
 

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.harness import wait_until
-from tests.sandbox.ports import reserve_port
+from tests.harness.commands import wait_until
+from tests.harness.ports import reserve_port
 
 BUCKET = "bucket"
 _INSTALL_DIRECTORY = Path(__file__).parents[2] / ".ci" / "minio" / "bin"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sandbox.loopback_s3 import LoopbackServer, MemoryBucket, create_error
+from tests.harness.loopback_s3 import LoopbackServer, MemoryBucket, create_error
 from tideover.store.base import RejectedRequestError
 from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE
 

@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
-from tests.sandbox.harness import TIDEOVER, require_precondition
-from tests.sandbox.jobs import require_success, run_until_stopped, with_control
-from tests.sandbox.loopback_s3 import Response, create_error
-from tests.store.gates import WAIT_FOR_GATE, open_gate, run_reference
+from tests.harness.commands import TIDEOVER, require_precondition
+from tests.harness.loopback_s3 import Response, create_error
+from tests.harness.model import WAIT_FOR_GATE
+from tests.harness.operations import require_success, run_until_stopped, with_control
 from tests.store.servers import create_error_response
 from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Outcome, Record
@@ -24,7 +24,7 @@ if step == 5:
 
 
 def assert_no_revocation(command, saved_step):
-    lines = [line for line in command.stderr_path.read_text().splitlines() if "revok" in line]
+    lines = [line for line in command.stderr.splitlines() if "revok" in line]
     assert not lines, f"`stop` confirmed step {saved_step} in the store, but: {lines}"
 
 
@@ -38,44 +38,44 @@ def create_failed_completion(has_empty_body):
 
 
 @with_control
-def test_final_output_survives_empty_multipart_response(sandbox, s3, has_fault):
+def test_final_output_survives_empty_multipart_response(job, s3, has_fault):
     """STORE-2. The control gets an error document with status 200."""
     end = 'np.save(output_directory / f"field_{comm.rank}.npy", np.resize(state["u"], 1_200_000))'
-    sandbox.write_program(end=end, step_count=20)
-    expected = sandbox.run_reference()
+    job.write_program(end=end, step_count=20)
+    expected = job.run_reference()
     requests = s3.intercept_once(
         lambda request: is_multipart_completion(request) and request.key.endswith("field_0.npy"),
         lambda request: create_failed_completion(has_fault),
     )
-    sandbox.assert_output(sandbox.start_launcher(*NO_SPARES), expected)
+    job.assert_output(job.start_model(*NO_SPARES), expected)
     require_precondition(requests, "the output file is uploaded in parts")
 
 
 @with_control
-def test_store_checkpoint_survives_empty_multipart_response(sandbox, s3, has_fault):
+def test_store_checkpoint_survives_empty_multipart_response(job, s3, has_fault):
     """STORE-2. The control gets an error document with status 200."""
-    sandbox.write_program(setup='state["field"] = np.arange(1_200_000.0)', step=WAIT_FOR_GATE)
-    expected = run_reference(sandbox)
+    job.write_program(setup='state["field"] = np.arange(1_200_000.0)', step=WAIT_FOR_GATE)
+    expected = job.run_reference()
     requests = s3.intercept_once(
         lambda request: is_multipart_completion(request) and request.key.endswith(".piece"),
         lambda request: create_failed_completion(has_fault),
     )
     options = (*NO_SPARES, "--store-interval", "1h")
-    saved_step = run_until_stopped(sandbox, *options)
+    saved_step = run_until_stopped(job, *options)
     require_precondition(requests, "a piece is uploaded in parts")
-    open_gate(sandbox)
-    sandbox.assert_output(launcher := sandbox.start_launcher(*options), expected)
+    job.gates.release()
+    job.assert_output(launcher := job.start_model(*options), expected)
     assert_no_revocation(launcher, saved_step)
 
 
 @with_control
 @pytest.mark.parametrize("directory_name", ["checkpoints", "chunks"])
-def test_one_corrupt_download_revokes_no_intact_checkpoint(sandbox, s3, directory_name, has_fault):
+def test_one_corrupt_download_revokes_no_intact_checkpoint(job, s3, directory_name, has_fault):
     """STORE-8. One bit of one response is inverted. The stored object is intact."""
-    sandbox.write_program(step=WRITE_GRID_IN_STEP_5 + WAIT_FOR_GATE)
-    expected = run_reference(sandbox)
+    job.write_program(step=WRITE_GRID_IN_STEP_5 + WAIT_FOR_GATE)
+    expected = job.run_reference()
     options = (*NO_SPARES, *FREQUENT_CHECKPOINTS, "--store-interval", "1h")
-    saved_step = run_until_stopped(sandbox, *options)
+    saved_step = run_until_stopped(job, *options)
 
     def is_download(request):
         is_data = f"/{directory_name}/" in request.key and not request.key.endswith(".json")
@@ -88,16 +88,16 @@ def test_one_corrupt_download_revokes_no_intact_checkpoint(sandbox, s3, director
         return Response(response.status, bytes(body), response.headers)
 
     requests = s3.intercept_once(is_download, corrupt_response)
-    open_gate(sandbox)
-    sandbox.assert_output(launcher := sandbox.start_launcher(*options), expected)
+    job.gates.release()
+    job.assert_output(launcher := job.start_model(*options), expected)
     require_precondition(requests, f"the resume downloads from {directory_name}/")
     assert_no_revocation(launcher, saved_step)
 
 
 @with_control
-def test_clean_keeps_needed_chunks_after_failed_listing(sandbox, s3, has_fault):
+def test_clean_keeps_needed_chunks_after_failed_listing(job, s3, has_fault):
     """STORE-10. One listing gets an error document with status 200. The control's has 500."""
-    sandbox.write_program(
+    job.write_program(
         step=WRITE_GRID_IN_STEP_5,
         end="""
         path = output_directory / f"grid_{comm.rank}.txt"
@@ -105,16 +105,16 @@ def test_clean_keeps_needed_chunks_after_failed_listing(sandbox, s3, has_fault):
         """,
         step_count=60,
     )
-    require_success(sandbox.start_launcher(*NO_SPARES, *FREQUENT_CHECKPOINTS), "the job finishes")
+    require_success(job.start_model(*NO_SPARES, *FREQUENT_CHECKPOINTS), "the job finishes")
     requests = s3.intercept_once(
         lambda request: request.query.get("prefix") == "store/job/chunks/",
         lambda request: create_error(200 if has_fault else 500, "InternalError"),
     )
-    sandbox.run_tideover("clean")
+    job.try_command("clean")
     require_precondition(requests, "`clean` lists the chunks")
-    options = ("--store", sandbox.store, "--job", "next", "--restart-from", "job", *NO_SPARES)
-    command = sandbox.start_command(TIDEOVER, "run", *options, "model.py", sandbox.step_seconds)
-    assert command.wait_for_exit() == 0, command.describe_result()
+    options = ("--store", job.store_location, "--job", "next", "--restart-from", "job", *NO_SPARES)
+    command = job.start_process(TIDEOVER, "run", *options, "model.py", job.step_seconds)
+    assert command.wait() == 0, command.describe_result()
 
 
 @pytest.mark.parametrize(

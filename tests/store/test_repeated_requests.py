@@ -7,15 +7,15 @@ from contextlib import closing
 
 import pytest
 
-from tests.sandbox.jobs import start_file_server
-from tests.sandbox.loopback_s3 import LoopbackServer, RemoteBucket, create_error
+from tests.harness.loopback_s3 import LoopbackServer, RemoteBucket, create_error
+from tests.harness.operations import start_file_server
 from tideover.store.file_server.replies import RETENTION_SECONDS, Reply, ReplyLog
 from tideover.store.location import open_store
 
 
 class RecordingProxy:
-    def __init__(self, sandbox):
-        self.server, self.requests = RemoteBucket(start_file_server(sandbox)), []
+    def __init__(self, job):
+        self.server, self.requests = RemoteBucket(start_file_server(job)), []
         self.failure_count = 0
 
     def handle_request(self, request):
@@ -27,10 +27,10 @@ class RecordingProxy:
 
 
 @pytest.fixture
-def proxy(sandbox):
-    proxy = RecordingProxy(sandbox)
+def proxy(job):
+    proxy = RecordingProxy(job)
     with closing(LoopbackServer(proxy.handle_request)) as server:
-        proxy.url, token = server.url, sandbox.environment["TIDEOVER_TOKEN"]
+        proxy.url, token = server.url, job.environment["TIDEOVER_TOKEN"]
         proxy.store = open_store(server.url, "job", token, create=True, has_long_timeouts=True)
         yield proxy
 
@@ -45,14 +45,14 @@ def proxy(sandbox):
         pytest.param(lambda store: store.put_guarded("file", [b"old"], lambda: True), id="guarded"),
     ],
 )
-def test_repeated_write_changes_nothing(sandbox, proxy, write, is_restarted):
+def test_repeated_write_changes_nothing(job, proxy, write, is_restarted):
     write(proxy.store)
     old_requests = proxy.requests.copy()
     proxy.store.put("file", b"new")
     if is_restarted:
-        sandbox.kill_processes()
-        sandbox.store = sandbox.root / "store"
-        proxy.server = RemoteBucket(start_file_server(sandbox))
+        job.kill_processes()
+        job.store_location = job.root / "store"
+        proxy.server = RemoteBucket(start_file_server(job))
     assert all(proxy.server.send_request(request).status < 300 for request in old_requests)
     assert proxy.store.get("file") == b"new"
 

@@ -6,91 +6,91 @@ import subprocess
 
 import pytest
 
-from tests.sandbox.harness import read_files, require_precondition, wait_until
-from tests.sandbox.jobs import require_step, run_until_stopped, start_file_server, with_control
-from tests.store.gates import WAIT_FOR_GATE, open_gate, run_reference
+from tests.harness.commands import poll_until, read_files, require_precondition
+from tests.harness.model import WAIT_FOR_GATE
+from tests.harness.operations import run_until_stopped, start_file_server, with_control
 from tideover.errors import StoreError
 from tideover.store.location import open_store
 
 
 @pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
-def test_agent_with_copy_of_store_does_not_split_job(sandbox, uses_copy):
-    sandbox.write_program(step=WAIT_FOR_GATE)
-    sandbox.step_seconds, expected = 0, run_reference(sandbox, rank_count=1)
-    agent = sandbox.start_agent("--nodes", 1)
-    require_step(sandbox, 10)
+def test_agent_with_copy_of_store_does_not_split_job(job, uses_copy):
+    job.write_program(step=WAIT_FOR_GATE)
+    job.step_seconds, expected = 0, job.run_reference(rank_count=1)
+    agent = job.start_model_agent("--nodes", 1)
+    job.wait_for_step(10)
     # Unlike shutil.copytree, this tolerates staged files that vanish during the copy.
-    subprocess.run(["cp", "-a", sandbox.store, sandbox.root / "copy"], check=False)
-    spare = sandbox.start_agent("--nodes", 1, *["--store", sandbox.root / "copy"] * uses_copy)
-    assert sandbox.wait_for_status(lambda item: len(item["nodes"]) == 2 or spare.has_exited())
+    subprocess.run(["cp", "-a", job.store_location, job.root / "copy"], check=False)
+    spare = job.start_model_agent("--nodes", 1, *["--store", job.root / "copy"] * uses_copy)
+    assert job.wait_for_status(lambda item: len(item.nodes) == 2 or spare.has_exited())
     assert spare.poll() == (1 if uses_copy else None), spare.describe_result()
-    assert ("is a copy" in spare.stderr_path.read_text()) == uses_copy
-    open_gate(sandbox)
-    sandbox.assert_output(agent, expected)
+    assert ("is a copy" in spare.stderr) == uses_copy
+    job.gates.release()
+    job.assert_output(agent, expected)
 
 
 @pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
-def test_file_without_a_receipt_leaves_the_output_only_in_a_copy(sandbox, uses_copy):
+def test_file_without_a_receipt_leaves_the_output_only_in_a_copy(job, uses_copy):
     """STORE-23. The resume uses the file server, which must not make the original a copy."""
-    sandbox.write_program(step=WAIT_FOR_GATE)
-    sandbox.step_seconds, directory = 0, sandbox.store / "job"
-    expected = run_reference(sandbox, rank_count=1)
-    run_until_stopped(sandbox, "--nodes", 1, "--spares", 0)
+    job.write_program(step=WAIT_FOR_GATE)
+    job.step_seconds, directory = 0, job.store_path / "job"
+    expected = job.run_reference(rank_count=1)
+    run_until_stopped(job, "--nodes", 1, "--spares", 0)
     (directory / "output").mkdir(exist_ok=True)
     (directory / "output" / "frame").write_bytes(b"1")
     if uses_copy:
-        shutil.copytree(directory.rename(sandbox.root / "original"), directory)
-    start_file_server(sandbox)
-    open_gate(sandbox)
-    assert sandbox.start_agent("--nodes", 1).wait_for_exit() == 0
+        shutil.copytree(directory.rename(job.root / "original"), directory)
+    start_file_server(job)
+    job.gates.release()
+    assert job.start_model_agent("--nodes", 1).wait() == 0
     unknown_files = {"frame": b"1"}
     assert read_files(directory / "output") == expected | ({} if uses_copy else unknown_files)
     assert read_files(directory / "unknown-output") == (unknown_files if uses_copy else {})
 
 
 @pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
-def test_finished_job_lacks_an_output_file_only_in_a_copy(sandbox, uses_copy):
+def test_finished_job_lacks_an_output_file_only_in_a_copy(job, uses_copy):
     """STORE-23. The job finished during the copy. In the original, the user removed the file."""
-    sandbox.write_program(step_count=3)
-    options, directory = ("--nodes", 1, "--spares", 0), sandbox.store / "job"
-    require_precondition(sandbox.start_launcher(*options).wait_for_exit() == 0, "the job finishes")
+    job.write_program(step_count=3)
+    options, directory = ("--nodes", 1, "--spares", 0), job.store_path / "job"
+    require_precondition(job.start_model(*options).wait() == 0, "the job finishes")
     if uses_copy:
-        shutil.copytree(directory.rename(sandbox.root / "original"), directory)
-    assert sandbox.start_launcher(*options).wait_for_exit() == 0
+        shutil.copytree(directory.rename(job.root / "original"), directory)
+    assert job.start_model(*options).wait() == 0
     (path := min((directory / "output").iterdir())).unlink()
-    launcher = sandbox.start_launcher(*options)
-    assert launcher.wait_for_exit() == int(uses_copy)
-    assert (path.name in launcher.stderr_path.read_text()) == uses_copy
+    launcher = job.start_model(*options)
+    assert launcher.wait() == int(uses_copy)
+    assert (path.name in launcher.stderr) == uses_copy
 
 
 @pytest.mark.xfail(reason="STORE-23: job.json has its former inode", strict=True)
-def test_file_without_a_receipt_leaves_the_output_in_a_copy_of_hard_links(sandbox):
-    sandbox.write_program(step=WAIT_FOR_GATE)
-    sandbox.step_seconds, directory = 0, sandbox.store / "job"
-    expected = run_reference(sandbox, rank_count=1)
-    run_until_stopped(sandbox, *(options := ("--nodes", 1, "--spares", 0)))
+def test_file_without_a_receipt_leaves_the_output_in_a_copy_of_hard_links(job):
+    job.write_program(step=WAIT_FOR_GATE)
+    job.step_seconds, directory = 0, job.store_path / "job"
+    expected = job.run_reference(rank_count=1)
+    run_until_stopped(job, *(options := ("--nodes", 1, "--spares", 0)))
     (directory / "output").mkdir(exist_ok=True)
     (directory / "output" / "frame").write_bytes(b"1")
-    shutil.copytree(directory.rename(sandbox.root / "original"), directory, copy_function=os.link)
-    open_gate(sandbox)
-    assert sandbox.start_launcher(*options).wait_for_exit() == 0
+    shutil.copytree(directory.rename(job.root / "original"), directory, copy_function=os.link)
+    job.gates.release()
+    assert job.start_model(*options).wait() == 0
     assert read_files(directory / "output") == expected
 
 
-def test_spare_during_unmounted_store(sandbox):
-    sandbox.write_program(step=WAIT_FOR_GATE)
-    sandbox.step_seconds, directory = 0, sandbox.store / "job"
-    start_file_server(sandbox)
-    agent = sandbox.start_agent("--nodes", 1)
-    require_step(sandbox, 10)
-    require_precondition(wait_until((directory / "heartbeats").exists), "a heartbeat")
-    directory.rename(sandbox.root / "unmounted")
-    spare = sandbox.start_agent("--nodes", 1)
-    assert wait_until(lambda: directory.exists() or "waiting" in spare.stderr_path.read_text())
+def test_spare_during_unmounted_store(job):
+    job.write_program(step=WAIT_FOR_GATE)
+    job.step_seconds, directory = 0, job.store_path / "job"
+    start_file_server(job)
+    agent = job.start_model_agent("--nodes", 1)
+    job.wait_for_step(10)
+    require_precondition(poll_until((directory / "heartbeats").exists), "a heartbeat")
+    directory.rename(job.root / "unmounted")
+    spare = job.start_model_agent("--nodes", 1)
+    assert poll_until(lambda: directory.exists() or "waiting" in spare.stderr)
     assert not directory.exists()
-    (sandbox.root / "unmounted").rename(directory)
-    open_gate(sandbox)
-    assert [agent.wait_for_exit(), spare.wait_for_exit()] == [0, 0]
+    (job.root / "unmounted").rename(directory)
+    job.gates.release()
+    assert [agent.wait(), spare.wait()] == [0, 0]
 
 
 def test_no_job_is_created_below_an_empty_mount_point(tmp_path, monkeypatch):
@@ -104,33 +104,35 @@ def test_no_job_is_created_below_an_empty_mount_point(tmp_path, monkeypatch):
 
 @with_control
 @pytest.mark.parametrize("directory_name", ["digests", "events"])
-def test_resume_survives_truncated_diagnostic_object(sandbox, directory_name, has_fault):
+def test_resume_survives_truncated_diagnostic_object(job, directory_name, has_fault):
     """STORE-15. The commit log and every piece are intact."""
-    sandbox.write_program(step=WAIT_FOR_GATE)
-    expected = run_reference(sandbox)
+    job.write_program(step=WAIT_FOR_GATE)
+    expected = job.run_reference()
     options = ("--spares", 0, "--checkpoint-interval", "0.2s")
-    run_until_stopped(sandbox, *options, step=34)
-    paths = [path for path in (sandbox.store / "job" / directory_name).rglob("*") if path.is_file()]
+    run_until_stopped(job, *options, step=34)
+    paths = [
+        path for path in (job.store_path / "job" / directory_name).rglob("*") if path.is_file()
+    ]
     path = min(require_precondition(paths, f"the store has {directory_name}/"))
     if has_fault:
         path.write_bytes(path.read_bytes()[:-5])
-    open_gate(sandbox)
-    sandbox.assert_output(sandbox.start_launcher(*options), expected)
+    job.gates.release()
+    job.assert_output(job.start_model(*options), expected)
 
 
 @with_control
-def test_job_ends_if_output_directory_is_symbolic_link(sandbox, has_fault):
+def test_job_ends_if_output_directory_is_symbolic_link(job, has_fault):
     """STORE-16. JOB/output is a link to another directory, or in the control an empty one."""
-    sandbox.write_program(step_count=20)
-    expected = sandbox.run_reference()
-    output_directory = sandbox.store / "job" / "output"
+    job.write_program(step_count=20)
+    expected = job.run_reference()
+    output_directory = job.store_path / "job" / "output"
     output_directory.parent.mkdir(parents=True)
     if has_fault:
-        (sandbox.root / "results").mkdir()
-        output_directory.symlink_to(sandbox.root / "results")
+        (job.root / "results").mkdir()
+        output_directory.symlink_to(job.root / "results")
     else:
         output_directory.mkdir()
-    sandbox.assert_output_or_error(sandbox.start_launcher("--spares", 0), expected, "symbolic link")
+    job.assert_output_or_error(job.start_model("--spares", 0), expected, "symbolic link")
 
 
 @pytest.mark.xfail(reason="K19: a completion that no abort stops restores a file", strict=True)

@@ -6,8 +6,8 @@ import sys
 
 import psutil
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import wait_until
 
 MODEL = b"""
 import os, signal, subprocess
@@ -36,7 +36,6 @@ def list_node_processes(sandbox_job, gate, rank):
 
 def test_signals_to_every_process_of_a_node_change_no_output(sandbox_job):
     """OPS-26, OPS-27, OPS-28 and EXEC-32. Then the out-of-memory killer takes a child."""
-    sandbox_job.add_programs()
     sandbox_job.add_input("model.py", MODEL)
     sandbox_job.start(2, 1, "model.py")
     node, processes = list_node_processes(sandbox_job, gate=0, rank=0)

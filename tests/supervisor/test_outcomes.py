@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from tests.end_to_end.harness import TOKEN, read_files
+from tests.harness.commands import read_files
+from tests.harness.driver import TOKEN
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 PROLOGUE = "import os, pathlib, socket, time\nfrom mpi4py import MPI\ncomm = MPI.COMM_WORLD\n"
@@ -59,6 +60,7 @@ while True:
 
 def test_ranks_see_neither_the_store_nor_a_credential(job):
     job.environment |= {"AWS_SECRET_ACCESS_KEY": "hidden-key", "SERVICE_PASSWORD": "passed-on"}
+    job.store_location = job.store_path = job.directory / "store"
     source = """
 if comm.rank == 1:
     print(os.path.exists("store"), dict(os.environ))

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xarray
 
-from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
+from tests.harness.commands import MPIEXEC, TIMEOUT_SECONDS, read_files
 from tideover.cli.options import JobOptions
 from tideover.cli.verify import create_runner
 from tideover.verify.record import IgnoredNames

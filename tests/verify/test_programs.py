@@ -5,7 +5,7 @@ import textwrap
 
 import pytest
 
-from tests.end_to_end.harness import read_files
+from tests.harness.commands import read_files
 
 PREAMBLE = """\
 import ctypes, logging, os, random, tempfile, time

@@ -6,8 +6,8 @@ import h5netcdf
 import pytest
 import xarray
 
-from tests.sandbox.harness import TIDEOVER, read_files
-from tests.sandbox.jobs import require_success
+from tests.harness.commands import TIDEOVER, read_files
+from tests.harness.operations import require_success
 from tideover.veros.string_attributes import replace_string
 
 PROGRAM = """
@@ -27,22 +27,24 @@ run_setup(Setup(override={"runlen": float(sys.argv[1]) * 86400}))
 """
 
 
-def start_job(sandbox, name, *arguments):
-    options = ("--store", sandbox.store, "--job", name, "--nodes", 1, "--spares", 0)
-    return sandbox.start_command(TIDEOVER, "run", *options, *arguments)
+def start_job(job, name, *arguments):
+    options = ("--store", job.store_location, "--job", name, "--nodes", 1, "--spares", 0)
+    return job.start_process(TIDEOVER, "run", *options, *arguments)
 
 
 @pytest.mark.parametrize("source_days", [1.5, 1], ids=["equal length", "shorter text"])
-def test_extension_has_the_files_of_one_longer_run(sandbox, source_days):
+def test_extension_has_the_files_of_one_longer_run(job, source_days):
     """HDF5 stores a `runlen` with another number of digits at another offset."""
-    (sandbox.current_directory / "model.py").write_text(PROGRAM)
+    (job.directory / "model.py").write_text(PROGRAM)
     ranks = ("--ranks-per-node", 2)
-    single = start_job(sandbox, "single", *ranks, "model.py", 3, "temp")
-    require_success(start_job(sandbox, "source", *ranks, "model.py", source_days, "temp"), "source")
+    single = start_job(job, "single", *ranks, "model.py", 3, "temp")
+    require_success(start_job(job, "source", *ranks, "model.py", source_days, "temp"), "source")
     require_success(single, "the longer run finishes")
-    launcher = start_job(sandbox, "job", *ranks, "--restart-from", "source", "model.py", 3, "temp")
-    assert launcher.wait_for_exit() == 0, launcher.describe_result()
-    expected, actual = (sorted((sandbox.store / n / "output").iterdir()) for n in ("single", "job"))
+    launcher = start_job(job, "job", *ranks, "--restart-from", "source", "model.py", 3, "temp")
+    assert launcher.wait() == 0, launcher.describe_result()
+    expected, actual = (
+        sorted((job.store_path / n / "output").iterdir()) for n in ("single", "job")
+    )
     assert [path.name for path in actual] == [path.name for path in expected]
     assert len(actual) > 3
     for path, expected_path in zip(actual, expected, strict=True):
@@ -54,28 +56,26 @@ def test_extension_has_the_files_of_one_longer_run(sandbox, source_days):
             assert path.read_bytes() == expected_path.read_bytes(), path.name
 
 
-def test_extension_refuses_lower_runlen_and_added_output_variable(sandbox):
-    (sandbox.current_directory / "model.py").write_text(PROGRAM)
-    require_success(start_job(sandbox, "source", "model.py", 1.5, "temp"), "the source finishes")
+def test_extension_refuses_lower_runlen_and_added_output_variable(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+    require_success(start_job(job, "source", "model.py", 1.5, "temp"), "the source finishes")
     prefix = ("--restart-from", "source", "model.py")
     launchers = {
-        "runlen includes the time of the source": start_job(sandbox, "shorter", *prefix, 1, "temp"),
-        "output_variables ['snapshot.salt']": start_job(
-            sandbox, "salt", *prefix, 2, "temp", "salt"
-        ),
+        "runlen includes the time of the source": start_job(job, "shorter", *prefix, 1, "temp"),
+        "output_variables ['snapshot.salt']": start_job(job, "salt", *prefix, 2, "temp", "salt"),
     }
     for expected, launcher in launchers.items():
-        assert launcher.wait_for_exit() == 1, launcher.describe_result()
-        assert expected in launcher.stderr_path.read_text()
+        assert launcher.wait() == 1, launcher.describe_result()
+        assert expected in launcher.stderr
 
 
-def test_extension_to_a_runlen_with_more_digits_has_the_bytes_of_one_longer_run(sandbox):
-    (sandbox.current_directory / "model.py").write_text(PROGRAM)
-    single = start_job(sandbox, "single", "model.py", 2, "temp")
-    require_success(start_job(sandbox, "source", "model.py", 1, "temp"), "the source finishes")
-    launcher = start_job(sandbox, "job", "--restart-from", "source", "model.py", 2, "temp")
+def test_extension_to_a_runlen_with_more_digits_has_the_bytes_of_one_longer_run(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+    single = start_job(job, "single", "model.py", 2, "temp")
+    require_success(start_job(job, "source", "model.py", 1, "temp"), "the source finishes")
+    launcher = start_job(job, "job", "--restart-from", "source", "model.py", 2, "temp")
     require_success(single, "the longer run finishes")
-    sandbox.assert_output(launcher, read_files(sandbox.store / "single" / "output"))
+    job.assert_output(launcher, read_files(job.store_path / "single" / "output"))
 
 
 @pytest.mark.parametrize(

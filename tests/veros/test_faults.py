@@ -9,8 +9,9 @@ import h5py
 import numpy as np
 import xarray
 
-from tests.end_to_end import gated_jobs as gated
-from tests.end_to_end.harness import TIMEOUT_SECONDS, JobDriver, read_files, wait_until
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import TIMEOUT_SECONDS, read_files, wait_until
+from tests.harness.driver import JobDriver
 from tideover.protocol import history
 
 PROGRAMS = Path(__file__).with_name("programs")

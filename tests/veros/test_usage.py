@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xarray
 
-from tests.end_to_end.harness import MPIEXEC, TIMEOUT_SECONDS, read_files
+from tests.harness.commands import MPIEXEC, TIMEOUT_SECONDS, read_files
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "veros.md"
 EXPECTED_ERRORS = {
