@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import tempfile
 import time
 from pathlib import Path
 
@@ -184,20 +185,24 @@ class JobDriver:
         assert files, "mpiexec wrote no output"
         return files
 
-    def run_mpiexec(self, rank_count, *command, executable=MPIEXEC, **variables):
+    def copy_launch_directory(self):
+        """Return a new copy of the launch directory, without the driver's own files."""
+        parent = Path(tempfile.mkdtemp(prefix="reference-", dir=self.root))
+        private_paths = {self.store_path, *self.root.glob("reference-*")}
+        private_paths |= {self.root / name for name in ("home", "logs", "tmp")}
+        return shutil.copytree(
+            self.directory,
+            parent / "launch",
+            symlinks=True,
+            ignore=lambda path, names: [n for n in names if Path(path, n) in private_paths],
+        )
+
+    def run_mpiexec(self, rank_count, *command, directory=None, executable=MPIEXEC, **variables):
         """Run `command` with all gates open, in a copy of the launch directory. Return the copy.
 
         Each rank's lines go to `.stdout-RANK` beside it, since `mpiexec` would mix them.
         """
-        directory = self.root / f"reference-{len(self.commands)}" / "launch"
-        private_paths = {self.store_path, *self.root.glob("reference-*"), directory.parent}
-        private_paths |= {self.root / name for name in ("home", "logs", "tmp")}
-        shutil.copytree(
-            self.directory,
-            directory,
-            symlinks=True,
-            ignore=lambda path, names: [n for n in names if Path(path, n) in private_paths],
-        )
+        directory = directory or self.copy_launch_directory()
         options = ["-n", rank_count, "-outfile-pattern", directory.parent / ".stdout-%r"]
         variables = {**COLLECTIVE_VARIABLES, "GATE_PORT": None, **variables}
         process = self.start_process(

@@ -14,6 +14,7 @@ class SandboxJob:
         self.job = job
         self.gates = job.gates
         self.stdout = ""
+        self._reference_directory = None
 
     def add_input(self, name, data):
         (self.job.directory / name).write_bytes(data)
@@ -24,6 +25,7 @@ class SandboxJob:
 
     def start(self, node_count, ranks_per_node, *arguments):
         """Checkpoints are taken only at faults and by `commit`, unless `arguments` differ."""
+        self._reference_directory = self._reference_directory or self.job.copy_launch_directory()
         self._rank_count = node_count * ranks_per_node
         self._arguments = [node_count, ranks_per_node, *gated.RARE_CHECKPOINTS]
         self._arguments += arguments
@@ -83,9 +85,13 @@ class SandboxJob:
         return summary
 
     def assert_equal_to_mpiexec(self, *command, executable=MPIEXEC):
-        """Compare the printed lines, and the files that `command` creates or changes."""
-        inputs = read_files(self.job.directory)
-        directory = self.job.run_mpiexec(self._rank_count, *command, executable=executable)
+        """Compare the printed lines, and the files that `command` creates or changes.
+
+        Its inputs are those of the first `start`.
+        """
+        directory = self._reference_directory
+        inputs = read_files(directory)
+        self.job.run_mpiexec(self._rank_count, *command, directory=directory, executable=executable)
         files = read_files(directory)
         expected_files = {name: data for name, data in files.items() if inputs.get(name) != data}
         assert expected_files
