@@ -24,9 +24,9 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import psutil
-from tests.compiled import builds
 
 from benchmarks.scaled_lab import NOTICE_SECONDS, PIECE_BYTES, ScaledLab
+from tests.compiled import builds
 from tests.harness import gated_jobs
 from tests.harness.commands import read_files
 from tests.harness.workload import FaultDriver, Workload

@@ -6,11 +6,13 @@ from pathlib import Path
 
 import psutil
 import pytest
+
 from tests.compiled import builds
 from tests.compiled.gated_models import assert_reference_result, prepare_job, read_steps
 from tests.compiled.slow_models import build_gated_model
 from tests.compiled.test_image_faults import FORCING, IGNORED_TRACES
 from tests.compiled.test_inexact_restarts import MARKER_OPTIONS, build_marker_model
+from tests.end_to_end import gated_jobs as gated
 from tests.end_to_end.harness import read_files, wait_until
 from tests.end_to_end.test_library_files import write_veros_program
 from tests.sandbox import compiled_models
@@ -18,8 +20,6 @@ from tests.sandbox.compiled_models import run_job
 from tests.sandbox.harness import TIDEOVER
 from tests.sandbox.releases import RELEASES, RESUME_OPTIONS, install_release
 from tests.store.gates import WAIT_FOR_GATE, open_gate
-
-from tests.end_to_end import gated_jobs as gated
 from tideover.agent.startup.program import describe_differences
 from tideover.rank.compiled.process_files import list_mappings
 

@@ -1,6 +1,7 @@
 """Programs that use `os._exit`, signal handlers or child processes."""
 
 import pytest
+
 from tests.sandbox.fault_runs import assert_finishes_without_faults, assert_survives_reclaim
 
 

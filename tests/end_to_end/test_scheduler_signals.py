@@ -3,8 +3,8 @@
 import signal
 
 import pytest
-from tests.compiled.slow_models import build_gated_model, start_gated_job
 
+from tests.compiled.slow_models import build_gated_model, start_gated_job
 from tests.harness.commands import list_process_tree, poll_until, require_precondition, send_signal
 from tests.harness.model import WAIT_FOR_GATE
 from tests.harness.operations import list_store_steps, read_messages
