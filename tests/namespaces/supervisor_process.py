@@ -22,9 +22,10 @@ PR_SET_DUMPABLE = 4
 class Requests:
     """Each public method is a request."""
 
-    def __init__(self, sandbox, streams, server):
+    def __init__(self, sandbox, streams, server, server_events):
         self.sandbox, self.tracer, self.events = sandbox, sandbox.tracer, []
         self._streams, self._server, self._processes = streams, server, {}
+        self._server_events = server_events
         self._context = image.ImageContext(
             sandbox.tracer,
             sandbox.confine_process,
@@ -43,6 +44,11 @@ class Requests:
 
     def get_events(self):
         return self.events
+
+    def wait_for_server_failure(self):
+        while not select.select([self._server_events], [], [], 0.01)[0]:
+            self.events += self.tracer.handle_events()
+        return receive_object(self._server_events)[0][1]
 
     def evaluate(self, expression):
         return eval(expression)
@@ -105,7 +111,7 @@ def serve_requests(connection):
         [connection.fileno(), commands.fileno(), events.fileno(), *streams],
         [server_commands.fileno(), server_events.fileno()],
     )
-    requests = Requests(sandbox, tuple(streams), server_settings and commands)
+    requests = Requests(sandbox, tuple(streams), server_settings and commands, events)
     while True:
         is_requested = connection in select.select([connection, sandbox.tracer], [], [])[0]
         requests.events += sandbox.tracer.handle_events()

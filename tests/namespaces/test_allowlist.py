@@ -1,6 +1,7 @@
 """Each class of system calls has its effect, and a refusal names the call."""
 
 import errno
+import mmap
 import struct
 
 import pytest
@@ -43,7 +44,7 @@ FAILING_CALLS = {
     (Call.SOCKET, 40, 1, 0): errno.EAFNOSUPPORT,
 }
 FAST_CALLS = (
-    "read write readv writev sendto recvfrom sendmsg recvmsg futex poll ppoll sched_yield mmap"
+    "read write readv writev sendto recvfrom sendmsg recvmsg futex poll ppoll sched_yield"
     " munmap madvise brk openat close lseek pwrite64 clock_gettime epoll_wait nanosleep getpid"
 )
 
@@ -95,6 +96,7 @@ def test_calls_of_the_fast_path_are_not_reported(is_restored):
     program = allowlist.create_filter(is_restored)
     actions = {run_filter(program, Call[name.upper()]) for name in FAST_CALLS.split()}
     actions |= {run_filter(program, Call.EPOLL_WAIT, (3, 0, 1, ms)) for ms in (999, (1 << 64) - 1)}
+    actions.add(run_filter(program, Call.MMAP, (0, 4096, 3, mmap.MAP_ANONYMOUS)))
     assert actions == {seccomp.ALLOW}
 
 

@@ -79,7 +79,7 @@ def test_only_private_directories_are_writable(driver):
     }
     expression = f"{{p: bool(os.statvfs(p).f_flag & os.ST_RDONLY) for p in {[*expected]}}}"
     assert driver.evaluate(expression) == expected
-    devices = "fd full hosts null random shm stderr stdin stdout tty urandom zero"
+    devices = "fd full hosts null random shm stderr stdin stdout tideover tty urandom zero"
     assert driver.evaluate("sorted(os.listdir('/dev'))") == devices.split()
     assert driver.evaluate("os.listdir('/dev/shm') + os.listdir('/run/tideover')") == []
 
@@ -88,8 +88,8 @@ def test_launch_directory_below_a_read_only_one_is_the_file_servers(driver):
     driver.launch_directory.mkdir()
     (driver.directory / "library").write_text("code\n")
     driver.enter(has_file_server=True, read_only_directories=[str(driver.directory)])
-    script = "echo data > output; cat output ../library; touch ../other 2>&1 | grep -c Read-only"
-    assert driver.run_shell(script) == "data\ncode\n1\n"
+    script = "echo data > output; cat output ../library; test ! -w .."
+    assert driver.run_shell(script) == "data\ncode\n"
     assert os.listdir(driver.launch_directory) == []
 
 

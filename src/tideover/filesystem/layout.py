@@ -8,6 +8,8 @@ import msgspec
 from tideover.filesystem.records import Name, compute_host_inode
 from tideover.filesystem.settings import FileServerSettings
 
+BYTECODE_DIRECTORY_NAME = b"__pycache__"  # numba keeps its cache there too.
+
 
 class Zone(enum.Enum):
     SHARED = enum.auto()
@@ -77,7 +79,8 @@ class Layout:
 
     def is_private_name(self, parent_path: bytes | None, name: bytes) -> bool:
         """Return whether `name` in a read-only directory is writable and private to the group."""
-        return name == b"__pycache__" or (parent_path == self._home and name.startswith(b"."))
+        is_home_cache = parent_path == self._home and name.startswith(b".")
+        return name == BYTECODE_DIRECTORY_NAME or is_home_cache
 
     def _add_anchor(self, name: Name, path: bytes, zone: Zone) -> Anchor:
         anchor = Anchor(compute_host_inode(*name, zone is not Zone.SHARED), name, path, zone)

@@ -23,13 +23,17 @@ MAX_NAME_BYTES = 255
 _DIRECTORY_MOVE_MUTEX: Name = (0, b"")
 
 
+def describe_outside_write(path: bytes) -> str:
+    return (
+        f"writes {os.fsdecode(path)!r}, which is outside the job's directories and would not be "
+        "saved; write below the launch directory or the output directory, or add its directory "
+        "with --job-directory"
+    )
+
+
 def refuse_write(path: bytes) -> NoReturn:
     """Stop the job, since `path` is in no shared or private directory."""
-    raise ProgramError(
-        f"the program writes {os.fsdecode(path)!r}, which is outside the job's directories and "
-        "would not be saved; write below the launch directory or the output directory, or make "
-        "its directory part of the job"
-    )
+    raise ProgramError(f"the program {describe_outside_write(path)}")
 
 
 def get_anchor_attributes(anchor: Anchor) -> Attributes:

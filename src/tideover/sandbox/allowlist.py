@@ -1,6 +1,7 @@
 """Which system calls a rank may make. docs/sandbox/isolation.md describes the classes."""
 
 import errno
+import mmap
 import signal
 import socket
 import struct
@@ -9,6 +10,7 @@ from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule,
 from tideover.support.libc import Call, read_memory
 from tideover.tracing.arch import Registers
 from tideover.tracing.batch import END_CALL
+from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
 
@@ -107,6 +109,8 @@ _PROCESS_OPTIONS = (
 _ARCHITECTURE_OPTIONS = (0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x1023)
 _SOCKET_FAMILIES = (socket.AF_UNIX, socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK)
 _SIGN_BIT = 1 << 31
+# ld.so passes the second flag, and has just read the file's size.
+_UNOBSERVED_MAP_FLAGS = mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE
 # A shorter timeout is not worth a stop at each call. It counts from its first interruption.
 _MIN_OBSERVED_TIMEOUT_MS = 1000
 _SEMAPHORE_OPERATION = struct.Struct("4xH")  # sem_flg of struct sembuf
@@ -119,6 +123,7 @@ def create_filter(is_restored: bool) -> bytes:
         **dict.fromkeys(_ALLOWED_CALLS, Rule(ALLOW)),
         **dict.fromkeys(_PRIVILEGED_CALLS, Rule(FAIL + errno.EPERM)),
         **dict.fromkeys(_REFUSED_OBJECTS, Rule(_REFUSE)),
+        **dict.fromkeys((*WRITING_CALLS, *SIZED_CALLS), Rule(_OBSERVE)),
         **_create_argument_rules(),
         **dict.fromkeys(
             _parse_calls("rt_sigpending rt_sigqueueinfo rt_sigtimedwait semop semtimedop"),
@@ -179,6 +184,9 @@ def _create_argument_rules() -> dict[int, Rule]:
         ),
         Call.ARCH_PRCTL: Rule(FAIL + errno.EINVAL, _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)),
         Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
+        Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
+        Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
+        Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
         Call.KILL: Rule(_OBSERVE, _match_values(1, (0,), ALLOW)),
         Call.EPOLL_WAIT: long_timeout,
         Call.EPOLL_PWAIT: long_timeout,

@@ -12,6 +12,7 @@ from tideover.sandbox.settings import (
     is_below_any,
 )
 from tideover.support.libc import Call, call_kernel
+from tideover.tracing.file_calls import UNCOVERED_ROOT
 
 FUSE_DEVICE = "/dev/fuse"
 
@@ -62,6 +63,7 @@ def build_root(settings: SandboxSettings, has_fuse_root: bool) -> None:
     sources = {path: _clone_tree(path, is_read_only=True) for path in read_only}
     for path in writable:
         sources[path] = _clone_tree(root + path if has_fuse_root else path, is_read_only=False)
+    uncovered_root = _clone_tree(root, is_read_only=False) if has_fuse_root else None
     if "/" in sources:
         _attach_tree(sources.pop("/"), root)
     # A bind of a directory that contains the root must not copy the root.
@@ -91,6 +93,10 @@ def build_root(settings: SandboxSettings, has_fuse_root: bool) -> None:
     _mount("tmpfs", root + "/dev", _MS_NOSUID, "mode=755")
     if is_from_host(hosts_path := os.path.realpath("/etc/hosts")):
         _add_hostname(root, hosts_path, settings.hostname)
+    if uncovered_root is not None:
+        os.makedirs(root + UNCOVERED_ROOT)
+        os.chmod(root + os.path.dirname(UNCOVERED_ROOT), 0o111)  # No walk of /dev enters it.
+        _attach_tree(uncovered_root, root + UNCOVERED_ROOT)
     _populate_devices(root)
     _mount_sandbox_proc(root)
 

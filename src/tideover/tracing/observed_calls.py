@@ -8,7 +8,7 @@ import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
-from tideover.tracing import kills, ptrace, waits
+from tideover.tracing import file_calls, kills, ptrace, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
 from tideover.tracing.file_identities import STATUS_CALLS, FileIdentities, SavedIdentities
@@ -80,6 +80,11 @@ class ObservedCalls:
         number, pid, tid = registers.call_number, tracee.pid, tracee.tid
         if number in STATUS_CALLS:
             tracee.exit_handler = functools.partial(self._identities.adjust_result, tid)
+        elif number in file_calls.WRITING_CALLS:
+            tracee.exit_handler = functools.partial(file_calls.check_write, tid)
+        elif number in file_calls.SIZED_CALLS:
+            if file_calls.refresh_size(tid, registers) and number == Call.MMAP:
+                tracee.exit_handler = functools.partial(file_calls.check_mapping, tid)
         elif number in CPU_TIME_CALLS:
             tracee.exit_handler = functools.partial(self._clocks.adjust_result, pid, tid)
         elif number == Call.RT_SIGPENDING:

@@ -20,8 +20,17 @@ from tideover.tracing.transfers import find_remainder
 ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK = 512, 513, 514, 516
 _INTERRUPTIONS = (errno.EINTR, ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK)
 
+
+@dataclass(frozen=True)
+class RepeatedCall:
+    """The thread must make its call again, with these `arguments`."""
+
+    arguments: tuple[int, ...]
+
+
 # Gets the registers after a call. It may change the output in memory, and returns the result.
-ExitHandler = Callable[[Registers], int]
+# It raises `ProgramError` if the job must stop.
+ExitHandler = Callable[[Registers], int | RepeatedCall]
 
 
 @dataclass
@@ -119,11 +128,17 @@ class Tracee:
         self._substitution = self.exit_handler = None
         if handler is not None:
             try:
-                result = handler(registers)
+                outcome = handler(registers)
             except OSError as error:
                 if error.errno != errno.EFAULT:
                     raise
-                result = -errno.EFAULT  # The program's address is invalid.
+                outcome = -errno.EFAULT  # The program's address is invalid.
+            if isinstance(outcome, RepeatedCall):
+                # After a stop before its entry, the kernel restarts the program's own call.
+                self._substitution = _Substitution(registers._replace(result=-ERESTARTNOINTR))
+                self._prepare_call(registers, registers.call_number, outcome.arguments)
+                return
+            result = outcome
         is_interrupted = -result in _INTERRUPTIONS
         if substitution is not None and substitution.byte_count is not None:
             registers = substitution.registers

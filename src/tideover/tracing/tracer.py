@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from tideover.errors import RetryError
+from tideover.errors import ProgramError, RetryError
 from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing import kills, ptrace, safe_points
@@ -41,7 +41,7 @@ class Exited:
 
 @dataclass(frozen=True)
 class Refused:
-    """A thread of `pid` has attempted a refused call. It stays stopped before that call."""
+    """A thread of `pid` has attempted a refused call. It stays stopped in that call."""
 
     pid: int
     description: str
@@ -306,9 +306,13 @@ class Tracer:
         elif event == Event.SECCOMP:
             self._handle_seccomp_stop(tracee)
         elif number == ptrace.SYSTEM_CALL_SIGNAL:
-            if ptrace.is_system_call_exit(tid):
-                tracee.finish_call()
-            self._resume(tracee)
+            try:
+                if ptrace.is_system_call_exit(tid):
+                    tracee.finish_call()
+            except ProgramError as error:
+                self._refuse_call(tracee, str(error))
+            else:
+                self._resume(tracee)
         elif event == Event.NONE:
             self._handle_signal(tracee, number)
         elif event == Event.EXEC:
@@ -343,12 +347,15 @@ class Tracer:
             safe_points.abort_critical_section(tid, registers)
             tracee.is_held = True
 
+    def _refuse_call(self, tracee: Tracee, description: str) -> None:
+        self._refusals[tracee.tid] = description
+        self._events.append(Refused(tracee.pid, description))
+
     def _handle_seccomp_stop(self, tracee: Tracee) -> None:
         tid = tracee.tid
         registers = ptrace.read_registers(tid)
         if description := self._policy(tid, registers, ptrace.read_event_message(tid)):
-            self._refusals[tid] = description
-            self._events.append(Refused(tracee.pid, description))
+            self._refuse_call(tracee, description)
             return
         self._calls.begin_call(tracee, registers)
         kill_target = kills.find_kill_target(tracee.pid, registers)

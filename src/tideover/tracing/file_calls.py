@@ -1,0 +1,143 @@
+"""The calls on files whose failure or stale size the file server cannot see.
+
+The kernel itself fails a write to a read-only mount, and a program may ignore that error. It also
+ends some reads at its cached size of a file, which another group may have extended.
+"""
+
+import contextlib
+import errno
+import os
+import stat
+
+from tideover.errors import ProgramError
+from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
+from tideover.filesystem.namespace import describe_outside_write
+from tideover.support.libc import PAGE_SIZE, Call, read_file_identity, read_memory, write_memory
+from tideover.tracing.arch import RED_ZONE_BYTES, Registers
+from tideover.tracing.tracee import RepeatedCall
+
+# The file server's tree, without the mounts that cover parts of it.
+UNCOVERED_ROOT = "/dev/tideover/root"
+WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+# For the file that a call changes: the indices of the arguments with its directory and its path.
+WRITING_CALLS: dict[int, tuple[int | None, int | None]] = {
+    Call[name.upper()]: indices
+    for indices, names in {
+        (None, 0): "chmod chown creat lchown lremovexattr lsetxattr mkdir mknod open removexattr"
+        " rmdir setxattr truncate unlink utime utimes",
+        (0, 1): "fchmodat fchmodat2 fchownat futimesat mkdirat mknodat openat openat2 unlinkat"
+        " utimensat",
+        (0, None): "fchmod fchown fremovexattr fsetxattr",
+        (None, 1): "link rename symlink",
+        (1, 2): "symlinkat",
+        (2, 3): "linkat renameat renameat2",
+    }.items()
+    for name in names.split()
+}
+# The index of the descriptor that a call reads up to the kernel's cached size.
+SIZED_CALLS: dict[int, int] = {
+    Call.COPY_FILE_RANGE: 0,
+    Call.MMAP: 4,
+    Call.SENDFILE: 1,
+    Call.SPLICE: 0,
+}
+_OPENING_CALLS = (Call.CREAT, Call.OPEN, Call.OPENAT)
+_REMOVING_CALLS = (Call.RMDIR, Call.UNLINK, Call.UNLINKAT)
+_AT_FDCWD = -100
+
+
+def refresh_size(tid: int, registers: Registers) -> bool:
+    """Prepare a call of `SIZED_CALLS`. Return whether it reads a file of the file server."""
+    descriptor = registers.get_int_argument(SIZED_CALLS[registers.call_number])
+    link_path = b"/proc/%d/fd/%d" % (tid, descriptor)
+    with contextlib.suppress(OSError):  # The call itself fails then.
+        device, _, file_type = read_file_identity(link_path)
+        if file_type == stat.S_IFREG and device == read_file_identity(b"/").device:
+            os.stat(link_path)
+            return True
+    return False
+
+
+def check_mapping(tid: int, registers: Registers) -> int:
+    """Raise `ProgramError` if the kernel cannot map a file of the file server."""
+    if registers.result == -errno.ENODEV:
+        path = os.readlink(f"/proc/{tid}/fd/{registers.get_int_argument(4)}")
+        raise ProgramError(
+            f"creates a shared mapping of {path!r}, which is an unchanged input or is open for "
+            "update on another node; open it read-only, or use Linux 6.6 or later"
+        )
+    return registers.result
+
+
+def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
+    """Raise `ProgramError` if a read-only mount has failed a call of `WRITING_CALLS`."""
+    number, result = registers.call_number, registers.result
+    if result not in (-errno.EROFS, -errno.EXDEV):
+        return result
+    path = _resolve_path(tid, registers)
+    parent = os.path.dirname(path)
+    is_read_only = os.path.isdir(parent) and os.statvfs(parent).f_flag & os.ST_RDONLY
+    is_device = parent == b"/dev" and os.path.lexists(path)  # As for a user without privileges.
+    if is_device or BYTECODE_DIRECTORY_NAME in path.split(b"/"):
+        return result
+    if result == -errno.EXDEV and not is_read_only:
+        return result
+    if number in _REMOVING_CALLS and not os.path.lexists(path):
+        return -errno.ENOENT
+    if not _has_permission(path) and not _has_permission(parent):
+        return -errno.EACCES
+    if number in _OPENING_CALLS and (repeated := _open_through_server(tid, registers, path)):
+        return repeated
+    raise ProgramError(describe_outside_write(path))
+
+
+def _has_permission(path: bytes) -> bool:
+    """Return whether the job's user could write the host's `path`."""
+    try:
+        status = os.stat(path)
+    except OSError:
+        return False
+    is_owner, is_member = status.st_uid == os.geteuid(), status.st_gid in os.getgroups()
+    bit = stat.S_IWGRP if is_member or status.st_gid == os.getegid() else stat.S_IWOTH
+    return not os.geteuid() or is_owner or bool(status.st_mode & bit)
+
+
+def _open_through_server(tid: int, registers: Registers, path: bytes) -> RepeatedCall | None:
+    """The file server permits an open for update, and stops the job at the first write."""
+    path = os.path.realpath(path)
+    uncovered_path = os.fsencode(UNCOVERED_ROOT) + path
+    if path.startswith((b"/dev/", b"/proc/", b"/sys/")) or not os.path.isfile(uncovered_path):
+        return None
+    index, arguments = WRITING_CALLS[registers.call_number][1], list(registers.arguments)
+    assert index is not None
+    arguments[index] = registers.stack_pointer - RED_ZONE_BYTES - len(uncovered_path) - 1
+    try:
+        write_memory(tid, arguments[index], uncovered_path + b"\0")
+    except OSError:  # The stack is full.
+        return None
+    return RepeatedCall(tuple(arguments))
+
+
+def _resolve_path(tid: int, registers: Registers) -> bytes:
+    """Return the absolute path that the call changes. Only its last name may be a link."""
+    directory_index, path_index = WRITING_CALLS[registers.call_number]
+    path = b"" if path_index is None else _read_text(tid, registers.arguments[path_index])
+    if not path.startswith(b"/"):
+        descriptor = _AT_FDCWD
+        if directory_index is not None:
+            descriptor = registers.get_int_argument(directory_index)
+        link_name = b"cwd" if descriptor == _AT_FDCWD else b"fd/%d" % descriptor
+        path = os.path.join(os.readlink(b"/proc/%d/%s" % (tid, link_name)), path)
+    if path.startswith(b"/proc/self/"):
+        path = b"/proc/%d%s" % (tid, path.removeprefix(b"/proc/self"))
+    directory, name = os.path.split(path.rstrip(b"/"))
+    return os.path.join(os.path.realpath(directory), name)
+
+
+def _read_text(tid: int, address: int) -> bytes:
+    """Return the C string at `address`, which may be null."""
+    text = b""
+    while address and b"\0" not in text:
+        position = address + len(text)
+        text += read_memory(tid, position, PAGE_SIZE - position % PAGE_SIZE)
+    return text.partition(b"\0")[0]
