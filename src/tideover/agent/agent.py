@@ -8,7 +8,6 @@ import signal
 import socket
 import time
 import traceback
-from pathlib import Path
 from typing import cast
 
 import msgspec
@@ -34,12 +33,10 @@ from tideover.agent.progress import STORE_REJECTION, ProgressClock
 from tideover.agent.resources import NodeResources
 from tideover.agent.sandboxes.instances import Instances
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.input_comparison import compare_identities
-from tideover.agent.startup.program import compute_identity
 from tideover.agent.startup.store_identity import has_nonce
 from tideover.agent.store_access import StoreAccess
 from tideover.agent.tasks import Tasks, run_in_thread
-from tideover.errors import ConfigurationError, ProgramError, TideoverError
+from tideover.errors import ConfigurationError, TideoverError
 from tideover.listener import create_listener
 from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol import events, history, instructions
@@ -88,7 +85,6 @@ class Agent:
         self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
         self._is_poll_scheduled = False
         self._poll_timer: asyncio.TimerHandle | None = None
-        self._program_check: asyncio.Task[None] | None = None
         self._last_problem: history.Problem | None = None
         self._progress = ProgressClock()
         self._listener = create_listener(settings.listen_host, settings.listen_port)
@@ -209,17 +205,9 @@ class Agent:
 
     def _submit(self, event: events.Event) -> None:
         """Events are applied at once, and instructions follow after all events that are ready."""
-        if isinstance(event, events.SetupDone) and self._program_check:
-            self._context.tasks.start(self._submit_after(self._program_check, event))
-        elif isinstance(event, events.InstanceFailed) and event.failure.kind in EXPLAINED_FAILURES:
+        if isinstance(event, events.InstanceFailed) and event.failure.kind in EXPLAINED_FAILURES:
             self._context.tasks.start(self._submit_failure(event))
         else:
-            self._apply(event)
-
-    async def _submit_after(self, check: asyncio.Task[None], event: events.Event) -> None:
-        """Ranks of a changed program must not join the job while its files are being hashed."""
-        await asyncio.wait([check])
-        if check.exception() is None:
             self._apply(event)
 
     async def _submit_failure(self, event: events.InstanceFailed) -> None:
@@ -294,8 +282,6 @@ class Agent:
                 self._ranks.apply_plan(instruction.plan)
             case instructions.InstanceInstruction():
                 self._ranks.execute(instruction)
-                if isinstance(instruction, instructions.StartInstance):
-                    self._program_check = context.tasks.start(self._check_program())
             case instructions.StartFetch():
                 is_bootstrap = instruction.key[0] == self._ranks.plan.header.launch_id
                 transfers.start_fetch(instruction, is_bootstrap=is_bootstrap)
@@ -421,23 +407,6 @@ class Agent:
 
     async def _free_idle_buffers(self) -> None:
         await run_in_thread(self._context.cache.pool.free_idle_buffers)
-
-    async def _check_program(self) -> None:
-        """New ranks read the program's files again, so those must still be the job's."""
-        settings = self._settings
-        try:
-            paths = [Path(path) for path in settings.input_files]
-            identity = await run_in_thread(
-                compute_identity, settings.program, paths, settings.log_paths
-            )
-            differences = await run_in_thread(compare_identities, self._job, identity, settings)
-        except ConfigurationError as error:
-            differences = [str(error)]
-        if differences:
-            raise ProgramError(
-                f"the program changed on {settings.node_id} while the job ran; undo the change "
-                f"and run the same command to resume: {'; '.join(differences)}"
-            )
 
     async def _finish_writes(self) -> None:
         deadline = time.monotonic() + self._settings.parameters.failure_timeout_seconds

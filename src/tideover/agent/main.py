@@ -27,6 +27,7 @@ from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import join_run
 from tideover.agent.startup.store_identity import check_store_identity
 from tideover.agent.startup.upgrade import upgrade_job
+from tideover.agent.stdin import store_stdin
 from tideover.agent.supervisor_messages import AgentFailed
 from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError, TideoverError
@@ -36,7 +37,7 @@ from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.evidence import print_evidence_location
 from tideover.store.location import open_store
-from tideover.store.output_access import share_output
+from tideover.store.output_access import has_output, share_output
 
 SHARED_MODULES = ("encodings.idna",)
 DESCRIPTOR_TABLE_SIZE = 16384
@@ -89,7 +90,9 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
         return EXIT_FAILED
     if supervisor is None:
         print_evidence_location(outcome, store, settings.job_location)
-        reason = _describe_outcome(settings, outcome, is_late) if outcome else departure_reason
+        reason = (
+            _describe_outcome(settings, store, outcome, is_late) if outcome else departure_reason
+        )
         print_message(f"{settings.node_id} exits: {reason}")
         if notifier and outcome and not is_late:
             notifier.notify_outcome(outcome)
@@ -104,8 +107,10 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     return EXIT_FAILED if outcome and outcome.state == "failed" else EXIT_NOT_FINISHED
 
 
-def _describe_outcome(settings: NodeSettings, outcome: Outcome, is_late: bool) -> str:
+def _describe_outcome(settings: NodeSettings, store: Store, outcome: Outcome, is_late: bool) -> str:
     if outcome.state == "finished":
+        if not has_output(store):
+            return "the job has finished, and wrote no files"
         return f"the job has finished, and its output is in {settings.output_location}"
     text = f"the job failed: {outcome.message}" if outcome.state == "failed" else "the job stopped"
     if is_late:
@@ -133,6 +138,8 @@ async def _serve(
         agent = Agent(settings, job, store, supervisor)
         # These tasks begin once `agent.run` has installed its signal handlers.
         context = agent.context
+        if supervisor is None and settings.program.stdin_path is None:
+            stack.callback(context.tasks.start(store_stdin(context.store, job, settings)).cancel)
         if source:
             stack.callback(context.tasks.start(NoticeWatcher(source, context).run()).cancel)
         if provisioner:
@@ -198,6 +205,7 @@ def _join_job(
                 ),
                 None,
             )
+            settings = replace(settings, has_piped_stdin=job.has_piped_stdin)
             if is_supervised:
                 return store, job, settings, outcome
             tail = CommitLog(store).read_tail()

@@ -52,6 +52,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         seed: The job's `JobDescription.seed`, once the agent has joined it.
         imported_step: The step of the job's imported checkpoint, or 0. Set like `seed`.
         reduction_order: The job's. Set like `seed`.
+        has_piped_stdin: Likewise.
         node_id: Unique in the job's whole history.
         failure_domain: Empty for the one that `notice_source` reports.
         advertised_host: The name or address under which other nodes reach this one.
@@ -81,6 +82,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     output_umask: int | None = None
     seed: str = ""
     imported_step: int = 0
+    has_piped_stdin: bool = False
     reduction_order: ReductionOrder = "mpich"
     token: str
     node_id: str

@@ -20,6 +20,7 @@ from tideover.cli import (
     metrics,
     operations,
     plan,
+    removed,
     report,
     run,
     status,
@@ -51,6 +52,7 @@ app.command("check")(check.check_promises)
 app.command("report")(report.write_report)
 app.command("export")(export.export_job)
 app.command("plan")(plan.plan_job)
+app.command("include-directory", hidden=True)(removed.refuse_include_directory)
 app.add_typer(store.app, name="store")
 
 

@@ -17,6 +17,7 @@ from tideover.agent.startup.preflight import (
 from tideover.agent.startup.program import STORE_NAME, get_default_job_name
 from tideover.cli.options import JobOptions
 from tideover.cli.program_options import create_program
+from tideover.console import print_message
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
@@ -28,8 +29,6 @@ _MIN_SCALED_SECONDS = 2.0
 # The coordinator's share of a core falls with the number of local nodes that start ranks at once.
 _TIMEOUT_SECONDS_PER_NODE_AND_CORE = 0.15
 _FLUSH_SHARE = 0.9
-# One message passes a descriptor per rank of a node, and Linux allows 253 per message.
-MAX_RANKS_PER_NODE = 250
 
 
 def create_parameters(
@@ -39,10 +38,6 @@ def create_parameters(
     local_node_count: int = 1,
 ) -> Parameters:
     """Return the protocol's parameters. Only defaults are divided by `time_scale`."""
-    if options.ranks_per_node > MAX_RANKS_PER_NODE:
-        raise ConfigurationError(
-            f"--ranks-per-node {options.ranks_per_node} exceeds the limit of {MAX_RANKS_PER_NODE}"
-        )
     max_loss_seconds = options.max_loss or 600.0 / time_scale
     if options.max_loss and (options.checkpoint_interval or 0) > options.max_loss:
         raise ConfigurationError(
@@ -89,7 +84,7 @@ def create_node_settings(
     The caller sets the node's id, failure domain and own directories.
     """
     arguments = options.command[1:]
-    for argument in options.command:
+    for argument in (*options.command, *(options.passed_variables or ())):
         if not is_encodable(argument):
             raise ConfigurationError(f"the program argument {argument!r} is not valid UTF-8")
     if ":" in arguments[:-1]:
@@ -101,6 +96,8 @@ def create_node_settings(
     for pattern in options.ignored_files or ():
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
+    if options.takeover == "live":
+        print_message("--takeover live has no effect: a takeover stops the ranks for its copy")
     program = create_program(options)
     for path in options.input_files or ():
         store, directory = Path(resolve_location(options.store)), path.resolve()

@@ -15,6 +15,8 @@ import typer
 
 from tideover import units
 from tideover.checks import Check
+from tideover.cli.layout import resolve_layout
+from tideover.cli.removed import REMOVED_CHECKS, REMOVED_OPTIONS, describe_removal
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import TakeoverMethod
 
@@ -38,7 +40,9 @@ def create_option(
     return typer.Option(*names, parser=parse_value, metavar=metavar, help=help_text, **arguments)
 
 
-def create_count_option(metavar: str, minimum: int, help_text: str, **arguments: Any) -> Any:
+def create_count_option(
+    metavar: str, minimum: int, help_text: str, *names: str, **arguments: Any
+) -> Any:
     """Return an option for an integer of at least `minimum`."""
 
     def parse_count(text: str) -> int:
@@ -46,7 +50,7 @@ def create_count_option(metavar: str, minimum: int, help_text: str, **arguments:
             raise ConfigurationError(f"expected an integer of at least {minimum}, not {text!r}")
         return int(text)
 
-    return create_option(metavar, parse_count, help_text, **arguments)
+    return create_option(metavar, parse_count, help_text, *names, **arguments)
 
 
 def parse_positive_duration(text: str) -> float:
@@ -97,6 +101,15 @@ def parse_command(text: str) -> str:
     return text
 
 
+def parse_check(text: str) -> Check:
+    """Return the check that `--ignore-check` names."""
+    if text in REMOVED_CHECKS:
+        raise ConfigurationError(describe_removal(f"the check {text!r}", "omit it"))
+    if text not in tuple(Check):
+        raise ConfigurationError(f"expected one of {', '.join(Check)}, not {text!r}")
+    return Check(text)
+
+
 def parse_listen_address(text: str) -> tuple[str, int]:
     """Return the host and the port of `HOST:PORT`."""
     match = re.fullmatch(r"(?:\[([^\s\]]+)\]|([^\s:\[\]]+)):([0-9]{1,5})", text)
@@ -125,25 +138,44 @@ TokenFileOption = Annotated[
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class JobOptions:
-    """The arguments and options of both `run` and `agent`. Durations are in seconds."""
+    """The arguments and options of both `run` and `agent`. Durations are in seconds.
+
+    `rank_count`, `nodes` and `ranks_per_node` are derived from each other where they are 0.
+    """
 
     command: Annotated[
         list[str],
-        typer.Argument(metavar="SCRIPT [ARGS]", help="The program and its arguments."),
+        typer.Argument(
+            metavar="PROGRAM [ARGS]",
+            help="An executable, a command or a Python script, and its arguments.",
+        ),
     ]
     is_module: Annotated[
-        bool, typer.Option("-m", help="SCRIPT is a module name, as for `python -m`.")
+        bool, typer.Option("-m", help="PROGRAM is a module name, as for `python -m`.")
     ] = False
     is_executable: Annotated[
-        bool, typer.Option("--exec", help="SCRIPT is a compiled MPI program, or another command.")
+        bool, typer.Option("--exec", help="Never run PROGRAM on tideover's own Python.")
     ] = False
-    nodes: Annotated[int, create_count_option("N", 1, "The number of nodes that run ranks.")] = 2
-    ranks_per_node: Annotated[int, create_count_option("R", 1, "The job has N x R ranks.")] = 1
+    rank_count: Annotated[
+        int,
+        create_count_option(
+            "COUNT", 1, "The number of ranks.", "-n", "-np", "--np", show_default="N x R"
+        ),
+    ] = 0
+    nodes: Annotated[
+        int,
+        create_count_option(
+            "N", 1, "The number of nodes that run ranks.", show_default="2, or from -n"
+        ),
+    ] = 0
+    ranks_per_node: Annotated[
+        int, create_count_option("R", 1, "The ranks of each node.", show_default="1, or from -n")
+    ] = 0
     spares: Annotated[int, create_count_option("K", 0, "Idle nodes kept ready.")] = 1
     store: StoreOption = DEFAULT_STORE
     job: Annotated[
         str | None,
-        typer.Option(metavar="NAME", help="The job's name.", show_default="the script's name"),
+        typer.Option(metavar="NAME", help="The job's name.", show_default="the program's name"),
     ] = None
     input_files: Annotated[
         list[Path] | None,
@@ -156,7 +188,7 @@ class JobOptions:
     cpu_level: Annotated[
         Literal["native", "x86-64-v2", "x86-64-v3", "x86-64-v4"],
         typer.Option(
-            help="Pin the numerical libraries, so that a job can mix CPU types.",
+            help="Pin the code that the numerical libraries select.",
             case_sensitive=False,
         ),
     ] = "native"
@@ -247,7 +279,7 @@ class JobOptions:
     takeover: Annotated[
         TakeoverMethod,
         typer.Option(
-            help="How ranks move to a replacement: while they run, or during a stop.",
+            hidden=True,
             case_sensitive=False,
         ),
     ] = "auto"
@@ -263,10 +295,11 @@ class JobOptions:
     ] = False
     ignored_checks: Annotated[
         list[Check] | None,
-        typer.Option(
+        create_option(
+            "NAME",
+            parse_check,
+            f"Turn off one check: {', '.join(Check)}. Repeatable.",
             "--ignore-check",
-            metavar="NAME",
-            help=f"Turn off one check: {', '.join(Check)}. Repeatable.",
         ),
     ] = None
     ignored_files: Annotated[
@@ -274,7 +307,7 @@ class JobOptions:
         typer.Option(
             "--ignore-file",
             metavar="PATTERN",
-            help="Exempt a file or directory outside the output directory from all checks. "
+            help="A file or directory below --input that may change. "
             "`*` matches any text. Repeatable.",
         ),
     ] = None
@@ -332,12 +365,34 @@ class JobOptions:
     ] = 600.0
     uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
     job_directories: Annotated[
-        list[Path] | None, typer.Option("--job-directory", metavar="PATH", hidden=True)
+        list[Path] | None,
+        typer.Option(
+            "--job-directory",
+            metavar="PATH",
+            help="A further directory in which the program may write. Repeatable.",
+        ),
     ] = None
     passed_variables: Annotated[
-        list[str] | None, typer.Option("-x", metavar="NAME", hidden=True)
+        list[str] | None,
+        typer.Option(
+            "-x",
+            "--export",
+            metavar="NAME[=VALUE]",
+            help="Give the ranks this variable, even if it holds a credential. Repeatable.",
+        ),
     ] = None
-    may_reset_connections: Annotated[bool, typer.Option("--reset-connections", hidden=True)] = False
+    may_reset_connections: Annotated[
+        bool,
+        typer.Option(
+            "--reset-connections",
+            help="Permit a connection to an outside service, which a restore resets.",
+        ),
+    ] = False
+
+    def __post_init__(self) -> None:
+        layout = resolve_layout(self.rank_count, self.nodes, self.ranks_per_node)
+        for name, value in layout._asdict().items():
+            object.__setattr__(self, name, value)
 
 
 def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -345,12 +400,26 @@ def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
     shared = inspect.signature(JobOptions).parameters
     _, *own = inspect.signature(command).parameters.values()
 
+    removed = list(map(_create_removed_parameter, REMOVED_OPTIONS))
+
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
+        for option, parameter in zip(REMOVED_OPTIONS, removed, strict=True):
+            if arguments.pop(parameter.name) is not None:
+                raise ConfigurationError(describe_removal(option, REMOVED_OPTIONS[option]))
         command(JobOptions(**{name: arguments.pop(name) for name in shared}), **arguments)
 
-    set_parameters(run_command, [*shared.values(), *own])
+    set_parameters(run_command, [*shared.values(), *own, *removed])
     return run_command
+
+
+def _create_removed_parameter(option: str) -> inspect.Parameter:
+    return inspect.Parameter(
+        option.removeprefix("--").replace("-", "_"),
+        inspect.Parameter.KEYWORD_ONLY,
+        default=None,
+        annotation=Annotated[list[str] | None, typer.Option(option, hidden=True)],
+    )
 
 
 def set_parameters(command: Callable[..., None], parameters: list[inspect.Parameter]) -> None:

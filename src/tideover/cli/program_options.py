@@ -6,6 +6,7 @@ import stat
 import sys
 from pathlib import Path
 
+from tideover.agent.startup.executable import is_python
 from tideover.agent.startup.program import Program
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
@@ -30,6 +31,9 @@ def create_program(options: JobOptions) -> Program:
     for directory in options.job_directories or ():
         if not directory.is_dir():
             raise ConfigurationError(f"--job-directory {directory} is not a directory")
+    variables = [item.partition("=") for item in options.passed_variables or ()]
+    if not all(name for name, *_ in variables):
+        raise ConfigurationError("-x needs NAME or NAME=VALUE")
     if problems := check_machine():
         raise ConfigurationError("\n".join(problem.describe() for problem in problems))
     build_libraries()
@@ -39,7 +43,8 @@ def create_program(options: JobOptions) -> Program:
         launch_directory=os.getcwd(),
         job_directories=tuple(map(os.path.realpath, options.job_directories or ())),
         secret_paths=_list_secret_paths(options.token_file),
-        passed_variables=tuple(options.passed_variables or ()),
+        passed_variables=tuple(name for name, *_ in variables),
+        variables={name: value for name, separator, value in variables if separator},
         may_reset_connections=options.may_reset_connections,
         stdin_path=locate_stdin(),
     )
@@ -72,7 +77,7 @@ def _is_python_script(name: str) -> bool:
 
 
 def locate_stdin() -> str | None:
-    """A file that has been read from is the script of a shell, not the model's input."""
+    """Return the path from which any node can read the standard input, or None for a pipe."""
     try:
         status = os.fstat(0)
     except OSError:  # It is closed.
@@ -89,8 +94,10 @@ def _list_secret_paths(token_file: Path | None) -> tuple[str, ...]:
 
 
 def _find_executable(name: str) -> str:
-    """Look in the current directory, then in PATH."""
+    """Look in the current directory, then in PATH, which need not have this interpreter."""
     path = shutil.which(os.path.join(".", name)) or shutil.which(name)
+    if path is None and is_python(name) and "/" not in name:
+        path = shutil.which(name, path=os.path.dirname(sys.executable))
     if path is None:
         problem = "is not an executable file" if os.path.exists(name) else "was not found"
         raise ConfigurationError(f"{name} {problem}")

@@ -10,6 +10,7 @@ from tideover.cli.program_options import locate_stdin
 
 # Stands for the text of each `--...-command`, which may hold any secret.
 COMMAND_PLACEHOLDER = "COMMAND"
+VALUE_PLACEHOLDER = "VALUE"  # Likewise, for `-x NAME=VALUE`.
 
 
 def format_resume_command(program_word_count: int, run_id: str | None = None) -> str:
@@ -23,6 +24,11 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     options = iter(words[:program_index])
     kept = ["--run-id", _get_next_run_id(run_id)] if run_id else []
     for word in options:
+        if kept[-1:] in (["-x"], ["--export"]):
+            word = re.sub("=.*", f"={VALUE_PLACEHOLDER}", word, flags=re.DOTALL)
+        word = re.sub(
+            r"\A(-x|--export=)([^=]+)=.*", rf"\1\2={VALUE_PLACEHOLDER}", word, flags=re.DOTALL
+        )
         option = word.partition("=")[0]
         is_command = re.fullmatch(r"--[a-z-]+-command", option)
         if (is_command or option == "--run-id") and word == option:
@@ -35,11 +41,11 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     variables = [
         f"{key}={shlex.quote(value)} "
         for key, value in sorted(os.environ.items())
-        if key in option_variables and not key.endswith("_COMMAND")
+        if key in option_variables and not key.endswith(("_COMMAND", "_EXPORT"))
     ]
     command = shlex.join(["tideover", name, *kept, *words[program_index:]])
     text = f"cd {shlex.quote(os.getcwd())} && {''.join(variables)}{command}"
-    if "--exec" in kept and (stdin_path := locate_stdin()) not in (None, os.devnull):
+    if (stdin_path := locate_stdin()) not in (None, os.devnull):
         text += f" < {shlex.quote(stdin_path or '')}"
     return text.encode(errors="backslashreplace").decode()
 

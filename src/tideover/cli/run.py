@@ -67,6 +67,7 @@ def run_program(
     from tideover.cli.summary_file import check_summary_file, write_summary_file
     from tideover.launcher.launcher import run_job
     from tideover.store.evidence import print_evidence_location
+    from tideover.store.output_access import has_output
 
     check_summary_file(options.summary)
     settings = create_cluster_settings(
@@ -84,12 +85,13 @@ def run_program(
     print_evidence_location(outcome, result.store, node.job_location)
     output_location = os.path.join(node.store_location, node.job_name, "output")
     if result.was_finished:
+        detail = f", and its output is in {output_location}" if has_output(result.store) else ""
         print_message(
-            f"the job {node.job_name!r} has already finished, and its output is in "
-            f"{output_location}. Use --fresh to run it again."
+            f"the job {node.job_name!r} has already finished{detail}. Use --fresh to run it again."
         )
     elif outcome.state == "finished":
-        print_message(f"the job {node.job_name!r} finished; output: {output_location}")
+        detail = f"output: {output_location}" if has_output(result.store) else "it wrote no files"
+        print_message(f"the job {node.job_name!r} finished; {detail}")
     elif outcome.state == "stopped":
         reason = f" ({outcome.message})" if outcome.message else ""
         advice = "the same command resumes it"

@@ -16,8 +16,10 @@ from msgspec.structs import replace
 from tideover.admin.client import JobClient
 from tideover.agent.logs.descriptions import describe_progress
 from tideover.agent.logs.log_recorder import LogRecorder
+from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import probe_cpu_features
 from tideover.agent.startup.rank_environment import get_rank_environment
+from tideover.agent.stdin import store_stdin
 from tideover.analysis.condensing import condense_entries
 from tideover.analysis.summary import Summary, summarize
 from tideover.errors import StoreError, TideoverError
@@ -33,7 +35,7 @@ from tideover.launcher.settings import ClusterSettings
 from tideover.launcher.store_process import ServerSettings, StoreProcess
 from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol.history import JobEnded
-from tideover.protocol.records import Outcome
+from tideover.protocol.records import JobDescription, Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
@@ -109,7 +111,8 @@ async def _run_cluster(
             settings = replace(settings, node=replace(node, store_location=url))
         recorder = EventRecorder(store, display.show_message)
         stack.push_async_callback(recorder.flush)
-        log_recorder = LogRecorder(store, JobClient(store, None).job.job_id, writer_count=1)
+        job = JobClient(store, None).job
+        log_recorder = LogRecorder(store, job.job_id, writer_count=1)
         stack.push_async_callback(log_recorder.flush)
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
         store_environment = settings.get_store_environment(len(os.sched_getaffinity(0)))
@@ -130,6 +133,7 @@ async def _run_cluster(
         _handle_signals(cluster, display)
         cluster.start()
         stack.callback(asyncio.create_task(_watch_lease(lock, cluster)).cancel)
+        stack.callback(asyncio.create_task(_pass_stdin(store, job, node, cluster)).cancel)
         try:
             outcome = await cluster.outcome
         except TideoverError as error:
@@ -146,6 +150,15 @@ async def _run_cluster(
                 outcome = recorded
             cluster.record(JobEnded(outcome=outcome))
         return outcome
+
+
+async def _pass_stdin(
+    store: Store, job: JobDescription, node: NodeSettings, cluster: Cluster
+) -> None:
+    try:
+        await store_stdin(store, job, node)
+    except TideoverError as error:
+        cluster.request_stop(str(error))
 
 
 async def _watch_lease(lock: JobLock, cluster: Cluster) -> None:

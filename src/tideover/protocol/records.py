@@ -63,6 +63,7 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     log_names: tuple[str, ...] = ()  # The first command's logs in its `--input` directories.
     stdin_digest: str | None = None  # Of an image model's `< FILE`. Earlier releases have None.
     reduction_order: ReductionOrder = "mpich"  # An earlier release's job gets it by its upgrade.
+    has_piped_stdin: bool = False  # The store gets the standard input of rank 0 from a pipe.
     is_deleted: bool = False  # Set before the first object is deleted.
 
     @property

@@ -8,6 +8,7 @@ import stat
 from contextlib import suppress
 from pathlib import Path
 
+from tideover.errors import StoreError
 from tideover.store.base import Store
 
 UMASK_KEY = "options/output-umask"
@@ -48,3 +49,10 @@ def apply_umask_to_job(root: Path, umask: int) -> None:
         for parent, _, file_names in os.walk(root / OUTPUT_DIRECTORY_NAME):
             for name in ("", *file_names):
                 apply_umask(Path(parent, name), umask)
+
+
+def has_output(store: Store) -> bool:
+    """Return False if the store shows that the job has published no file."""
+    with suppress(StoreError):
+        return OUTPUT_DIRECTORY_NAME in store.list_directories("")
+    return True

@@ -18,7 +18,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         environment: The variables of every rank, without credentials.
-        stdin_path: The standard input of rank 0, or None if that is a pipe.
+        stdin_path: The standard input of rank 0, or None for that of `SupplyStdin`.
         mount_directory: An empty directory for the sandbox's root.
         limit_offset: The position of the step limit in the shared words, in bytes.
         step_offsets: Likewise, for the step of each rank of the group.
@@ -79,6 +79,12 @@ class WritePieces(Message, frozen=True):
 
     checkpoint_id: str
     step: int
+
+
+class SupplyStdin(Message, frozen=True):
+    """Descriptor: a file with the piped input of rank 0, or its start if that `is_truncated`."""
+
+    is_truncated: bool
 
 
 class EndRanks(Message, frozen=True):
@@ -191,6 +197,7 @@ ToSupervisor = (
     | AwaitBoundary
     | Freeze
     | WritePieces
+    | SupplyStdin
     | EndRanks
     | AddConnection
     | DropConnections

@@ -28,6 +28,7 @@ class GroupState(msgspec.Struct, frozen=True):
     first_runtime_descriptor: int
     steps: tuple[int, ...]
     line_positions: tuple[LinePosition, ...]
+    stdin_offset: int = 0  # Of a piped standard input.
 
 
 class GroupWriter:

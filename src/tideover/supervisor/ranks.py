@@ -13,6 +13,7 @@ from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
 from tideover.supervisor import messages
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
+from tideover.supervisor.stdin import StdinPipe
 from tideover.supervisor.streams import RankStreams
 from tideover.supervisor.words import StepWords
 
@@ -46,7 +47,8 @@ class RankTrees:
         self._sandbox = sandbox
         self._mpi = mpi
         self._words = words
-        named_descriptors = {}
+        self.stdin = StdinPipe(state.stdin_offset)
+        named_descriptors = {"stdin": self.stdin.read_descriptor}
         for index, streams in enumerate(self.streams):
             named_descriptors[f"stdout/{index}"] = streams.stdout.write_descriptor
             named_descriptors[f"stderr/{index}"] = streams.stderr.write_descriptor
@@ -81,7 +83,8 @@ class RankTrees:
             rank = settings.first_rank + index
             environment = settings.environment | self._mpi.get_environment(rank)
             environment[OUTPUT_DIRECTORY_VARIABLE] = settings.files.output_directory
-            stdin = _open_stdin(settings.stdin_path if rank == 0 else os.devnull)
+            path = settings.stdin_path if rank == 0 else os.devnull
+            stdin = os.open(path, os.O_RDONLY) if path else os.dup(self.stdin.read_descriptor)
             self.root_pids[index] = self._sandbox.start_process(
                 settings.command,
                 environment,
@@ -131,9 +134,5 @@ class RankTrees:
             self._context.first_runtime_descriptor,
             self._words.get_steps(),
             tuple(streams.lines.get_position() for streams in self.streams),
+            stdin_offset=self.stdin.get_offset(),
         )
-
-
-def _open_stdin(path: str | None) -> int:
-    """A pipe's data would reach only one node, so a read fails instead of finding no input."""
-    return os.open(path, os.O_RDONLY) if path else os.open(os.devnull, os.O_WRONLY)

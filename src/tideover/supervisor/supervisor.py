@@ -104,6 +104,7 @@ class Supervisor:
         handlers: dict[int, Callable[[], None]] = {
             self._channel.fileno(): self._handle_message,
             self._tracer.fileno(): self._handle_processes,
+            self._trees.stdin.fileno(): self._trees.stdin.write_available,
             self._mpi.fileno(): self._mpi.handle_events,
         }
         for streams in self._trees.streams:
@@ -142,6 +143,8 @@ class Supervisor:
                 for descriptor in descriptors:
                     os.close(descriptor)
                 self._send(messages.PiecesWritten(byte_counts))
+            case messages.SupplyStdin():
+                self._trees.stdin.supply(descriptors[0], is_truncated=message.is_truncated)
             case messages.EndRanks():
                 self._end_ranks(None)
             case _:

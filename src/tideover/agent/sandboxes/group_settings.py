@@ -21,9 +21,11 @@ def create_group_settings(
         group_size=parameters.group_size,
         rank_count=parameters.group_count * parameters.group_size,
         command=(program.target, *program.arguments),
-        environment=create_rank_environment(os.environ, program.passed_variables),
+        environment=create_rank_environment(
+            os.environ | program.variables, program.passed_variables
+        ),
         launch_directory=program.launch_directory,
-        stdin_path=program.stdin_path,
+        stdin_path=None if context.settings.has_piped_stdin else program.stdin_path or os.devnull,
         may_reset_connections=program.may_reset_connections,
         mount_directory=str(mount_directory),
         limit_offset=LIMIT_OFFSET,

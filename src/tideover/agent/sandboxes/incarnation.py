@@ -12,6 +12,9 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from tideover.agent.context import NodeContext
+from tideover.agent.stdin import fetch_stdin
+from tideover.agent.tasks import run_in_thread
 from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.sandbox.sandbox import STOP_SIGNAL
 from tideover.supervisor import messages
@@ -83,6 +86,14 @@ class Incarnation:
             self._replies.append((request, reply_type, future))
             self.send(request, descriptors)
         return future
+
+    async def supply_stdin(self, context: NodeContext) -> None:
+        """Give the supervisor the job's piped input. Start this in the turn that sends `Start`."""
+        piped = await fetch_stdin(context)
+        with open(os.memfd_create("tideover-stdin"), "wb") as file:
+            await run_in_thread(file.write, piped.data)
+            file.flush()
+            self.send(messages.SupplyStdin(piped.is_truncated), [file.fileno()])
 
     def kill(self) -> None:
         """End all processes. No event follows."""

@@ -205,6 +205,9 @@ class SandboxInstance:
         settings = create_group_settings(self._context, self.group, self._directory, file_settings)
         self._incarnation = incarnation = Incarnation(settings.environment, self._handle_event)
         incarnation.exit_code.add_done_callback(lambda _: self._handle_exit(incarnation))
+        if self.group == 0 and settings.stdin_path is None:
+            task = self._context.tasks.start(incarnation.supply_stdin(self._context))
+            incarnation.exit_code.add_done_callback(lambda _: task.cancel())
         return settings, file_channel
 
     def _end_incarnation(self) -> Incarnation | None:

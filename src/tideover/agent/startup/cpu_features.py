@@ -20,10 +20,17 @@ from tideover.agent.startup.rank_environment import (
     NUMPY_CORE_MODULE,
     THREAD_COUNT_VARIABLES,
     get_rank_environment,
+    read_cpu_flags,
 )
 from tideover.errors import ConfigurationError
 
 LEVEL_KEY = "--cpu-level"
+INSTRUCTION_SET_KEY = "instruction sets"
+# The C library, libgfortran and BLAS select code by these features once, and an image keeps it.
+_INSTRUCTION_SET = re.compile(
+    r"s?sse.*|pni|avx.*|amx.*|fma4?|f16c|bmi.|abm|adx|movbe|popcnt|xsave.*|rtm|v?aes|gfni|sha_ni"
+    r"|v?pclmulqdq"
+)
 RECIPROCAL_KEY = "approximate reciprocal digest (differs between CPU vendors)"
 # LLVM's floating-point and vector extensions for x86-64 and AArch64.
 _ARITHMETIC_FEATURE = re.compile(r"\+(s?sse|avx|fma|f16c|xop|neon|sve|fp|fullfp16|bf16)")
@@ -56,7 +63,7 @@ def probe_cpu_features(cpu_level: str) -> dict[str, str]:
         ConfigurationError: This machine does not support `cpu_level`, or a library does not load.
     """
     environment = {**os.environ, **get_rank_environment(cpu_level)}
-    # An OpenMP thread pool would not survive the fork of the ranks.
+    # A thread pool would stay in the agent, and inherit no later mask of signals.
     is_single_threaded = all(environment[name] == "1" for name in THREAD_COUNT_VARIABLES)
     if is_single_threaded and environment == psutil.Process().environ():
         return {LEVEL_KEY: cpu_level, **describe_cpu_features()}
@@ -89,6 +96,7 @@ def describe_cpu_features() -> dict[str, str]:
     numpy_targets = [name for name in core.__cpu_dispatch__ if core.__cpu_features__[name]]
     return {
         "architecture": platform.machine(),
+        INSTRUCTION_SET_KEY: " ".join(sorted(filter(_INSTRUCTION_SET.fullmatch, read_cpu_flags()))),
         **{name: os.environ.get(name, "") for name in ("PYTHONHASHSEED", *THREAD_COUNT_VARIABLES)},
         "NumPy dispatch targets": " ".join([*core.__cpu_baseline__, *numpy_targets]),
         **_describe_numba_target(),

@@ -1,5 +1,6 @@
 """The user's program, and a description of it that is equal on every compatible node."""
 
+import hashlib
 import os
 import re
 import shlex
@@ -9,9 +10,9 @@ from pathlib import Path
 
 import msgspec
 
-from tideover.agent.startup.executable import is_python, list_instruction_sets, resolve_libraries
+from tideover.agent.startup.executable import is_python, resolve_libraries
 from tideover.errors import ConfigurationError
-from tideover.protocol.records import EXECUTABLE_KEY, IMAGE_KEY, SANDBOX_KEY
+from tideover.protocol.records import SANDBOX_KEY
 from tideover.support.comparison import compute_file_digest
 
 STORE_NAME = "tideover-store"
@@ -30,6 +31,7 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
         job_directories: Directories besides `launch_directory` in which the ranks may write.
         secret_paths: The token and key files, which are hidden from the ranks.
         passed_variables: Variables that reach the ranks although they hold a credential.
+        variables: The values that the command line gives to variables.
         may_reset_connections: A restore may reset a connection to an outside service.
         stdin_path: The standard input of rank 0, or None for a pipe.
     """
@@ -40,19 +42,29 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
     job_directories: tuple[str, ...] = ()
     secret_paths: tuple[str, ...] = ()
     passed_variables: tuple[str, ...] = ()
+    variables: dict[str, str] = {}
     may_reset_connections: bool = False
     stdin_path: str | None = os.devnull
 
 
 def get_default_job_name(program: Program) -> str:
     """Return the stem of the executable or the script, or the module's last component."""
-    if is_python(program.target):
-        match program.arguments:
-            case ["-m", module, *_]:
-                return module.rpartition(".")[2]
-            case [script, *_] if not script.startswith("-"):
-                return Path(script).stem
-    return Path(program.target).stem
+    if is_python(program.target) and len(program.arguments) > 1 and program.arguments[0] == "-m":
+        return program.arguments[1].rpartition(".")[2]
+    return (_find_script(program) or Path(program.target)).stem
+
+
+def _find_script(program: Program) -> Path | None:
+    """Return the script of a command `python [OPTIONS] SCRIPT`."""
+    words = iter(program.arguments if is_python(program.target) else ())
+    for word in words:
+        if not word.startswith("-"):
+            return Path(program.launch_directory, word)
+        if word in ("-W", "-X", "--check-hash-based-pycs"):
+            next(words, None)
+        elif word == "-" or re.match(r"-[^-WX]*[cm]", word):
+            break
+    return None
 
 
 def compute_identity(
@@ -84,14 +96,16 @@ def list_input_names(identity: dict[str, str]) -> tuple[str, ...]:
 
 def _describe_executable(program: Program) -> dict[str, str]:
     identity = {
-        EXECUTABLE_KEY: _hash_file(Path(program.target), "executable"),
-        "arguments": shlex.join(program.arguments),
-        IMAGE_KEY: "used",
-        "CPU instruction sets": " ".join(list_instruction_sets()),
         # An image holds absolute paths.
+        "command": shlex.join((program.target, *program.arguments)),
         SANDBOX_KEY: shlex.join((program.launch_directory, *program.job_directories)),
+        "program file": _hash_file(Path(program.target), "executable"),
     }
-    for name, path in resolve_libraries(program.target).items():
+    if (script := _find_script(program)) and not script.is_dir():
+        identity["script"] = _hash_file(script, "script")
+    for name, value in program.variables.items():  # A value may be a credential.
+        identity[f"-x {name}"] = hashlib.sha256(value.encode()).hexdigest()[:32]
+    for name, path in resolve_libraries(program.target, program.variables).items():
         identity[f"library {name}"] = _hash_file(path, "library")
     return identity
 

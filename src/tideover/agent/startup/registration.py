@@ -11,18 +11,18 @@ from msgspec.structs import replace
 
 from tideover.agent.files.software import check_software, list_packages
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.cpu_features import LEVEL_KEY, RECIPROCAL_KEY
+from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY, LEVEL_KEY, RECIPROCAL_KEY
 from tideover.agent.startup.input_comparison import compare_identities, list_log_names
 from tideover.agent.startup.preflight import check_address
 from tideover.agent.startup.program import compute_identity, describe_differences
-from tideover.agent.startup.rank_environment import NATIVE_LEVEL, list_supported_levels
+from tideover.agent.startup.rank_environment import NATIVE_LEVEL
 from tideover.checks import Check
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.store.heartbeats import STATUS_KEY, read_status
-from tideover.store.keys import InvalidKeyError, get_digest_prefix, get_search_prefix
+from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 from tideover.store.rank_logs import RERUN_MARKER_PREFIX, Marker, RankLogWriter
 from tideover.support.comparison import compute_file_digest
@@ -52,6 +52,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         identity=compute_identity(settings.program, input_paths, settings.log_paths),
         log_names=list_log_names(settings),
         cpu_features=settings.cpu_features,
+        has_piped_stdin=settings.program.stdin_path is None,
         stdin_digest=_hash_stdin(settings.program.stdin_path),
     )
 
@@ -65,11 +66,16 @@ def _hash_stdin(path: str | None) -> str | None:
 
 @refuse_rejected_requests()
 def register_job(
-    store: Store, proposed: JobDescription, settings: NodeSettings | None = None
+    store: Store,
+    proposed: JobDescription,
+    settings: NodeSettings | None = None,
+    *,
+    is_exclusive: bool = False,
 ) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
     A job from `--restart-from` that has ended before it saved a step takes the proposed program.
+    So does any job that has ended without a checkpoint, if the caller `is_exclusive`: has its lock.
     With the node's `settings`, logs and the like in an `--input` directory may differ.
 
     Raises:
@@ -95,9 +101,11 @@ def register_job(
             "the job exists in the store, and was not started with this --restart-from; nothing "
             "was changed. Choose another --job, or discard its state with --fresh."
         )
-    tail = log.read_tail() if job.origin else None
+    tail = log.read_tail()
     identity = tail.identity if tail and tail.identity else job.identity
-    is_correctable = proposed.origin is not None and tail is not None and is_unstarted(log, tail)
+    is_correctable = tail is not None and (
+        is_unstarted(log, tail) if proposed.origin else is_exclusive and _has_saved_nothing(tail)
+    )
     job = replace(job, identity=identity)
     if is_correctable:
         differences = []
@@ -126,15 +134,13 @@ def register_job(
     if settings and Check.SOFTWARE not in settings.ignored_checks:
         check_software(store, job.job_id, list_packages())
     if tail and is_correctable:  # A correction need not change the identity.
-        store.delete_prefix(get_digest_prefix(job.job_id))
-        store.delete_prefix(get_search_prefix(job.job_id))
         logs = RankLogWriter(store, job.job_id)
         logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
         logs.flush()
         if identity != proposed.identity:
             log.append(tail.with_identity(proposed.identity))
             # Another node's record may have taken the slot.
-            return register_job(store, proposed, settings)
+            return register_job(store, proposed, settings, is_exclusive=is_exclusive)
     return job
 
 
@@ -144,6 +150,10 @@ def is_unstarted(log: CommitLog, tail: Record) -> bool:
         return False
     imported = log.read(1)
     return imported is not None and imported.commits == tail.commits
+
+
+def _has_saved_nothing(tail: Record) -> bool:
+    return tail.kind == "stop" and not (tail.commits or tail.revoked or tail.output)
 
 
 def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
@@ -158,10 +168,10 @@ def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> Non
         advice = f"Pass the job's --cpu-level {job_level}."
     elif expected.get(RECIPROCAL_KEY) != actual.get(RECIPROCAL_KEY):
         advice = "Use a CPU of the job's vendor. No --cpu-level makes two vendors' results equal."
-    elif job_level == NATIVE_LEVEL and (levels := list_supported_levels()):
-        advice += (
-            " To mix CPU types, start a new job (another --job, or --fresh) with the same "
-            f"--cpu-level on every node. This machine supports {', '.join(levels)}."
+    elif expected.get(INSTRUCTION_SET_KEY) != actual.get(INSTRUCTION_SET_KEY):
+        advice = (
+            "Use a machine with the job's CPU type. A saved process keeps the code that its "
+            "libraries have selected, whatever the --cpu-level."
         )
     raise ConfigurationError(
         "the job in the store was started with different CPU features, so this machine's results "
