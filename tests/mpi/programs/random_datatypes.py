@@ -6,7 +6,7 @@ import random
 import sys
 
 from mpi4py import MPI
-from results import write_result
+from results import IS_OPEN_MPI, write_result
 
 BASIC_TYPES = [MPI.CHAR, MPI.SHORT, MPI.INT, MPI.DOUBLE, MPI.C_FLOAT_COMPLEX]
 BASIC_TYPES += [MPI.DOUBLE_INT, MPI.SHORT_INT, MPI.TWOINT]
@@ -44,7 +44,7 @@ def draw_darray():
 
 
 def create_datatype(depth):
-    """Return a datatype that is not empty unless it is the outermost, and its description."""
+    """Return a datatype and its description."""
     if not depth:
         datatype = generator.choice(BASIC_TYPES)
         return datatype, datatype.name
@@ -71,17 +71,14 @@ def create_datatype(depth):
     }
     name, arguments = generator.choice(list(choices.items()))
     if name == "Create_struct":
-        old_types, texts = zip(*(create_old_type(depth) for _ in range(count)), strict=True)
+        old_types, texts = zip(
+            *(create_datatype(draw(0, depth - 1)) for _ in range(count)), strict=True
+        )
         return MPI.Datatype.Create_struct(*arguments, old_types), f"struct{arguments, texts}"
-    old_type, text = create_old_type(depth)
+    old_type, text = create_datatype(draw(0, depth - 1))
+    if name == "Create_darray" and not old_type.size:  # Open MPI refuses it.
+        name, arguments = "Dup", ()
     return getattr(old_type, name)(*arguments), f"{text}.{name}{arguments}"
-
-
-def create_old_type(depth):
-    while True:
-        datatype, text = create_datatype(draw(0, depth - 1))
-        if datatype.size:
-            return datatype, text
 
 
 def describe_contents(datatype):
@@ -96,8 +93,8 @@ for _ in range(int(sys.argv[2])):
     datatype, text = create_datatype(3)
     datatype.Commit()
     extents = datatype.Get_extent(), datatype.Get_true_extent()
-    # The libraries' bounds of an empty type, also within a darray, follow no rule.
-    defined_extents = extents[: 0 if not datatype.size else 1 if "darray" in text else 2]
+    # Open MPI's true bounds of an empty type can be LONG_MAX and LONG_MIN.
+    defined_extents = extents[: 1 if IS_OPEN_MPI and not datatype.size else 2]
     results = [datatype.size, defined_extents, describe_contents(datatype)]
     if datatype.size and 2 * datatype.extent + sum(map(abs, extents[1])) < ORIGIN:
         packed, status = bytearray(2 * datatype.size), MPI.Status()

@@ -8,6 +8,7 @@ from tideover.mpi.data_plane.client import STATUS_SIZE, Call, Status
 from tideover.mpi.data_plane.constants import (
     COUNT_ERROR,
     ERR_TRUNCATE,
+    OPEN_MPI_BINDING,
     RECEIVE_MODE,
     REQUEST_NULL,
     STATUS_ERROR,
@@ -19,6 +20,7 @@ from tideover.mpi.data_plane.constants import (
 from tideover.mpi.data_plane.requests import (
     abandon_request,
     deliver_results,
+    discard_message,
     find_request,
     finish_request,
     is_complete,
@@ -31,7 +33,8 @@ from tideover.native.functions import native
 from tideover.native.structures import Int32Array
 from tideover.transport.engine.matching import cancel_receive
 from tideover.transport.engine.operations import release_operation
-from tideover.transport.engine.state import Operation
+from tideover.transport.engine.state import Engine, Operation
+from tideover.transport.engine.waiting import poll_links
 from tideover.transport.messages import UNDEFINED
 
 
@@ -201,13 +204,42 @@ def _try_wait_for_some(plane: Plane, call: Call) -> bool:
 
 
 @native
-def cancel_request(plane: Plane, handle: int) -> None:
-    """Only a receive that no message has matched is cancelled. A send completes by itself."""
-    request = find_request(plane, handle)
-    is_receiving = bool(request) and request.mode == RECEIVE_MODE and bool(request.receive)
-    if is_receiving and cancel_receive(plane.engine, request.receive):
-        release_operation(plane.engine, request.receive)
-        request.receive, request.is_cancelled = Operation(0), True
+def _withdraw_message(engine: Engine, request: Request) -> bool:
+    """Return whether no receive had matched what `request` has sent to its own rank."""
+    while poll_links(engine, True):
+        pass
+    queue, context = engine.peers[engine.rank].unexpected, request.communicator.transport.context
+    message = queue.first
+    while message and not (
+        message.header.context == context and message.header.call_size == request.send_number
+    ):
+        message = message.next
+    if message:
+        discard_message(engine, message)
+    return bool(message)
+
+
+@native
+def cancel_request(plane: Plane, call: Call, handle: int) -> None:
+    """Cancel a receive that no message has matched.
+
+    MPICH also cancels an unmatched send on a communicator of one rank. Open MPI cancels no send.
+    """
+    request, engine = find_request(plane, handle), plane.engine
+    if not request or not request.is_active:
+        return
+    if request.mode == RECEIVE_MODE:
+        is_cancelled = bool(request.receive) and cancel_receive(engine, request.receive)
+    else:
+        is_local = request.send_number != 0 and request.communicator.transport.size == 1
+        is_possible = is_local and not call.binding & OPEN_MPI_BINDING
+        is_cancelled = is_possible and _withdraw_message(engine, request)
+        if is_cancelled and request.receive:
+            cancel_receive(engine, request.receive)
+    request.is_cancelled |= is_cancelled
+    if is_cancelled and request.receive:
+        release_operation(engine, request.receive)
+        request.receive = Operation(0)
 
 
 @native

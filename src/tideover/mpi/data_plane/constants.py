@@ -12,6 +12,7 @@ COMM_SELF, REQUEST_NULL, MESSAGE_NULL, MESSAGE_NO_PROC = (
 # The handle of the request, or the matched message, with index 0.
 FIRST_REQUEST = 0xAC000000 - (1 << 32)
 ERR_TRUNCATE = 14
+OPEN_MPI_BINDING = 1  # The bit of `interface.abi.Binding`.
 
 
 class Element(IntEnum):

@@ -191,7 +191,7 @@ def _start_call(plane: Plane, call: Call, route: Route) -> None:
     elif kind == constants.START_ROUTE:
         start_persistent(plane, Int32Array(arguments[0]), 1)
     elif kind == constants.CANCEL_ROUTE:
-        cancel_request(plane, Int32Array(arguments[0])[0])
+        cancel_request(plane, call, Int32Array(arguments[0])[0])
     else:
         free_request(plane, Int32Array(arguments[0]))
 

@@ -9,6 +9,7 @@
 from collections.abc import Callable
 from typing import Any
 
+from tideover.mpi.data_plane.complex_products import multiply_complex
 from tideover.mpi.data_plane.constants import Element
 from tideover.native.functions import (
     add_long_doubles,
@@ -18,7 +19,6 @@ from tideover.native.functions import (
     is_long_double_less,
     multiply_long_doubles,
     native,
-    subtract_long_doubles,
 )
 from tideover.native.structures import (
     Array,
@@ -115,20 +115,6 @@ def _define_float_kernel(items: Any) -> Kernel:
     return combine_floats
 
 
-def _define_complex_product(items: Any) -> Callable[[int, int, int, int], None]:
-    item_size = items.get_item_type().size
-
-    @native
-    def multiply_complex(result: int, left: int, right: int, size: int) -> None:
-        for index in range(0, size // item_size, 2):
-            other_real, other_imaginary = items(left)[index], items(left)[index + 1]
-            real, imaginary = items(right)[index], items(right)[index + 1]
-            items(result)[index] = real * other_real - imaginary * other_imaginary
-            items(result)[index + 1] = imaginary * other_real + real * other_imaginary
-
-    return multiply_complex
-
-
 def _define_location_kernel(values: Any, locations: Any) -> Kernel:
     value_size = values.get_item_type().size
     pair_size = value_size + locations.get_item_type().size
@@ -159,8 +145,6 @@ _combine_uint32 = _define_integer_kernel(_UInt32Array)
 _combine_uint64 = _define_integer_kernel(Int64Array, sign_flip=-(1 << 63))
 _combine_float32 = _define_float_kernel(Float32Array)
 _combine_float64 = _define_float_kernel(Float64Array)
-_multiply_complex64 = _define_complex_product(Float32Array)
-_multiply_complex128 = _define_complex_product(Float64Array)
 _combine_short_int = _define_location_kernel(_Int16Array, Int32Array)
 _combine_int_int = _define_location_kernel(Int32Array, Int32Array)
 _combine_long_int = _define_location_kernel(Int64Array, Int32Array)
@@ -192,22 +176,6 @@ def _is_better(is_maximum: bool, first: int, second: int) -> bool:
 
 
 @native
-def _multiply_long_double_complex(result: int, left: int, right: int, size: int) -> None:
-    real, term = allocate_on_stack(_LONG_DOUBLE_PAIR_SIZE), allocate_on_stack(_LONG_DOUBLE_SIZE)
-    imaginary = real + _LONG_DOUBLE_SIZE
-    for offset in range(0, size, _LONG_DOUBLE_PAIR_SIZE):
-        other, own = left + offset, right + offset
-        copy_bytes(real, own, _LONG_DOUBLE_PAIR_SIZE)
-        multiply_long_doubles(real, own, other)
-        multiply_long_doubles(term, own + _LONG_DOUBLE_SIZE, other + _LONG_DOUBLE_SIZE)
-        subtract_long_doubles(real, real, term)
-        multiply_long_doubles(imaginary, own + _LONG_DOUBLE_SIZE, other)
-        multiply_long_doubles(term, own, other + _LONG_DOUBLE_SIZE)
-        add_long_doubles(imaginary, imaginary, term)
-        copy_bytes(result + offset, real, _LONG_DOUBLE_PAIR_SIZE)
-
-
-@native
 def _combine_long_double_int(operation: int, result: int, left: int, right: int, size: int) -> None:
     own = allocate_on_stack(_LONG_DOUBLE_PAIR_SIZE)
     location = Int32Array(own + _LONG_DOUBLE_SIZE)
@@ -233,11 +201,11 @@ def combine_elements(
     elif element == LONG_DOUBLE or (element == LONG_DOUBLE_COMPLEX and operation == SUM):
         _combine_long_doubles(operation, result, left, right, size)
     elif element == COMPLEX64:
-        _multiply_complex64(result, left, right, size)
+        multiply_complex(4, result, left, right, size)
     elif element == COMPLEX128:
-        _multiply_complex128(result, left, right, size)
+        multiply_complex(8, result, left, right, size)
     elif element == LONG_DOUBLE_COMPLEX:
-        _multiply_long_double_complex(result, left, right, size)
+        multiply_complex(_LONG_DOUBLE_SIZE, result, left, right, size)
     elif element >= SHORT_INT:
         _combine_pairs(element, operation, result, left, right, size)
     elif element == INT8:

@@ -20,7 +20,7 @@ from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request
 from tideover.native.functions import clear_bytes, copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import get_size
-from tideover.transport.engine.operations import pop_operation, release_operation
+from tideover.transport.engine.operations import pop_operation, release_operation, remove_operation
 from tideover.transport.engine.schedules import (
     release_collective,
     rewind_collective,
@@ -241,3 +241,11 @@ def finish_orphans(plane: Plane) -> None:
         next_request = request.next
         abandon_request(plane, request)
         request = next_request
+
+
+@native
+def discard_message(engine: Engine, message: Operation) -> None:
+    """`message` has arrived in full, and has no receive."""
+    remove_operation(engine.peers[message.peer_rank].unexpected, message)
+    engine.unexpected_count -= 1
+    release_operation(engine, message)

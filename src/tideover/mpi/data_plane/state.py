@@ -96,6 +96,7 @@ class Request(Structure):
         address: With the next four fields, the arguments of a receive or of a persistent send.
         receive: Also the receive of a synchronous send's acknowledgement.
         datatype_handle: What a user's operation gets.
+        send_number: The `call_size` of its message, by which a cancellation finds that.
         needs_callback: The collective waits for a thread that runs its user's operation.
         is_in_callback: A thread runs that operation.
     """
@@ -123,6 +124,7 @@ class Request(Structure):
     stagings: Staging
     reduction: Inline[Reduction]
     datatype_handle: int
+    send_number: int
 
 
 class Requests(Array[Request]):
@@ -158,7 +160,7 @@ class Plane(Structure):
         missing_key: What a `CACHE_REQUEST` asks for.
         orphans: Active requests that the program no longer has.
         callback_count: The requests with `needs_callback`.
-        synchronous_count: The synchronous sends so far, which numbers their acknowledgements.
+        synchronous_count: Numbers the synchronous sends, and those that can be cancelled.
         error: The first error of the running call, with `error_value`.
         error_communicator: The handle whose error handler applies.
         has_sleeper: A thread sleeps on the epoll set, until `interrupt` is written.

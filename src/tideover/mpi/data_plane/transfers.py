@@ -97,10 +97,11 @@ def _begin_send(
     communicator = request.communicator
     destination = get_world_rank(communicator, peer)
     header = _fill_header(allocate_on_stack(HEADER_SIZE), communicator.transport.context, tag, size)
-    if request.mode == SYNCHRONOUS_SEND:
+    if request.mode == SYNCHRONOUS_SEND or communicator.transport.size == 1:
         plane.synchronous_count += 1
-        number = plane.synchronous_count & TAG_UPPER_BOUND
-        header.call, header.call_size = _SYNCHRONOUS_CALL, number
+        request.send_number = header.call_size = plane.synchronous_count % TAG_UPPER_BOUND + 1
+    if request.mode == SYNCHRONOUS_SEND:
+        header.call, number = _SYNCHRONOUS_CALL, request.send_number
         request.receive = _post_receive(plane, ACKNOWLEDGEMENT_CONTEXT, destination, number, 0, 0)
     request.send = start_send(plane.engine, destination, header, address, 0)
     flush_sends(plane.engine, destination)
@@ -125,6 +126,7 @@ def _begin_transfer(plane: Plane, request: Request) -> None:
         copy = create_request(plane, communicator)
         address = stage_buffer(copy, address, count, datatype, READS | COPIES)
         _begin_send(plane, copy, address, size, request.peer, request.tag)
+        request.send_number = copy.send_number
         abandon_request(plane, copy)
     else:
         address = stage_buffer(request, address, count, datatype, READS)

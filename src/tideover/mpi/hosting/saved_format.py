@@ -103,6 +103,7 @@ class SavedRequest(Struct):
     peer: int
     tag: int
     datatype_handle: int
+    send_number: int
     communicator: int | None
     datatype: int | None
     reduction: tuple[int, int, int, bool]

@@ -34,7 +34,7 @@ from tideover.transport.engine.state import Collective, Engine, Header, Operatio
 # The fields that have equal names and meanings in the engine and in the stored form.
 _REQUEST_FIELDS = (
     *("is_active", "is_persistent", "is_cancelled", "is_delivered", "is_orphan", "is_in_callback"),
-    *("mode", "address", "count", "peer", "tag", "datatype_handle"),
+    *("mode", "address", "count", "peer", "tag", "datatype_handle", "send_number"),
 )
 _COLLECTIVE_FIELDS = ("instruction_index", "size", "item_size", "segment_offset", "reduction")
 _HEADER_FIELDS = ("context", "tag", "size", "call", "call_size")

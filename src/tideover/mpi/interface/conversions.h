@@ -208,3 +208,4 @@ static int64_t attribute_slots[ATTRIBUTE_SLOT_COUNT];
 #define get_operation_adapter(is_fortran) (is_fortran ? run_fortran_operation : run_c_operation)
 #define get_attribute_slots(is_fortran) attribute_slots
 #define get_thread(is_fortran) pthread_self()
+#define get_application_index(is_fortran) atoi(getenv("TIDEOVER_MPI_APPNUM") ?: "0")

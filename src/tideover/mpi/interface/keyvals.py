@@ -23,14 +23,16 @@ def find_predefined_keyval(abi: Abi, keyval: int) -> str | None:
     return None
 
 
-def get_predefined_value(abi: Abi, name: str, rank_count: int) -> int:
-    """Return the attribute `name` as it is after MPI_Init."""
+def get_predefined_value(
+    abi: Abi, name: str, rank_count: int, application_index: int
+) -> int | None:
+    """Return the attribute `name` as it is after MPI_Init, or None if it is not set."""
     return {
         "TAG_UB": TAG_UPPER_BOUND,
         "HOST": abi.integers["PROC_NULL"],
         "IO": abi.integers["ANY_SOURCE"],
         "WTIME_IS_GLOBAL": 0,
-        "APPNUM": 0,
-        "UNIVERSE_SIZE": rank_count,
+        "APPNUM": application_index,
+        "UNIVERSE_SIZE": rank_count if abi.binding & Binding.OPEN_MPI else None,
         "LASTUSEDCODE": abi.integers["ERR_LASTCODE"],
     }[name]

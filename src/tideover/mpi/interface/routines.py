@@ -103,8 +103,8 @@ _COMMUNICATION = {
     "Comm_iflush_buffer": "comm >request",
 }
 _ENVIRONMENT = {
-    "Init": "c:pointer c:pointer @thread",
-    "Init_thread": "c:pointer c:pointer int >int @thread",
+    "Init": "c:pointer c:pointer @thread @application_index",
+    "Init_thread": "c:pointer c:pointer int >int @thread @application_index",
     **dict.fromkeys(("Initialized", "Finalized", "Query_thread"), ">int"),
     "Is_thread_main": ">int @thread",
     "Finalize": "",

@@ -190,7 +190,11 @@ def get_attribute(
         if attribute is None:
             return None, False
     else:
-        value = get_predefined_value(context.abi, name, context.rank_count)
+        value = get_predefined_value(
+            context.abi, name, context.rank_count, context.tables.application_index
+        )
+        if value is None:
+            return None, False
         value = get_last_used_code(context) if name == "LASTUSEDCODE" else value
         attribute = Attribute(value, True, PREDEFINED_KEYVALS.index(name))
     if context.is_fortran or not attribute.is_fortran:

@@ -11,16 +11,18 @@ _THREAD_SINGLE, _THREAD_MULTIPLE = 0, 3
 
 
 @register_handler("Init", needs_init=False)
-def initialize(context: Context, thread: int) -> None:
-    initialize_threads(context, _THREAD_SINGLE, thread)
+def initialize(context: Context, thread: int, application_index: int) -> None:
+    initialize_threads(context, _THREAD_SINGLE, thread, application_index)
 
 
 @register_handler("Init_thread", needs_init=False)
-def initialize_threads(context: Context, required_level: int, thread: int) -> int:
+def initialize_threads(
+    context: Context, required_level: int, thread: int, application_index: int
+) -> int:
     tables = context.tables
     check_argument(tables.thread_level is None, "MPI is initialized already.", ErrorClass.OTHER)
     tables.thread_level = min(max(required_level, _THREAD_SINGLE), _THREAD_MULTIPLE)
-    tables.main_thread = thread
+    tables.main_thread, tables.application_index = thread, application_index
     context.call.invalidate(0)
     return tables.thread_level
 

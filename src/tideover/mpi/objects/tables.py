@@ -165,6 +165,7 @@ class Tables(Struct, omit_defaults=True):
     """Attributes:
     thread_level: None before MPI_Init.
     main_thread: The `pthread_self` of the caller of MPI_Init.
+    application_index: MPI_APPNUM, which the variable TIDEOVER_MPI_APPNUM gives to MPI_Init.
     datatypes: A predefined one is added at its first use.
     file_error_handler: That of MPI_FILE_NULL, which a new file inherits.
     error_messages: Those of the latest error codes.
@@ -173,6 +174,7 @@ class Tables(Struct, omit_defaults=True):
     version: int
     thread_level: int | None = None
     main_thread: int = 0
+    application_index: int = 0
     is_finalized: bool = False
     attached_buffer: tuple[int, int] | None = None
     communicators: dict[int, Communicator] = {}

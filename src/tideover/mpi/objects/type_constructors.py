@@ -36,7 +36,11 @@ def _create_map(context: Context, blocks: Sequence[Block], axes: Pairs = ()) -> 
     for _, length, _ in blocks:
         error_class = ErrorClass.ARG if context.is_open_mpi else ErrorClass.COUNT
         check_argument(length >= 0, f"The block length {length} is negative.", error_class)
-    return create_map(blocks, axes, "struct" in context.call.name, context.is_open_mpi)
+    return create_map(blocks, axes, context.call.name, context.is_open_mpi)
+
+
+def _copy_map(datatype: Datatype) -> TypeMap:
+    return create_map([(0, 1, datatype.type_map)], constructor="Type_dup")
 
 
 def _add_derived(
@@ -138,7 +142,7 @@ def create_struct(
 
 @register_handler("Type_create_resized")
 def create_resized(context: Context, old_type: Datatype, lower_bound: int, extent: int) -> int:
-    type_map = resize_map(create_map([(0, 1, old_type.type_map)]), lower_bound, extent)
+    type_map = resize_map(_copy_map(old_type), lower_bound, extent)
     return _add_derived(context, type_map, "RESIZED", old_type, [], [lower_bound, extent])
 
 
@@ -146,7 +150,7 @@ def create_resized(context: Context, old_type: Datatype, lower_bound: int, exten
 def duplicate_datatype(context: Context, original: Datatype) -> int | Callback:
     handle = attributes.get_duplicate_handle(context)
     if handle is None:
-        type_map = replace(create_map([(0, 1, original.type_map)]), contents=Contents("DUP"))
+        type_map = replace(_copy_map(original), contents=Contents("DUP"))
         handle = add_datatype(context, type_map, original.is_committed)
     duplicate = context.tables.datatypes[handle]
     try:
@@ -235,7 +239,12 @@ def create_distributed_array(
         whole_blocks = create_map([(0, length, type_map)], ((whole_count, period * unit),))
         rest_start = start + whole_count * period
         rest = rest_start * unit, max(size - rest_start, 0), type_map
-        type_map = resize_map(create_map([(start * unit, 1, whole_blocks), rest]), 0, size * unit)
+        is_cyclic = distributions[axis] == context.integers["DISTRIBUTE_CYCLIC"]
+        is_struct = is_cyclic and rest[1] and not context.is_open_mpi  # As MPICH builds it.
+        joined = create_map(
+            [(start * unit, 1, whole_blocks), rest], (), "struct" if is_struct else ""
+        )
+        type_map = resize_map(joined, 0, size * unit)
     outer = [rank_count, rank, dimension_count], [*distributions, *arguments, *grid, order]
     return _add_derived(context, type_map, "DARRAY", old_type, sizes, (), outer)
 

@@ -118,7 +118,7 @@ def get_predefined_maps() -> dict[int, TypeMap]:
     for name, (element, value_name, index_name) in PAIR_TYPES.items():
         value, index = maps[value_name], maps[index_name]
         blocks = [(0, 1, value), (max(value.size, index.alignment), 1, index)]
-        maps[name] = replace(create_map(blocks, is_struct=True), element=element)
+        maps[name] = replace(create_map(blocks, constructor="struct"), element=element)
     return {HANDLES[name]: replace(item, handle=HANDLES[name]) for name, item in maps.items()}
 
 
@@ -138,14 +138,15 @@ def _pad_bounds(bounds: tuple[int, int], alignment: int) -> tuple[int, int]:
     return bounds[0], bounds[1] + (bounds[0] - bounds[1]) % alignment
 
 
-def _compute_mpich_bounds(blocks: Sequence[Block], axes: Pairs) -> tuple[int, int]:
-    bounds = _join_bounds(
-        [
-            _repeat_bounds(item.bounds, offset, length, item.extent)
-            for offset, length, item in blocks
-        ]
-    )
-    for count, stride in axes:
+def _compute_block_bounds(blocks: Sequence[Block], axes: Pairs, field: str) -> tuple[int, int]:
+    """Return the "bounds" or the "true_bounds". A block of length 0 ends one item early."""
+    all_bounds = []
+    for offset, length, item in blocks:
+        (lower, upper), span = getattr(item, field), (length - 1) * item.extent
+        spans = (0, span) if item.extent > 0 else (span, 0)
+        all_bounds.append((lower + offset + spans[0], upper + offset + spans[1]))
+    bounds = _join_bounds(all_bounds)
+    for count, stride in axes if blocks else ():
         bounds = _repeat_bounds(bounds, 0, count, stride)
     return bounds
 
@@ -171,24 +172,32 @@ def _compute_open_mpi_bounds(blocks: Sequence[Block], axes: Pairs) -> tuple[int,
 
 
 def create_map(
-    blocks: Sequence[Block], axes: Pairs = (), is_struct: bool = False, is_open_mpi: bool = False
+    blocks: Sequence[Block], axes: Pairs = (), constructor: str = "", is_open_mpi: bool = False
 ) -> TypeMap:
-    """The bounds are those that MPICH computes, or Open MPI if `is_open_mpi`."""
+    """The bounds are those that MPICH computes, or Open MPI if `is_open_mpi`.
+
+    Which empty blocks extend them depends on `constructor`, the name of the routine.
+    """
     children = {id(item): item for _, _, item in blocks}
     indices = {key: index for index, key in enumerate(children)}
     repeat_count = math.prod(count for count, _ in axes)
     used = [block for block in blocks if block[1] and repeat_count]
     data = [block for block in used if block[2].size]
     alignment = max((item.alignment for _, _, item in used), default=1)
-    true_bounds = _join_bounds(
-        [_repeat_bounds(item.true_bounds, at, length, item.extent) for at, length, item in data]
-    )
-    for count, stride in axes if data else ():
-        true_bounds = _repeat_bounds(true_bounds, 0, count, stride)
-    compute_bounds = _compute_open_mpi_bounds if is_open_mpi else _compute_mpich_bounds
-    bounds = compute_bounds(used, axes) if used else (0, 0)
-    if is_struct and not is_open_mpi and len(children) > 1:  # It treats others as hindexed.
-        bounds = _pad_bounds(bounds, alignment)
+    has_one_length = "vector" in constructor or "_block" in constructor
+    # MPICH treats a struct of one type as hindexed.
+    is_struct = "struct" in constructor and (is_open_mpi or len(children) > 1)
+    if is_open_mpi:
+        bounded = used if is_struct or has_one_length else data
+        bounds = _compute_open_mpi_bounds(bounded, axes) if bounded else (0, 0)
+        true_bounds = _compute_block_bounds(data, axes, "true_bounds")
+    else:
+        bounded = used if is_struct or constructor == "Type_dup" else data
+        if has_one_length and repeat_count:
+            bounded = [block for block in blocks if block[2].size]
+        bounds = _compute_block_bounds(bounded, axes, "bounds")
+        bounds = _pad_bounds(bounds, alignment if is_struct else 1)
+        true_bounds = _compute_block_bounds(bounded, axes, "true_bounds")
     elements = {item.element for _, _, item in data or blocks}
     return TypeMap(
         size=repeat_count * sum(length * item.size for _, length, item in data),
