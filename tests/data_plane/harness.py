@@ -205,8 +205,8 @@ class MpiJob(contextlib.AbstractContextManager):
         self.wait_until(lambda: self.boundaries == expected or self.has_ended())
         return not self.has_ended()
 
-    def count_unsaved_messages(self):
-        return sum(service.get_status().unsaved_message_count for service in self.services)
+    def count_bytes_in_flight(self):
+        return sum(service.get_status().byte_balance for service in self.services)
 
     def park(self):
         for host, service in zip(self._hosts, self.services, strict=True):
@@ -214,6 +214,11 @@ class MpiJob(contextlib.AbstractContextManager):
             service.park()
         self.wait_until(lambda: all(host.is_parked for host in self._hosts))
         self.wait_until(lambda: all(service.is_parked() for service in self.services))
+        for service in self.services:
+            service.start_drain()
+        self.wait_until(lambda: not self.count_bytes_in_flight())
+        for service in self.services:
+            service.stop_drain()
 
     def unpark(self):
         for service in self.services:
@@ -238,7 +243,7 @@ class MpiJob(contextlib.AbstractContextManager):
         self.cut_count += 1
 
     def cut_anywhere(self, groups):
-        """Replace `groups` wherever the ranks are, unless a message is in flight.
+        """Replace `groups` wherever the ranks are.
 
         Return whether they were replaced. Nothing happens while a rank is before MPI_Init.
         """
@@ -247,10 +252,9 @@ class MpiJob(contextlib.AbstractContextManager):
         if not running_ranks <= {rank for item in statuses for rank in item.unfinalized_ranks}:
             return False
         self.park()
-        if is_quiet := not self.count_unsaved_messages():
-            self.replace_groups(groups)
+        self.replace_groups(groups)
         self.unpark()
-        return is_quiet
+        return True
 
 
 def run_ranks(command, rank_count, group_size=None, *, cut_seconds=None, **options):

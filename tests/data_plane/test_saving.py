@@ -7,21 +7,10 @@ import msgspec
 import pytest
 
 from tests.data_plane.harness import NO_LIMIT, MpiJob, run_ranks
-from tideover.errors import CorruptDataError, RetryError
+from tideover.errors import CorruptDataError
 from tideover.mpi.hosting.saved_format import VERSION, decode_group
 
 PROGRAMS = Path(__file__).with_name("programs")
-
-
-def park_without_messages_in_flight(job):
-    def try_park():
-        job.park()
-        if not job.count_unsaved_messages():
-            return True
-        job.unpark()
-        return False
-
-    job.wait_until(try_park)
 
 
 @pytest.mark.parametrize("groups", [[0], [1, 2], [0, 1, 2]], ids=str)
@@ -29,7 +18,7 @@ def test_unfinished_communication_survives_a_replacement_at_each_step(groups):
     with MpiJob([sys.executable, PROGRAMS / "pending_state.py"], 5, 2, limit=1) as job:
         states = []
         while job.run_to_step(len(states) + 1):
-            park_without_messages_in_flight(job)
+            job.park()
             states.append(decode_group(job.services[1].save()).ranks[1].processes[0].engine)
             job.replace_groups(groups)
             job.unpark()
@@ -47,7 +36,7 @@ def test_results_do_not_depend_on_replacements_at_arbitrary_instants():
     expected_outputs = run_ranks(command, 3, 3)
     with MpiJob(command, 3, 2, limit=1) as job:
         job.run_to_step(1)
-        park_without_messages_in_flight(job)
+        job.park()
         job.replace_groups([1])
         job.unpark()
         job.set_limit(NO_LIMIT)
@@ -77,30 +66,50 @@ def test_callback_runs_without_a_frame_of_the_engine(tmp_path):
         assert job.finish() == ["[1. 3. 5.]\n"] * 2
 
 
-def test_half_sent_message_is_counted_and_not_saved(tmp_path):
-    program = """if True:
-        import os, time
+@pytest.mark.parametrize("group_size", [1, 2])
+@pytest.mark.parametrize("is_posted", [False, True])
+def test_half_sent_message_continues_at_its_offset(tmp_path, group_size, is_posted):
+    program = f"""if True:
+        import os, random, time
         from mpi4py import MPI
-        world, data = MPI.COMM_WORLD, bytearray(16 << 20)
+        world, expected = MPI.COMM_WORLD, random.Random(1).randbytes(64 << 20)
+        world.Barrier()
         if world.rank == 0:
-            world.Send(b"x" * len(data), 1)
+            world.send("first", 1, tag=1)
+            world.Send(expected, 1)
         else:
+            data = bytearray(len(expected))
+            request = world.Irecv(data, 0, 0) if {is_posted} else None
             while not os.path.exists("released"):
                 time.sleep(0.01)
-            world.Recv(data, 0)
-            print(data.count(b"x") >> 20)
+            (request or world.Irecv(data, 0, 0)).Wait()
+            print(data == expected, world.recv(tag=1))
     """
-    with MpiJob([sys.executable, "-c", program], 2, working_directory=tmp_path) as job:
-        job.wait_until(lambda: job.blocked.get(0))
-        assert job.blocked[0] == "MPI_Send_c: Send(dest=1, tag=0)"
-        job.park()
-        assert job.count_unsaved_messages() == 1
-        with pytest.raises(RetryError, match="between ranks 0 and 1 is in flight"):
-            job.services[0].save()
-        job.unpark()
+    with MpiJob([sys.executable, "-c", program], 2, group_size, working_directory=tmp_path) as job:
+        offsets = []
+        for groups in ([0], [job.group_count - 1], range(job.group_count)):
+            job.wait_until(lambda: job.blocked.get(0) == "MPI_Send_c: Send(dest=1, tag=0)")
+            job.park()
+            ranks = [rank for item in job.services for rank in decode_group(item.save()).ranks]
+            (send,) = [item.send for item in ranks[0].processes[0].engine.requests if item.send]
+            assert 0 < send.offset < send.size
+            assert ranks[1].backlogs[0]
+            offsets.append(send.offset)
+            job.replace_groups(groups)
+            del job.blocked[0]
+            job.unpark()
         (tmp_path / "released").touch()
-        assert job.finish() == ["", "16\n"]
-        assert job.blocked[0] is None
+        assert job.finish() == ["", "True first\n"]
+        assert offsets[0] < offsets[-1]
+
+
+@pytest.mark.parametrize("group_size", [1, 2, 4])
+def test_every_kind_of_message_survives_replacements_in_flight(group_size):
+    with MpiJob([sys.executable, PROGRAMS / "busy_links.py"], 4, group_size, limit=1) as job:
+        job.run_to_step(1)
+        job.set_limit(NO_LIMIT)
+        assert job.finish(cut_seconds=0.02) == ["verified\n"] * 4
+        assert job.cut_count > 3
 
 
 def test_state_of_another_version_or_layout_is_refused():

@@ -28,7 +28,7 @@ NATIVE_ROUTINES = frozenset(
         *("Probe", "Iprobe", "Mprobe", "Improbe", "Mrecv", "Imrecv"),
         *("Wait", "Waitall", "Waitany", "Waitsome", "Test", "Testall", "Testany", "Testsome"),
         *("Start", "Startall", "Cancel", "Request_free", "Request_get_status"),
-        *("Get_count", "Pack", "Unpack", "Reduce_local", "Mark_step"),
+        *("Get_count", "Pack", "Unpack", "Reduce_local", "Set_step", "Set_step_count", "Wait_step"),
     )
 )
 

@@ -53,6 +53,7 @@ class MpiService:
         self._variables: dict[str, str] = {}
         self._is_parking = self._owes_parked_report = False
         self._new_connections: set[socket.socket] = set()
+        self._drained_sockets: set[socket.socket] | None = None
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[], None]] = {}
         flags = os.O_CLOEXEC | os.O_NONBLOCK
@@ -83,11 +84,14 @@ class MpiService:
 
     def add_connection(self, rank: int, peer_rank: int, descriptor: int) -> None:
         """Take ownership of `descriptor`."""
-        self._ranks[rank].add_connection(peer_rank, descriptor)
+        connection = self._ranks[rank].add_connection(peer_rank, descriptor)
+        if self._drained_sockets is not None:
+            self._watch_link(self._ranks[rank], connection)
         self._flush_notices(self._ranks[rank])
 
     def drop_connections(self, groups: Collection[int]) -> None:
         """Forget the connections to the ranks of `groups`, which restart from this group's cut."""
+        self.stop_drain()
         for rank in self._ranks.values():
             rank.drop_connections(groups)
             self._flush_notices(rank)
@@ -102,7 +106,7 @@ class MpiService:
     def get_status(self) -> MpiStatus:
         ranks = self._ranks.values()
         return MpiStatus(
-            sum(rank.count_unsaved_messages() for rank in ranks),
+            sum(rank.backlogs.compute_balance(rank.engine) for rank in ranks),
             tuple(rank.rank for rank in ranks if rank.is_initialized and not rank.is_finalized),
             next((f"Rank {rank.rank} has failed." for rank in ranks if rank.has_failed), None),
         )
@@ -122,15 +126,32 @@ class MpiService:
         is_entered = any(client is not None and client.entered_count for client in clients)
         return self._is_parking and not is_entered and not self._new_connections
 
+    def start_drain(self) -> None:
+        """Read the sockets for the ranks, which are parked for good, until `stop_drain`."""
+        self._drained_sockets = set()
+        for rank in self._ranks.values():
+            for connection in rank.backlogs.sockets:
+                self._watch_link(rank, connection)
+
+    def stop_drain(self) -> None:
+        for connection in self._drained_sockets or ():
+            self._unwatch(connection)
+        self._drained_sockets = None
+
     def unpark(self) -> None:
+        self.stop_drain()
+        for rank in self._ranks.values() if self._is_parking else ():
+            rank.hand_over_backlogs()
         self._is_parking = self._owes_parked_report = False
         for process in self._iterate_processes():
             process.write_client("is_parked", 0)
         self.wake_ranks()
 
     def save(self) -> bytes:
-        """Return the state of the parked ranks. Raise `RetryError` if a message is half sent."""
-        settings, ranks = self._settings, [rank.save() for rank in self._ranks.values()]
+        """Return the state of the parked ranks, once the groups' byte balances sum to 0."""
+        self.stop_drain()
+        with self._channels.map_memory() as memory:
+            settings, ranks = self._settings, [rank.save(memory) for rank in self._ranks.values()]
         layout = settings.first_rank, settings.rank_count, settings.reduction_order
         return msgspec.msgpack.encode(SavedGroup(VERSION, *layout, ranks))
 
@@ -171,10 +192,26 @@ class MpiService:
             self._epoll.register(descriptor, select.EPOLLIN)
         self._handlers[descriptor] = handler
 
-    def _close_socket(self, connection: socket.socket) -> None:
+    def _unwatch(self, connection: socket.socket) -> None:
         self._epoll.unregister(connection)
         del self._handlers[connection.fileno()]
+
+    def _close_socket(self, connection: socket.socket) -> None:
+        self._unwatch(connection)
         connection.close()
+
+    def _watch_link(self, rank: Rank, connection: socket.socket) -> None:
+        drained_sockets = self._drained_sockets
+        assert drained_sockets is not None
+
+        def drain_link() -> None:
+            if not rank.backlogs.drain_socket(connection):
+                drained_sockets.remove(connection)
+                self._unwatch(connection)
+                self._host.report_link_lost(rank.rank, rank.backlogs.sockets[connection])
+
+        drained_sockets.add(connection)
+        self._watch(connection.fileno(), drain_link)
 
     def _start_timer(self) -> None:
         times = struct.pack("4q", 0, 0, 0, _RETRY_NANOSECONDS)

@@ -33,13 +33,13 @@ class MpiStatus(Struct, frozen=True):
     """The state of one group. It is exact only while the group is parked.
 
     Attributes:
-        unsaved_message_count: The messages sent minus those that have arrived in full. A cut needs
-            a sum of 0 over all groups.
+        byte_balance: The bytes written to sockets, minus those read from them. A cut needs a sum
+            of 0 over all groups.
         unfinalized_ranks: The world ranks that have called MPI_Init and not finished MPI_Finalize.
         reason: Why the group cannot be saved, whatever the other groups report.
     """
 
-    unsaved_message_count: int
+    byte_balance: int
     unfinalized_ranks: tuple[int, ...]
     reason: str | None = None
 
@@ -58,7 +58,7 @@ class MpiHost(Protocol):
         """A connection ended or was reset. The rank keeps waiting."""
 
     def report_blocked(self, rank: int, description: str | None) -> None:
-        """A call has moved no byte for a second. None withdraws the report."""
+        """A call has moved no byte for half a second. None withdraws the report."""
 
     def report_boundary(self, rank: int, step: int) -> None:
         """The rank waits at the limit. This is repeated after `wake_ranks` and `unpark`."""

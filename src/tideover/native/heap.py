@@ -89,6 +89,7 @@ def free(address: int) -> None:
         heap.free_lists[block.size_class] = block
 
 
+@native
 def get_allocation_size(address: int) -> int:
     """Return the size with which `address` was allocated from a heap."""
     return _Block(address - _HEADER_SIZE).size

@@ -118,14 +118,14 @@ class Position(Message, frozen=True):
     Attributes:
         is_final: Every rank has exited.
         obstacle: Why the group cannot be saved now.
-        unsaved_message_count: A cut needs the sum over all groups to be 0.
+        byte_balance: A cut needs the sum over all groups to be 0.
     """
 
     lowest_step: int
     highest_step: int
     is_final: bool
     obstacle: str | None
-    unsaved_message_count: int
+    byte_balance: int
 
 
 class Frozen(Message, frozen=True):

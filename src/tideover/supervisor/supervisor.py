@@ -14,6 +14,7 @@ import msgspec
 from tideover.errors import ProgramError, RetryError
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
+from tideover.protocol.steps import get_step
 from tideover.sandbox.sandbox import Sandbox
 from tideover.supervisor import messages
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
@@ -197,13 +198,15 @@ class Supervisor:
             self._writer, references = self._trees.freeze()
         except RetryError as error:
             return messages.Frozen(self._get_position(str(error)))
-        position = self._get_position(None, self._mpi.get_status().unsaved_message_count)
+        position = self._get_position(None, self._mpi.get_status().byte_balance)
         return messages.Frozen(position, self._writer.byte_bounds, tuple(references))
 
     def _get_position(self, obstacle: str | None, message_count: int = 0) -> messages.Position:
         steps = self._words.get_steps()
         is_final = len(self._reported_ranks) == len(steps)
-        return messages.Position(min(steps), max(steps), is_final, obstacle, message_count)
+        return messages.Position(
+            get_step(min(steps)), max(steps), is_final, obstacle, message_count
+        )
 
     def _handle_processes(self) -> None:
         root_pids, first_rank = self._trees.root_pids, self._settings.first_rank

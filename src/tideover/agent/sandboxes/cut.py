@@ -63,7 +63,7 @@ class Capture(NamedTuple):
 
 def combine_positions(positions: Sequence[messages.Position]) -> messages.Position:
     """Return the position of the whole job."""
-    message_count = sum(item.unsaved_message_count for item in positions)
+    message_count = sum(item.byte_balance for item in positions)
     obstacles = [item.obstacle for item in positions if item.obstacle]
     is_final = all(item.is_final for item in positions)
     if message_count and not is_final:
@@ -73,7 +73,7 @@ def combine_positions(positions: Sequence[messages.Position]) -> messages.Positi
         highest_step=max(item.highest_step for item in positions),
         is_final=is_final,
         obstacle=obstacles[0] if obstacles else None,
-        unsaved_message_count=message_count,
+        byte_balance=message_count,
     )
 
 

@@ -34,6 +34,7 @@ from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress
+from tideover.protocol.steps import get_step
 from tideover.supervisor import messages
 from tideover.support.exits import describe_exit
 
@@ -155,7 +156,7 @@ class SandboxInstance:
         is_stalled = now - self._unblocked_at > self._context.network.timeout_seconds / 2
         return Progress(
             instance_id=self.instance_id,
-            step=step,
+            step=get_step(step),
             busy_ranks=tuple(rank.rank for rank in busy),
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             has_missed_cut=self.captures.has_missed_cut,

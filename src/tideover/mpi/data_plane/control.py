@@ -18,13 +18,19 @@ from tideover.mpi.data_plane.constants import (
     DOORBELL_NOTICE,
     DROP_NOTICE,
     MAPPING_NOTICE,
+    UNBLOCKED_REPORT,
 )
 from tideover.mpi.data_plane.state import Plane
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, clear_bytes, native
 from tideover.native.libc import SocketMessage
 from tideover.native.structures import Int32Array, Int64Array, get_size
-from tideover.transport.engine.messaging import add_socket, disconnect_link, drop_peer
+from tideover.transport.engine.messaging import (
+    add_socket,
+    disconnect_link,
+    drop_peer,
+    read_backlogs,
+)
 from tideover.transport.engine.sockets import CONTROL_KEY, DOORBELL_KEY, watch_descriptor
 from tideover.transport.engine.state import Engine, Link
 
@@ -43,6 +49,13 @@ def send_report(plane: Plane, kind: int, argument: int) -> None:
     while libc.send(plane.control_descriptor, words, MESSAGE_SIZE, _SEND_FLAGS) < 0:
         if libc.get_errno() != EINTR:
             libc.abort_with_error(plane.failure_message, libc.get_errno())
+
+
+@native
+def withdraw_blocked_report(plane: Plane) -> None:
+    if plane.is_blocked:
+        plane.is_blocked = False
+        send_report(plane, UNBLOCKED_REPORT, 0)
 
 
 @native
@@ -102,7 +115,7 @@ def open_descriptors(plane: Plane, control_descriptor: int) -> None:
 
 @native
 def handle_notices(plane: Plane) -> bool:
-    """Handle every notice that the supervisor has queued. Return whether there was any."""
+    """Handle the notices and backlogs that the supervisor has queued. Return if it had notices."""
     has_notices, words = False, Int64Array(allocate_on_stack(MESSAGE_SIZE))
     while plane.handled_notice_count < plane.notice_count:
         descriptor = _receive_message(plane, plane.notice_descriptor, words)
@@ -116,6 +129,9 @@ def handle_notices(plane: Plane) -> bool:
             add_socket(plane.engine, words[1], _move_descriptor(plane, descriptor))
         elif kind == DROP_NOTICE:
             _drop_connections(plane.engine, words[1])
+    if plane.engine.has_backlog:
+        read_backlogs(plane.engine)
+        withdraw_blocked_report(plane)
     return has_notices
 
 

@@ -45,6 +45,7 @@ from tideover.mpi.data_plane.control import (
     handle_notices,
     open_descriptors,
     send_report,
+    withdraw_blocked_report,
 )
 from tideover.mpi.data_plane.progress import (
     Wait,
@@ -52,7 +53,6 @@ from tideover.mpi.data_plane.progress import (
     notify_sleepers,
     poll_briefly,
     serve_events,
-    withdraw_blocked_report,
 )
 from tideover.mpi.data_plane.reductions import (
     begin_callback,
@@ -78,7 +78,8 @@ from tideover.mpi.data_plane.transfers import (
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, callback, external, fence_memory, native
 from tideover.native.heap import get_heap, select_heap
-from tideover.native.structures import Int32Array, get_size
+from tideover.native.structures import Int32Array, Int64Array, get_size
+from tideover.protocol.steps import STEP_BIT_COUNT, STEP_COUNT_INDEX
 
 _WAIT_SIZE = get_size(Wait)
 _MUTEX_ATTRIBUTES_SIZE, _PTHREAD_MUTEX_ERRORCHECK = 8, 2
@@ -129,6 +130,7 @@ def enter_engine(call: Call) -> int:
 
 @native
 def _continue_call(plane: Plane, call: Call, route: Route) -> int:
+    is_resumed = call.stage != START_STAGE
     if call.stage == START_STAGE and route.kind < constants.FIRST_NATIVE_ROUTE:
         call.stage = HANDLER_STAGE
     if call.stage == HANDLER_STAGE:
@@ -145,7 +147,9 @@ def _continue_call(plane: Plane, call: Call, route: Route) -> int:
     elif call.combining_request:
         finish_callback(plane, call)
     serve_events(plane)
-    action = RETURN_RESULT if call.stage == RETURN_STAGE else _wait_for_call(plane, call, route)
+    action = RETURN_RESULT
+    if call.stage != RETURN_STAGE:
+        action = _wait_for_call(plane, call, route, is_resumed)
     if action == RETURN_RESULT and plane.error:
         call.stage = HANDLER_STAGE
         return _run_handler(plane, call, constants.ERROR_REQUEST)
@@ -180,8 +184,12 @@ def _start_call(plane: Plane, call: Call, route: Route) -> None:
     elif kind == constants.PACK_ROUTE or kind == constants.UNPACK_ROUTE:
         find_communicator(plane, arguments[6])
         run_packing(plane, call, route, kind == constants.PACK_ROUTE)
-    elif kind == constants.MARK_STEP_ROUTE:
-        _count_step(plane, call)
+    elif kind == constants.STEP_ROUTE and call.argument_count == 1:
+        Int64Array(plane.step)[STEP_COUNT_INDEX] = arguments[0]
+    elif kind == constants.STEP_ROUTE and call.argument_count:
+        Int32Array(arguments[1])[0] = _set_step(plane, arguments[0])
+    elif kind == constants.STEP_ROUTE:
+        call.stage = BOUNDARY_STAGE
     elif kind == constants.START_ALL_ROUTE:
         if arguments[0]:
             check_pointer(plane, call, 1)
@@ -233,15 +241,18 @@ def _start_communication(plane: Plane, call: Call, route: Route) -> None:
 
 
 @native
-def _count_step(plane: Plane, call: Call) -> None:
-    """Either this rank sees a new limit, or the agent sees that the rank may have passed it."""
-    plane.step.value += 1
+def _set_step(plane: Plane, word: int) -> bool:
+    """Return whether `word` has reached the limit.
+
+    Either this rank sees a new limit, or the agent sees that the rank may have passed it.
+    """
+    plane.step.value = word
     fence_memory()
-    call.stage = BOUNDARY_STAGE
+    return word >= plane.limit.value
 
 
 @native
-def _wait_for_call(plane: Plane, call: Call, route: Route) -> int:
+def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> int:
     if route.is_immediate:  # A test.
         has_moved = poll_briefly(plane, True)
         if plane.callback_count:
@@ -269,13 +280,14 @@ def _wait_for_call(plane: Plane, call: Call, route: Route) -> int:
         wait.is_expected = call.stage == BOUNDARY_STAGE
         if wait.is_expected and wake_count != reported_wake_count:
             reported_wake_count = wake_count
+            withdraw_blocked_report(plane)
             send_report(plane, constants.BOUNDARY_REPORT, plane.step.value)
         if not has_waited:
             has_waited = True
             notify_sleepers(plane)
         advance_wait(plane, call, wait)
         plane.error, plane.error_communicator = 0, constants.COMM_SELF  # Another thread's.
-    if has_waited:
+    if action != ENTER_AGAIN and (has_waited or is_resumed):
         withdraw_blocked_report(plane)
     return action
 
@@ -310,14 +322,15 @@ def _try_call(plane: Plane, call: Call, route: Route) -> bool:
             ask_supervisor(plane, constants.FINALIZED_REQUEST, 0)
         if not is_step:
             return True
-        _count_step(plane, call)
+        _set_step(plane, plane.step.value + 1)
+        call.stage = BOUNDARY_STAGE
     return plane.step.value < plane.limit.value
 
 
 @native
 def _is_step(plane: Plane, call: Call, route: Route, request: Request) -> bool:
     """Return whether the program has called a blocking collective of all ranks."""
-    if route.kind < constants.MOVEMENT_ROUTE or call.key < 0:
+    if route.kind < constants.MOVEMENT_ROUTE or call.key < 0 or plane.step.value >> STEP_BIT_COUNT:
         return False
     is_world = request.communicator.transport.size == plane.rank_count
     return is_world and route.variant != constants.NEIGHBOR_EXCHANGE

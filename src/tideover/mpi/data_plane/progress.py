@@ -13,13 +13,13 @@ from tideover.mpi.data_plane.constants import (
     CONNECTION_REPORT,
     FAILURE_REQUEST,
     LOST_LINK_REPORT,
-    UNBLOCKED_REPORT,
 )
 from tideover.mpi.data_plane.control import (
     ask_supervisor,
     close_link,
     handle_notices,
     send_report,
+    withdraw_blocked_report,
 )
 from tideover.mpi.data_plane.reductions import combine_blocks
 from tideover.mpi.data_plane.requests import finish_orphans, release_acknowledgements
@@ -76,7 +76,7 @@ def serve_events(plane: Plane) -> bool:
         ask_supervisor(plane, FAILURE_REQUEST, 0)
     link = engine.socket_links
     while link and events & (CONNECTION_EVENT | LOST_LINK_EVENT):
-        if link.needs_connection:
+        if link.needs_connection and link.sends.first:
             link.needs_connection = False
             send_report(plane, CONNECTION_REPORT, link.peer.rank)
         elif link.is_lost and link.descriptor >= 0:
@@ -89,13 +89,14 @@ def serve_events(plane: Plane) -> bool:
 @native
 def _finish_poll(plane: Plane, has_moved: bool) -> bool:
     has_moved |= serve_events(plane)
+    if has_moved:
+        withdraw_blocked_report(plane)
     if plane.handled_wake_count != plane.wake_count:
         plane.handled_wake_count, has_moved = plane.wake_count, True
     if has_moved:
         release_acknowledgements(plane.engine)
         finish_orphans(plane)
         notify_sleepers(plane)
-        withdraw_blocked_report(plane)
     return has_moved
 
 
@@ -111,13 +112,6 @@ def poll_briefly(plane: Plane, reads_all_links: bool) -> bool:
         if not poll_once(plane, reads_all_links):
             return count > 0
     return True
-
-
-@native
-def withdraw_blocked_report(plane: Plane) -> None:
-    if plane.is_blocked:
-        plane.is_blocked = False
-        send_report(plane, UNBLOCKED_REPORT, 0)
 
 
 @native

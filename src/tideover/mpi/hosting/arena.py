@@ -35,7 +35,8 @@ _MAP_FIXED_NOREPLACE = 0x100000
 _POLL_NANOSECONDS = 10_000_000
 # If ranks outnumber cores, a wait yields for this long, and then sleeps.
 _OVERSUBSCRIBED_POLL_NANOSECONDS = 100_000
-_BLOCKED_NANOSECONDS = 1_000_000_000
+# Less than the wait for a step boundary, so that frequent cuts do not hide a deadlock.
+_BLOCKED_NANOSECONDS = 500_000_000
 
 
 def create_structure(structure_class: type[Created]) -> Created:

@@ -1,19 +1,23 @@
 """Serves the processes of one rank."""
 
+import mmap
 import os
 import secrets
+import socket
 from collections.abc import Callable, Collection
 
 from tideover.mpi import calls
 from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
 from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS
+from tideover.mpi.hosting.backlogs import Backlogs
 from tideover.mpi.hosting.process import Process
 from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
-from tideover.mpi.hosting.saving import iterate_peers, restore_engine, save_engine
+from tideover.mpi.hosting.saving import restore_engine, save_engine
 from tideover.mpi.hosting.stages import ProcessMemory, Stage
 from tideover.mpi.settings import MpiHost, MpiSettings
 from tideover.transport.diagnosis import find_mismatch
+from tideover.transport.engine.state import Engine
 from tideover.transport.shared_memory import GroupChannels
 
 # The handlers that change no table, and that another process of the rank may therefore call.
@@ -44,8 +48,8 @@ class Rank:
         self.processes: list[Process] = []
         self.owner: Process | None = None
         self.is_initialized = self._is_finalizing = self.is_finalized = self.has_failed = False
-        self._peer_ranks: set[int] = set()
-        self._early_connections: list[tuple[int, int]] = []
+        self.backlogs = Backlogs()
+        self._requested_peer_ranks: set[int] = set()
         self._callbacks: dict[Process, tuple[Stage, calls.Invoke | calls.Callback]] = {}
 
     def attach_process(
@@ -85,30 +89,38 @@ class Rank:
             process.queue_notice(constants.DOORBELL_NOTICE, peer_rank, 0, doorbell)
         return process
 
-    def add_connection(self, peer_rank: int, descriptor: int) -> None:
-        self._peer_ranks.add(peer_rank)
+    @property
+    def engine(self) -> Engine | None:
+        """That of the owner, once it has initialised MPI. It outlives its process."""
+        return self.owner.plane.engine if self.owner and self.is_initialized else None
+
+    def add_connection(self, peer_rank: int, descriptor: int) -> socket.socket:
+        """Take ownership of `descriptor`, and return its socket."""
+        connection = socket.socket(fileno=descriptor)
+        self.backlogs.sockets[connection] = peer_rank
+        self._announce_connection(connection, peer_rank)
+        return connection
+
+    def _announce_connection(self, connection: socket.socket, peer_rank: int) -> None:
         if self.owner is not None and self.is_initialized:
+            descriptor = os.dup(connection.fileno())
             self.owner.queue_notice(constants.CONNECTION_NOTICE, peer_rank, 0, descriptor)
-        else:
-            self._early_connections.append((peer_rank, descriptor))
 
     def drop_connections(self, groups: Collection[int]) -> None:
-        """The rank is parked. Its messages with those groups leave `count_unsaved_messages`."""
-        dropped = {peer for peer in self._peer_ranks if peer // self._settings.group_size in groups}
-        self._peer_ranks -= dropped
-        for connection in [item for item in self._early_connections if item[0] in dropped]:
-            self._early_connections.remove(connection)
-            os.close(connection[1])
-        if self.owner is None:
-            return
-        for peer_rank in sorted(dropped):
-            self.owner.queue_notice(constants.DROP_NOTICE, peer_rank)
-            if peer := self.owner.plane.engine.peers[peer_rank]:
-                peer.sent_count = peer.arrived_count = 0
+        """The rank is parked, and its sockets to `groups` are drained."""
+        peer_ranks = {*self._requested_peer_ranks, *self.backlogs.sockets.values()}
+        dropped = {peer for peer in peer_ranks if peer // self._settings.group_size in groups}
+        self._requested_peer_ranks -= dropped
+        self.backlogs.drop_sockets(dropped, self.engine)
+        if self.owner is not None and self.is_initialized:
+            for peer_rank in sorted(dropped):
+                self.owner.queue_notice(constants.DROP_NOTICE, peer_rank)
 
-    def count_unsaved_messages(self) -> int:
-        peers = iterate_peers(self.owner.plane.engine) if self.owner else ()
-        return sum(peer.sent_count - peer.arrived_count for peer in peers)
+    def hand_over_backlogs(self) -> None:
+        """The owner is parked, or waits for the reply to MPI_Init."""
+        if self.owner is not None and self.is_initialized:
+            self.owner.arena.select()
+            self.backlogs.hand_over(self.owner.plane.engine)
 
     def handle_message(self, process: Process, kind: int, argument: int) -> None:
         process.arena.select()
@@ -142,7 +154,7 @@ class Rank:
                 self.is_finalized = True
                 process.send_reply()
             case constants.CONNECTION_REPORT:
-                self._peer_ranks.add(argument)
+                self._requested_peer_ranks.add(argument)
                 self._host.request_connection(self.rank, argument)
             case constants.LOST_LINK_REPORT if not self._is_finalizing:  # Else the peer may exit.
                 self._host.report_link_lost(self.rank, argument)
@@ -192,8 +204,9 @@ class Rank:
             outcome = 0
         if outcome == 0 and stage.name in ("Init", "Init_thread"):
             self.is_initialized = True
-            while self._early_connections:
-                self.add_connection(*self._early_connections.pop(0))
+            self.hand_over_backlogs()
+            for connection, peer_rank in self.backlogs.sockets.items():
+                self._announce_connection(connection, peer_rank)
         elif outcome == 0 and stage.name == "Finalize":
             self._is_finalizing = True
             process.cache.invalidate_all()
@@ -217,7 +230,7 @@ class Rank:
         process.send_reply()
         self._host.report_blocked(self.rank, description)
 
-    def save(self) -> SavedRank:
+    def save(self, channel_memory: mmap.mmap) -> SavedRank:
         processes = [
             SavedProcess(
                 process.pid,
@@ -229,12 +242,20 @@ class Rank:
             if process.read_client() is not None
         ]
         flags = self.is_initialized, self._is_finalizing, self.is_finalized
-        return SavedRank(*flags, self._control_plane.save(), processes)
+        first_rank, layout = self._settings.first_rank, self._channels.layout
+        ranks = range(first_rank, first_rank + layout.group_size)
+        backlogs = self.backlogs.save(self.engine, layout, channel_memory, ranks, self.rank)
+        has_exited = self.is_initialized and not any(item.engine for item in processes)
+        return SavedRank(
+            *flags, self._control_plane.save(), processes, {} if has_exited else backlogs
+        )
 
     def restore(self, saved: SavedRank) -> None:
         self.is_initialized, self.is_finalized = saved.is_initialized, saved.is_finalized
         self._is_finalizing = saved.is_finalizing
         self._control_plane.restore(saved.tables)
+        for peer_rank, data in saved.backlogs.items():
+            self.backlogs.pending[peer_rank] += data
         for item in saved.processes:
             identity = item.pid, item.client_address, item.token
             process = self._add_process(identity, item.engine is not None)
@@ -245,5 +266,5 @@ class Rank:
     def close(self) -> None:
         for process in self.processes:
             process.close()
-        for _, descriptor in self._early_connections:
-            os.close(descriptor)
+        for connection in self.backlogs.sockets:
+            connection.close()

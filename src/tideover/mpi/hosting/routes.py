@@ -94,7 +94,9 @@ def _list_rows() -> dict[str, _Row]:
         "Cancel": _Row(constants.CANCEL_ROUTE),
         "Request_free": _Row(constants.FREE_ROUTE),
         "Request_get_status": _Row(constants.GET_STATUS_ROUTE, is_immediate=True),
-        "Mark_step": _Row(constants.MARK_STEP_ROUTE),
+        "Set_step": _Row(constants.STEP_ROUTE),
+        "Set_step_count": _Row(constants.STEP_ROUTE),
+        "Wait_step": _Row(constants.STEP_ROUTE),
     }
     for suffix, kind in _WAIT_KINDS.items():
         rows[f"Wait{suffix}"], rows[f"Test{suffix}"] = _Row(kind), _Row(kind, is_immediate=True)

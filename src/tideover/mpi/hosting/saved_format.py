@@ -13,7 +13,7 @@ from tideover.mpi.calls import CommunicatorDescriptor, DatatypeDescriptor
 from tideover.mpi.settings import ReductionOrder
 from tideover.transport.plans.builder import PlanDescription
 
-VERSION = 1
+VERSION = 2
 
 
 class Region(Struct):
@@ -22,12 +22,14 @@ class Region(Struct):
 
 
 class SavedMessage(Struct):
-    """A receive, or a message that has arrived before its receive.
+    """A receive, a queued send, or a message that has begun to arrive before its receive.
 
     Attributes:
         peer_rank: A world rank, or MPI_ANY_SOURCE.
         call: With `call_size`, the signature of a collective or the number of a synchronous send.
-        order: The position among the rank's receives and messages.
+        order: The position among the rank's receives, sends and messages.
+        offset: The bytes that have moved. A send to another group counts its header too.
+        is_arriving: The next bytes from `peer_rank` continue its payload.
         payload: What has arrived in the engine's memory instead of at `address`.
         instruction_index: The step of its collective's plan.
     """
@@ -43,6 +45,8 @@ class SavedMessage(Struct):
     address: int
     capacity: int
     payload: Region | None
+    offset: int
+    is_arriving: bool
     instruction_index: int | None = None
 
 
@@ -61,7 +65,7 @@ class SavedCollective(Struct):
 
     Attributes:
         receives: Those that are posted, and then those that are complete and not yet processed.
-        retained: The messages that blocks refer to.
+        retained: The memory that blocks and `sends` refer to.
     """
 
     tag: int
@@ -79,11 +83,12 @@ class SavedCollective(Struct):
     reduction: int
     scratch: Region | None
     receives: list[SavedMessage]
+    sends: list[SavedMessage]
     retained: list[Region]
 
 
 class SavedRequest(Struct):
-    """The fields of `data_plane.state.Request`. Every send of a saved request is complete.
+    """The fields of `data_plane.state.Request`. A complete send is left out.
 
     Attributes:
         communicator: An index in `SavedEngine.communicators`. `datatype` is one in `datatypes`.
@@ -108,6 +113,7 @@ class SavedRequest(Struct):
     datatype: int | None
     reduction: tuple[int, int, int, bool]
     stagings: list[SavedStaging]
+    send: SavedMessage | None
     receive: SavedMessage | None
     collective: SavedCollective | None
 
@@ -126,6 +132,7 @@ class SavedEngine(Struct):
     datatypes: list[DatatypeDescriptor]
     requests: list[SavedRequest]
     messages: list[SavedMessage]
+    acknowledgements: list[SavedMessage]
 
 
 class SavedProcess(Struct):
@@ -138,11 +145,14 @@ class SavedProcess(Struct):
 
 
 class SavedRank(Struct):
+    """`backlogs` has the unread bytes from each peer: a `Header` and a payload for each message."""
+
     is_initialized: bool
     is_finalizing: bool
     is_finalized: bool
     tables: bytes
     processes: list[SavedProcess]
+    backlogs: dict[int, bytes]
 
 
 class _Version(Struct):

@@ -5,7 +5,7 @@ import ctypes
 from collections import defaultdict
 from collections.abc import Iterator
 
-from tideover.errors import CorruptDataError, RetryError
+from tideover.errors import CorruptDataError
 from tideover.mpi.data_plane.buffers import STAGING_SIZE
 from tideover.mpi.data_plane.constants import FIRST_REQUEST
 from tideover.mpi.data_plane.requests import create_request, release_request, set_buffer
@@ -27,9 +27,16 @@ from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.transport.diagnosis import iterate_operations
 from tideover.transport.engine import state
 from tideover.transport.engine.matching import queue_receive
-from tideover.transport.engine.operations import append_operation, create_operation, get_peer
+from tideover.transport.engine.messaging import get_send_link
+from tideover.transport.engine.operations import (
+    activate_peer,
+    append_operation,
+    create_operation,
+    get_peer,
+)
 from tideover.transport.engine.schedules import create_collective, set_block
 from tideover.transport.engine.state import Collective, Engine, Header, Operation, Peer, Queue
+from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT
 
 # The fields that have equal names and meanings in the engine and in the stored form.
 _REQUEST_FIELDS = (
@@ -55,17 +62,16 @@ def _iterate_queue(queue: Queue) -> Iterator[Operation]:
         operation = operation.next
 
 
-def _read_region(address: int, size: int) -> Region:
+def read_region(address: int, size: int) -> Region:
     # `string_at` takes a size of 32 bits.
     return Region(int(address), bytes((ctypes.c_char * size).from_address(address)))
 
 
-def _read_allocation(address: int) -> Region:
-    return _read_region(address, heap.get_allocation_size(address))
+def read_allocation(address: int) -> Region:
+    return read_region(address, heap.get_allocation_size(address))
 
 
 def save_engine(plane: Plane, cache: Cache) -> SavedEngine:
-    """Raise `RetryError` if a message has only partly left or arrived."""
     return _Writer(plane, cache).save_engine()
 
 
@@ -75,15 +81,11 @@ class _Writer:
         self._communicator_indices = {item: index for index, item in enumerate(cache.communicators)}
         self._datatype_indices: dict[Datatype, int] = {}
         self._posted_receives: defaultdict[int, list[Operation]] = defaultdict(list)
-        kinds = state.SEND, state.RECEIVE, state.UNEXPECTED_MESSAGE
-        for operation in iterate_operations(plane.engine, *kinds):
-            if operation.link or (operation.kind == state.SEND and not operation.is_complete):
-                raise RetryError(
-                    f"A message between ranks {plane.engine.rank} and {operation.peer_rank} is in "
-                    "flight."
-                )
-            if operation.kind == state.RECEIVE and not operation.is_complete:
-                self._posted_receives[operation.parent].append(operation)
+        self._queued_sends: defaultdict[int, list[Operation]] = defaultdict(list)
+        for operation in iterate_operations(plane.engine, state.SEND, state.RECEIVE):
+            parts = self._queued_sends if operation.kind == state.SEND else self._posted_receives
+            if not operation.is_complete:
+                parts[operation.parent].append(operation)
 
     def save_engine(self) -> SavedEngine:
         plane, cache = self._plane, self._cache
@@ -103,7 +105,14 @@ class _Writer:
             for message in _iterate_queue(peer.unexpected)
         ]
         datatypes = [cache.datatypes[datatype] for datatype in self._datatype_indices]
-        return SavedEngine(plane.synchronous_count, communicators, datatypes, requests, messages)
+        acknowledgements = [
+            _save_message(send)
+            for send in self._queued_sends[0]
+            if send.header.context == ACKNOWLEDGEMENT_CONTEXT
+        ]
+        return SavedEngine(
+            plane.synchronous_count, communicators, datatypes, requests, messages, acknowledgements
+        )
 
     def _add_datatype(self, datatype: Datatype) -> int:
         return self._datatype_indices.setdefault(datatype, len(self._datatype_indices))
@@ -112,10 +121,11 @@ class _Writer:
         stagings, staging, reduction = [], request.stagings, request.reduction
         while staging:
             datatype, count = staging.datatype, staging.count
-            packed = _read_region(staging + STAGING_SIZE, count * datatype.size)
+            packed = read_region(staging + STAGING_SIZE, count * datatype.size)
             index = self._add_datatype(datatype)
             stagings.append(SavedStaging(index, staging.address, count, staging.use, packed))
             staging = staging.next
+        send = request.send
         return SavedRequest(
             handle=request.handle,
             **{name: getattr(request, name) for name in _REQUEST_FIELDS},
@@ -128,6 +138,7 @@ class _Writer:
                 reduction.is_commutative,
             ),
             stagings=stagings,
+            send=_save_message(send) if send and not send.is_complete else None,
             receive=_save_message(request.receive) if request.receive else None,
             collective=self._save_collective(request) if request.collective else None,
         )
@@ -140,6 +151,12 @@ class _Writer:
         finished = (
             item for item in _iterate_queue(collective.finished) if item.kind == state.RECEIVE
         )
+        packed_messages = (
+            item
+            for item in _iterate_queue(collective.finished)
+            if item.kind == state.UNEXPECTED_MESSAGE
+        )
+        retained = (*_iterate_queue(collective.retained), *packed_messages)
         return SavedCollective(
             **{name: getattr(collective, name) for name in _COLLECTIVE_FIELDS},
             tag=header.tag,
@@ -150,11 +167,10 @@ class _Writer:
             blocks=[(block.address, block.size, block.is_fixed) for block in blocks],
             input_address=collective.input_address,
             output_address=collective.output_address,
-            scratch=_read_allocation(collective.scratch) if collective.scratch else None,
+            scratch=read_allocation(collective.scratch) if collective.scratch else None,
             receives=list(map(_save_message, (*self._posted_receives[collective], *finished))),
-            retained=[
-                _read_allocation(item.address) for item in _iterate_queue(collective.retained)
-            ],
+            sends=list(map(_save_message, self._queued_sends[collective])),
+            retained=[read_allocation(item.address) for item in retained],
         )
 
 
@@ -166,9 +182,11 @@ def _save_message(operation: Operation) -> SavedMessage:
         is_complete=operation.is_complete,
         address=operation.address,
         capacity=operation.capacity,
-        payload=_read_allocation(operation.address) if operation.owns_memory else None,
+        payload=read_allocation(operation.address) if operation.owns_memory else None,
+        offset=operation.offset,
+        is_arriving=bool(operation.link),
     )
-    if operation.parent:
+    if operation.parent and operation.kind == state.RECEIVE:
         offset = operation.instruction - operation.parent.plan.instructions
         message.instruction_index = offset // _INSTRUCTION_SIZE
     return message
@@ -186,6 +204,7 @@ class _Reader:
         self._datatypes = list(map(cache.add_retired_datatype, saved.datatypes))
         self._regions: list[tuple[int, int, int]] = []  # The old start and end, and the new start.
         self._posted_receives: list[Operation] = []
+        self._queued_sends: list[Operation] = []
 
     def restore_engine(self) -> None:
         plane, engine, saved = self._plane, self._engine, self._saved
@@ -203,6 +222,13 @@ class _Reader:
             operation = self._restore_message(state.UNEXPECTED_MESSAGE, message)
             append_operation(get_peer(engine, message.peer_rank).unexpected, operation)
         engine.unexpected_count = len(saved.messages)
+        for message in saved.acknowledgements:
+            self._restore_message(state.SEND, message)
+        for send in sorted(self._queued_sends, key=lambda item: item.order):
+            peer = get_peer(engine, send.peer_rank)
+            append_operation(get_send_link(engine, peer).sends, send)
+            activate_peer(engine, peer)
+            engine.events |= state.CONNECTION_EVENT
 
     def _restore_communicator(self, saved: SavedCommunicator) -> Communicator:
         if saved.descriptor is not None:
@@ -246,6 +272,8 @@ class _Reader:
             staging.datatype = self._datatypes[item.datatype]
             staging.datatype.reference_count += 1
             staging.next, request.stagings = request.stagings, staging
+        if saved.send is not None:
+            request.send = self._restore_message(state.SEND, saved.send)
         if saved.receive is not None:
             request.receive = self._restore_message(state.RECEIVE, saved.receive)
         if saved.collective is not None:
@@ -264,9 +292,16 @@ class _Reader:
             operation.address = self._relocate(saved.address)
         else:
             operation.address, operation.owns_memory = self._restore_region(saved.payload), True
-        if saved.is_complete:
-            operation.offset = saved.size
-        else:
+        operation.offset = saved.offset
+        if kind == state.SEND:
+            self._queued_sends.append(operation)
+        elif saved.is_arriving:
+            peer = get_peer(engine, saved.peer_rank)
+            operation.link = get_send_link(engine, peer)
+            operation.link.incoming = operation
+            peer.receive_count += kind == state.RECEIVE
+            activate_peer(engine, peer)
+        elif not saved.is_complete:
             self._posted_receives.append(operation)
         return operation
 
@@ -286,6 +321,9 @@ class _Reader:
             append_operation(collective.retained, holder)
         for message in saved.receives:
             self._restore_part(collective, message)
+        for message in saved.sends:
+            self._restore_message(state.SEND, message).parent = collective
+            collective.pending_count += 1
         collective.input_address = self._relocate(saved.input_address)
         collective.output_address = self._relocate(saved.output_address)
         for index, (address, size, is_fixed) in enumerate(saved.blocks):

@@ -79,8 +79,14 @@ def _define_functions() -> Iterator[str]:
     for name in ("cuda", "rocm", "hip", "ze"):
         symbols += list_c_symbols(f"Query_{name}_support", "MPIX")
     yield from define_function("int", symbols, [], "return 0;")
-    body = 'return tideover_call("Mark_step", C_BINDING, NULL, 0);'
-    yield from define_function("int", list_c_symbols("Mark_step", "MPIX"), [], body)
+    body = 'return tideover_call("Set_step", C_BINDING, (int64_t[]){word, (int64_t)is_due}, 2);'
+    parameters = ["int64_t word", "int *is_due"]
+    yield from define_function("int", list_c_symbols("Set_step", "MPIX"), parameters, body)
+    body = 'return tideover_call("Set_step_count", C_BINDING, &count, 1);'
+    symbols = list_c_symbols("Set_step_count", "MPIX")
+    yield from define_function("int", symbols, ["int64_t count"], body)
+    body = 'return tideover_call("Wait_step", C_BINDING, NULL, 0);'
+    yield from define_function("int", list_c_symbols("Wait_step", "MPIX"), [], body)
 
 
 def _define_status_functions() -> Iterator[str]:

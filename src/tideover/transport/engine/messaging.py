@@ -1,7 +1,7 @@
 """Starts sends and receives, and moves bytes on links of either kind. Nothing here blocks."""
 
 from tideover.native.functions import native
-from tideover.native.heap import allocate_zeros, free
+from tideover.native.heap import allocate_zeros, free, get_allocation_size
 from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine.matching import post_receive
 from tideover.transport.engine.operations import (
@@ -22,6 +22,7 @@ from tideover.transport.engine.rings import (
 )
 from tideover.transport.engine.sockets import (
     continue_socket_send,
+    parse_stream,
     read_socket,
     unwatch_descriptor,
     watch_descriptor,
@@ -49,7 +50,7 @@ _RING_SIZE = get_size(Ring)
 def _create_socket_link(engine: Engine, peer: Peer) -> Link:
     link = Link(allocate_zeros(_LINK_SIZE))
     link.peer, link.descriptor, link.next = peer, -1, engine.socket_links
-    engine.socket_links = link
+    engine.socket_links, link.needs_connection = link, True
     if not peer.send_link:
         peer.send_link = link
     return link
@@ -95,26 +96,45 @@ def disconnect_link(engine: Engine, link: Link) -> None:
 
 @native
 def drop_peer(engine: Engine, peer: Peer) -> None:
-    """Forget the socket links and the counts of `peer`. Its queued sends count as complete."""
+    """Forget the sockets of `peer`. Both streams continue at their offsets on the next one."""
     previous, link = Link(0), engine.socket_links
     while link:
         next_link = link.next
-        if link.peer != peer:
+        if link.peer == peer:
+            disconnect_link(engine, link)
+            link.needs_connection, link.is_lost, link.awaits_space = True, False, False
+        if link.peer != peer or link == peer.send_link:
             previous = link
         else:
             if previous:
                 previous.next = next_link
             else:
                 engine.socket_links = next_link
-            disconnect_link(engine, link)
-            while link.sends.first:
-                complete_operation(engine, pop_operation(link.sends))
-            if link.incoming:  # It stays incomplete.
-                link.incoming.link = Link(0)
             free(link)
-            peer.send_link = peer.receive_link = Link(0)
         link = next_link
-    peer.sent_count = peer.matched_count = peer.arrived_count = 0
+    peer.receive_link = peer.send_link
+    engine.events |= CONNECTION_EVENT
+
+
+@native
+def get_send_link(engine: Engine, peer: Peer) -> Link:
+    return peer.send_link if peer.send_link else _create_socket_link(engine, peer)
+
+
+@native
+def read_backlogs(engine: Engine) -> None:
+    """Pass every link's backlog to the matcher, before any link is read again."""
+    engine.has_backlog, peer = False, engine.first_peer
+    while peer:
+        link = peer.send_link
+        if link and link.backlog:
+            parse_stream(
+                engine, link, link.backlog, link.backlog + get_allocation_size(link.backlog)
+            )
+            free(link.backlog)
+            link.backlog = 0
+        peer = peer.next
+    send_acknowledgements(engine)
 
 
 @native
@@ -128,10 +148,8 @@ def start_send(
     peer = get_peer(engine, destination)
     peer.sent_count += 1
     engine.sent_bytes += HEADER_SIZE + header.size
-    link = peer.send_link
-    if not link:
-        link = _create_socket_link(engine, peer)
-        link.needs_connection = True
+    link = get_send_link(engine, peer)
+    if link.needs_connection:
         engine.events |= CONNECTION_EVENT
     offset = 0
     if link.ring and not link.sends.first:

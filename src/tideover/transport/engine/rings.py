@@ -26,8 +26,8 @@ CELL_COUNT = 256
 # A peer that does not receive leaves the other cells to the other peers.
 _MAX_CELLS_PER_RING = CELL_COUNT // 4
 _CELL_COUNT_STEP = 32
-_INLINE_SIZE = SLOT_SIZE - HEADER_SIZE
-_STAMP_MASK = 0xFFFFFFFF
+INLINE_SIZE = SLOT_SIZE - HEADER_SIZE
+STAMP_MASK = 0xFFFFFFFF
 # The values of a sleep flag.
 AWAKE, AWAITS_MESSAGES, AWAITS_SPACE = range(3)
 
@@ -58,7 +58,7 @@ def write_ring(
             return -1
     slot, size = _get_slot(ring.outgoing_slots, ring.write_count), header.size - offset
     cell_index = -1
-    if header.size <= _INLINE_SIZE:
+    if header.size <= INLINE_SIZE:
         copy_bytes(slot + HEADER_SIZE, address, size)
     else:
         if ring.cell_count == _MAX_CELLS_PER_RING:
@@ -75,7 +75,7 @@ def write_ring(
     ring.slot_cells[ring.write_count & (SLOT_COUNT - 1)] = cell_index
     copy_header(slot.header, header)
     ring.write_count += 1
-    slot.header.stamp = ring.write_count & _STAMP_MASK
+    slot.header.stamp = ring.write_count & STAMP_MASK
     if not ring.needs_wakeup:
         ring.needs_wakeup, ring.next_wakeup = True, engine.first_wakeup
         engine.first_wakeup = ring
@@ -154,15 +154,15 @@ def read_ring(engine: Engine, link: Link) -> bool:
     """Pass one slot to the matcher. Return whether there was one."""
     ring = link.ring
     slot = _get_slot(ring.incoming_slots, ring.read_count)
-    if slot.header.stamp != (ring.read_count + 1) & _STAMP_MASK:
+    if slot.header.stamp != (ring.read_count + 1) & STAMP_MASK:
         return False
     if not link.incoming:
         begin_message(engine, link, slot.header)
-    has_cell = slot.header.size > _INLINE_SIZE
+    has_cell = slot.header.size > INLINE_SIZE
     if has_cell:
         store_payload(engine, link, ring.peer_cells + slot.cell_index * CELL_STRIDE, CELL_SIZE)
     else:
-        store_payload(engine, link, slot + HEADER_SIZE, _INLINE_SIZE)
+        store_payload(engine, link, slot + HEADER_SIZE, INLINE_SIZE)
     ring.read_count += 1
     # The writer waits for slots only while all are unread, so those are released in batches.
     if has_cell or ring.read_count % (SLOT_COUNT // 4) == 0:

@@ -49,20 +49,29 @@ def write_socket(engine: Engine, link: Link, header: Header, address: int, offse
     """
     if link.descriptor < 0:
         return 0
+    size = max(_send_message(engine, link.descriptor, header, address, offset), 0)
+    link.peer.byte_balance += size
+    return size
+
+
+@native
+def _send_message(
+    engine: Engine, descriptor: int, header: Header, address: int, offset: int
+) -> int:
     size = HEADER_SIZE + header.size - offset
     if offset >= HEADER_SIZE:
-        return max(send(link.descriptor, address + offset - HEADER_SIZE, size, _SEND_FLAGS), 0)
+        return send(descriptor, address + offset - HEADER_SIZE, size, _SEND_FLAGS)
     joined = Header(engine.staging)
     copy_header(joined, header)
     if header.size <= _JOIN_SIZE:
         copy_bytes(joined + HEADER_SIZE, address, header.size)
-        return max(send(link.descriptor, joined + offset, size, _SEND_FLAGS), 0)
+        return send(descriptor, joined + offset, size, _SEND_FLAGS)
     message = SocketMessage(allocate_on_stack(_MESSAGE_SIZE))
     message.name = message.name_size = message.control = message.control_size = message.flags = 0
     message.parts, message.part_count = message + _MESSAGE_SIZE - 32, 2
     message.first_address, message.first_size = joined + offset, HEADER_SIZE - offset
     message.second_address, message.second_size = address, header.size
-    return max(sendmsg(link.descriptor, message, _SEND_FLAGS), 0)
+    return sendmsg(descriptor, message, _SEND_FLAGS)
 
 
 @native
@@ -78,13 +87,14 @@ def read_socket(engine: Engine, link: Link) -> bool:
     """Pass what has arrived to the matcher. Return whether bytes moved."""
     if link.descriptor < 0 or link.is_lost:
         return False
-    message = link.incoming
+    stream = link.peer.send_link
+    message = stream.incoming
     if message:
         address, capacity = message.address + message.offset, message.header.size - message.offset
     else:
-        copy_bytes(engine.staging, link.partial_header, link.partial_header_size)
-        address = engine.staging + link.partial_header_size
-        capacity = STAGING_SIZE - link.partial_header_size
+        copy_bytes(engine.staging, stream.partial_header, stream.partial_header_size)
+        address = engine.staging + stream.partial_header_size
+        capacity = STAGING_SIZE - stream.partial_header_size
     size = recv(link.descriptor, address, capacity, _RECEIVE_FLAGS)
     if size <= 0:
         if size == 0 or (get_errno() != EAGAIN and get_errno() != EINTR):
@@ -92,17 +102,25 @@ def read_socket(engine: Engine, link: Link) -> bool:
             engine.events |= LOST_LINK_EVENT
         return False
     link.peer.receive_link = link
+    link.peer.byte_balance -= size
     if message:
-        advance_message(engine, link, size)
-        return True
-    start, end = engine.staging, address + size
+        advance_message(engine, stream, size)
+    else:
+        parse_stream(engine, stream, engine.staging, address + size)
+    return True
+
+
+@native
+def parse_stream(engine: Engine, link: Link, start: int, end: int) -> None:
+    """Pass the bytes to the matcher. They begin with `link.partial_header`, if there is one."""
+    if link.incoming:
+        start += store_payload(engine, link, start, end - start)
     while end - start >= HEADER_SIZE:
         begin_message(engine, link, Header(start))
         start += HEADER_SIZE
         start += store_payload(engine, link, start, end - start)
     link.partial_header_size = end - start
     copy_bytes(link.partial_header, start, end - start)
-    return True
 
 
 @native

@@ -126,7 +126,11 @@ class Link(Structure):
 
     Attributes:
         descriptor: -1 until the host has connected the socket, and after its end.
+        needs_connection: It has no socket, and has not asked the host for one.
         incoming: The destination of the payload that is arriving.
+        backlog: What a cut has taken out of the link. It precedes the bytes that are still there.
+
+    Only a peer's `send_link` has the state of the incoming stream, whichever socket carries that.
     """
 
     next: "Link"
@@ -140,6 +144,7 @@ class Link(Structure):
     awaits_space: bool
     partial_header_size: int
     partial_header: Inline[Header]
+    backlog: int
 
 
 class Peer(Structure):
@@ -147,6 +152,7 @@ class Peer(Structure):
 
     Attributes:
         receive_link: The link on which the peer sends. Two ranks can connect to each other at once.
+        byte_balance: The bytes written to its sockets, minus those read from them.
     """
 
     next: "Peer"
@@ -161,6 +167,7 @@ class Peer(Structure):
     sent_count: int
     matched_count: int
     arrived_count: int
+    byte_balance: int
 
 
 class Peers(Array[Peer]):
@@ -325,6 +332,7 @@ class Engine(Structure):
     events: int
     allows_fast_calls: bool
     accepts_long_messages: bool
+    has_backlog: bool
     peers: Peers
     first_peer: Peer
     first_active_peer: Peer

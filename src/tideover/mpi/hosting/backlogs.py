@@ -1,0 +1,133 @@
+"""The bytes that are in flight to one rank at a cut. See journal/cut-anywhere.md.
+
+A parked rank cannot read its links, so the supervisor does. It keeps the bytes as they are, and the
+engine matches them when the rank next enters it. A message may thus be split at any byte among the
+receiver's buffer, the backlog and the sender's queue.
+"""
+
+import ctypes
+import mmap
+import socket
+import struct
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
+
+from tideover.mpi.hosting.arena import store_bytes
+from tideover.mpi.hosting.saving import iterate_peers, read_allocation, read_region
+from tideover.native import heap
+from tideover.transport.engine import rings
+from tideover.transport.engine.messaging import get_send_link
+from tideover.transport.engine.operations import get_peer
+from tideover.transport.engine.state import HEADER_SIZE, Engine, Header, Link
+from tideover.transport.shared_memory import ChannelLayout
+
+_READ_SIZE = 1 << 20
+
+
+class Backlogs:
+    """The sockets of one rank, and what has been read from them for its engine.
+
+    Attributes:
+        pending: By peer rank, the bytes that the engine has not been given.
+    """
+
+    def __init__(self) -> None:
+        self.pending: defaultdict[int, bytearray] = defaultdict(bytearray)
+        self.sockets: dict[socket.socket, int] = {}
+        self._drained_counts: Counter[int] = Counter()
+
+    def drain_socket(self, connection: socket.socket) -> bool:
+        """Read what has arrived. Return False if the connection has ended."""
+        peer_rank = self.sockets[connection]
+        try:
+            while data := connection.recv(_READ_SIZE, socket.MSG_DONTWAIT):
+                self.pending[peer_rank] += data
+                self._drained_counts[peer_rank] += len(data)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
+
+    def compute_balance(self, engine: Engine | None) -> int:
+        """Return the bytes that have been written to the sockets, minus those read from them."""
+        peers = iterate_peers(engine) if engine else ()
+        return sum(peer.byte_balance for peer in peers) - self._drained_counts.total()
+
+    def drop_sockets(self, peer_ranks: Collection[int], engine: Engine | None) -> None:
+        """Close the drained sockets to `peer_ranks`, whose counts start again at 0."""
+        for connection, peer_rank in list(self.sockets.items()):
+            if peer_rank in peer_ranks:
+                connection.close()
+                del self.sockets[connection], self._drained_counts[peer_rank]
+                if engine and (peer := engine.peers[peer_rank]):
+                    peer.byte_balance = 0
+
+    def hand_over(self, engine: Engine) -> None:
+        """Move `pending` to the selected arena. No thread may run in `engine`."""
+        for peer_rank, data in self.pending.items():
+            link = get_send_link(engine, get_peer(engine, peer_rank))
+            backlog = store_bytes(_read_backlog(link) + data)
+            heap.free(link.backlog)
+            link.backlog, link.partial_header_size, engine.has_backlog = backlog, 0, True
+        self.pending.clear()
+
+    def save(
+        self,
+        engine: Engine | None,
+        layout: ChannelLayout,
+        memory: mmap.mmap,
+        ranks: range,
+        rank: int,
+    ) -> dict[int, bytes]:
+        """Return the unread bytes of `rank`, with those in the rings from its group's `ranks`."""
+        links = {peer.rank: peer.send_link for peer in (iterate_peers(engine) if engine else ())}
+        backlogs = {}
+        for peer_rank in {*links, *self.pending, *ranks}:
+            link = links.get(peer_rank, Link(0))
+            data = _read_backlog(link) + self.pending.get(peer_rank, b"")
+            if peer_rank in ranks:
+                indices = ranks.index(rank), ranks.index(peer_rank)
+                data += b"".join(_iterate_slots(link, data, layout, memory, *indices))
+            if data:
+                backlogs[peer_rank] = data
+        return backlogs
+
+
+def _read_backlog(link: Link) -> bytes:
+    """Return the bytes that have left `link`, and that the matcher has not seen."""
+    if link and link.backlog:
+        return read_allocation(link.backlog).data
+    return read_region(link.partial_header, link.partial_header_size).data if link else b""
+
+
+def _parse_header(data: bytes, offset: int) -> Header:
+    header = Header.create()
+    ctypes.memmove(header, data[offset : offset + HEADER_SIZE], HEADER_SIZE)
+    return header
+
+
+def _iterate_slots(
+    link: Link, backlog: bytes, layout: ChannelLayout, memory: mmap.mmap, receiver: int, sender: int
+) -> Iterator[bytes]:
+    """Yield the unread content of a ring as a socket would have it. It follows `backlog`."""
+    incoming = link.incoming if link else None
+    offset = incoming.header.size - incoming.offset if incoming else 0
+    while offset < len(backlog):
+        offset += HEADER_SIZE + _parse_header(backlog, offset).size
+    remaining_size, count = offset - len(backlog), link.ring.read_count if link else 0
+    while True:
+        start = (
+            layout.get_ring_offset(receiver, sender) + count % rings.SLOT_COUNT * rings.SLOT_SIZE
+        )
+        slot, count = memory[start : start + rings.SLOT_SIZE], count + 1
+        header = _parse_header(slot, 0)
+        if header.stamp != count & rings.STAMP_MASK:
+            return
+        if not remaining_size:
+            yield slot[:HEADER_SIZE]
+            remaining_size = header.size
+        start, size = start + HEADER_SIZE, min(remaining_size, rings.CELL_SIZE)
+        if header.size > rings.INLINE_SIZE:
+            (cell_index,) = struct.unpack_from("q", slot, HEADER_SIZE)
+            start = layout.get_cells_offset(sender) + cell_index * rings.CELL_STRIDE
+        yield memory[start : start + size]
+        remaining_size -= size
