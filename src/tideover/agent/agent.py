@@ -103,14 +103,13 @@ class Agent:
         pool = BufferPool(
             get_initial_budget(settings), settings.cache_directory or settings.work_directory
         )
-        rank_count, group_count = settings.parameters.group_size, settings.parameters.group_count
-        machine_rank_count = rank_count * (group_count if settings.is_loopback else 1)
+        cores = RankCores(settings.parameters.group_size, settings.machine_rank_count)
         self._context = context = NodeContext(
             settings=settings,
             job_id=job.job_id,
             store=network.partition.wrap_store(store),
             network=network,
-            cache=BundleCache(pool, self._submit, RankCores(rank_count, machine_rank_count)),
+            cache=BundleCache(pool, self._submit, cores),
             tasks=Tasks(self._handle_task_error),
             ticker=self._ticker,
             submit=self._submit,

@@ -63,7 +63,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         link_bytes_per_second: A cap on the node's piece transfers, in each direction.
         start_index: An outcome in the commit log up to this index belongs to an earlier run. None
             for the tail at the time when the agent starts.
-        may_bind: Ranks may bind themselves to cores.
+        may_bind: Ranks may be bound to cores.
         run_id: Agents with the same id share the `start_index` of the first of them.
         notify_command: The words of `--notify-command`, or none.
         resume_command: The command line that `tideover status` shows for a resume.
@@ -112,6 +112,11 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     def is_loopback(self) -> bool:
         """Whether all nodes of the job are on this machine."""
         return self.advertised_host in ("127.0.0.1", "localhost", "::1")
+
+    @property
+    def machine_rank_count(self) -> int:
+        """The number of the job's ranks that share this machine."""
+        return self.parameters.group_size * (self.parameters.group_count if self.is_loopback else 1)
 
     @property
     def piece_count(self) -> int:

@@ -102,6 +102,11 @@ def run_program(
         print_message(f"the job {node.job_name!r} failed: {outcome.message}")
         if settings.is_fresh:
             print_message("to resume the job, omit --fresh, which would discard it")
+        else:
+            print_message(
+                "the same command resumes it with the inputs that it first read; to start again "
+                "with corrected ones, add --fresh"
+            )
     if node.notify_command and not result.was_finished:
         _notify_outcome(node, outcome)
     if options.summary:

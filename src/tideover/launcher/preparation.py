@@ -46,7 +46,7 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         if previous is None and previous_log.read_job():
             raise create_running_error(node.store_location, node.job_name)
         discard_job(store, previous_log, lock)
-    job = register_job(store, proposed, node, is_exclusive=lock is not None)
+    job = register_job(store, proposed, node)
     if lock:
         lock.hold_lease(store)
     share_output(store, node.output_umask)

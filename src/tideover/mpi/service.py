@@ -103,6 +103,10 @@ class MpiService:
                 rank.owner.plane.wake_count += 1
                 os.eventfd_write(self._channels.get_doorbell(index), 1)
 
+    def list_pids(self) -> list[int]:
+        """Return the process of each rank that has attached the engine."""
+        return [rank.owner.pid for rank in self._ranks.values() if rank.owner is not None]
+
     def get_status(self) -> MpiStatus:
         ranks = self._ranks.values()
         return MpiStatus(

@@ -8,6 +8,7 @@ import struct
 
 from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule, compile_filter
 from tideover.support.libc import Call, read_memory
+from tideover.tracing.affinity import AFFINITY_CALLS
 from tideover.tracing.arch import Registers
 from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
@@ -123,7 +124,7 @@ def create_filter(is_restored: bool) -> bytes:
         **dict.fromkeys(_ALLOWED_CALLS, Rule(ALLOW)),
         **dict.fromkeys(_PRIVILEGED_CALLS, Rule(FAIL + errno.EPERM)),
         **dict.fromkeys(_REFUSED_OBJECTS, Rule(_REFUSE)),
-        **dict.fromkeys((*WRITING_CALLS, *SIZED_CALLS), Rule(_OBSERVE)),
+        **dict.fromkeys((*WRITING_CALLS, *SIZED_CALLS, *AFFINITY_CALLS), Rule(_OBSERVE)),
         **_create_argument_rules(),
         **dict.fromkeys(
             _parse_calls("rt_sigpending rt_sigqueueinfo rt_sigtimedwait semop semtimedop"),

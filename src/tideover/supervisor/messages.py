@@ -19,6 +19,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     Attributes:
         environment: The variables of every rank, without credentials.
         stdin_path: The standard input of rank 0, or None for that of `SupplyStdin`.
+        may_bind: Each rank has one busy thread, and this machine has a CPU for it.
         mount_directory: An empty directory for the sandbox's root.
         limit_offset: The position of the step limit in the shared words, in bytes.
         step_offsets: Likewise, for the step of each rank of the group.
@@ -37,6 +38,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     limit_offset: int
     step_offsets: tuple[int, ...]
     files: FileServerSettings
+    may_bind: bool = False
     reduction_order: ReductionOrder = "mpich"
 
     @property
@@ -178,6 +180,12 @@ class ErrorTextRead(Message, frozen=True):
     text: bytes
 
 
+class CoresBound(Message, frozen=True):
+    """The CPUs of the ranks that are bound now."""
+
+    cpus: tuple[int, ...]
+
+
 class RankExited(Message, frozen=True):
     """The rank's process tree has ended without an error, now or before the restored checkpoint."""
 
@@ -203,4 +211,13 @@ ToSupervisor = (
     | DropConnections
 )
 Reply = Restored | Position | Frozen | PiecesWritten
-Event = ConnectionRequest | LinkLost | Blocked | LinesRead | ErrorTextRead | RankExited | Failed
+Event = (
+    ConnectionRequest
+    | LinkLost
+    | Blocked
+    | LinesRead
+    | ErrorTextRead
+    | CoresBound
+    | RankExited
+    | Failed
+)

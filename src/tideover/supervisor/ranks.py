@@ -12,6 +12,7 @@ from tideover.mpi.service import MpiService
 from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
 from tideover.supervisor import messages
+from tideover.supervisor.binding import CoreBinding
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
 from tideover.supervisor.stdin import StdinPipe
 from tideover.supervisor.streams import RankStreams
@@ -43,6 +44,12 @@ class RankTrees:
             RankStreams(rank, position, send)
             for rank, position in enumerate(state.line_positions, start=settings.first_rank)
         ]
+        self.binding = CoreBinding(
+            sandbox.tracer.affinities,
+            mpi.list_pids,
+            lambda cpus: send(messages.CoresBound(cpus)),
+            is_enabled=settings.may_bind,
+        )
         self._settings = settings
         self._sandbox = sandbox
         self._mpi = mpi
@@ -103,6 +110,7 @@ class RankTrees:
         self.root_pids[:] = restore_trees(self._context, image, pages)
         self._mpi.restore(reader.get_section("mpi"))
         self.is_frozen = True
+        self.binding.suspend()
 
     def freeze(self) -> tuple[GroupWriter, list[FileReference]]:
         """Stop the parked ranks, and flush their mappings. After `RetryError`, call `thaw`."""
@@ -110,6 +118,7 @@ class RankTrees:
             return GroupWriter(self._get_state(), None, b""), []
         processes = self._sandbox.tracer.freeze(FREEZE_TIMEOUT_SECONDS)
         self.is_frozen = True
+        self.binding.suspend()
         if not {*self.root_pids} <= {None, *processes}:
             raise RetryError("a rank is exiting")
         if not self._mpi.is_parked():
@@ -124,6 +133,7 @@ class RankTrees:
         """Let the ranks go on, if they are frozen."""
         if self.is_frozen:
             self.is_frozen = False
+            self.binding.resume()
             self._sandbox.tracer.thaw()
 
     def _get_state(self) -> GroupState:

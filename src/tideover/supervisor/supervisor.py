@@ -1,6 +1,7 @@
 """The event loop of a sandbox's first process. It has one thread, which ptrace requires."""
 
 import contextlib
+import math
 import os
 import selectors
 import signal
@@ -114,9 +115,13 @@ class Supervisor:
         for descriptor in handlers:
             selector.register(descriptor, selectors.EVENT_READ)
         while True:
-            timeout_seconds = self._deadline - time.monotonic() if self._request else None
+            due_time = min(
+                self._trees.binding.due_time, self._deadline if self._request else math.inf
+            )
+            timeout_seconds = None if due_time == math.inf else due_time - time.monotonic()
             for key, _ in selector.select(timeout_seconds):
                 handlers[key.fd]()
+            self._trees.binding.update()
             self._report_exits()
             self._answer_request(is_due=time.monotonic() >= self._deadline)
 

@@ -13,6 +13,7 @@ from tideover.errors import ProgramError, RetryError
 from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing import kills, ptrace, safe_points
+from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import Registers
 from tideover.tracing.batch import CallBatch
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
@@ -67,6 +68,7 @@ class Tracer:
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
+        self.affinities = HiddenAffinities(self._tracees)
         self._events: list[TracerEvent] = []
         self._root_pids: set[int] = set()
         self._starting_pids: set[int] = set()  # These are still copies of this process.
@@ -287,6 +289,7 @@ class Tracer:
     def _get_tracee(self, tid: int) -> Tracee:
         if tid not in self._tracees:
             self._tracees[tid] = Tracee(int(procfs.read_status(tid)["Tgid"]), tid)
+            self.affinities.add_thread(tid)
             self._root_pids.discard(tid)  # An earlier process with this id may have been one.
         return self._tracees[tid]
 
@@ -296,6 +299,7 @@ class Tracer:
         self._root_pids.discard(tid)
         self._starting_pids.discard(tid)
         self._calls.forget_thread(tid)
+        self.affinities.bound_cpus.pop(tid, None)
 
     def _handle_stop(self, tracee: Tracee, status: int) -> None:
         tid, event, number = tracee.tid, status >> 16, os.WSTOPSIG(status)
@@ -357,6 +361,8 @@ class Tracer:
         if description := self._policy(tid, registers, ptrace.read_event_message(tid)):
             self._refuse_call(tracee, description)
             return
+        if registers.call_number in AFFINITY_CALLS:
+            self.affinities.begin_call(tracee, registers.call_number, registers.arguments[0])
         self._calls.begin_call(tracee, registers)
         kill_target = kills.find_kill_target(tracee.pid, registers)
         self._calls.record_kill(kill_target)

@@ -5,6 +5,8 @@ from pathlib import Path
 
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes.shared_words import LIMIT_OFFSET, get_step_offset
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.rank_environment import THREAD_COUNT_VARIABLES
 from tideover.filesystem.settings import FileServerSettings
 from tideover.sandbox.environment import create_rank_environment
 from tideover.supervisor.messages import GroupSettings
@@ -31,5 +33,13 @@ def create_group_settings(
         limit_offset=LIMIT_OFFSET,
         step_offsets=tuple(map(get_step_offset, range(parameters.group_size))),
         reduction_order=context.settings.reduction_order,
+        may_bind=_may_bind(context.settings),
         files=files,
     )
+
+
+def _may_bind(settings: NodeSettings) -> bool:
+    environment = os.environ | settings.program.variables
+    is_threaded = any(environment.get(name, "1") != "1" for name in THREAD_COUNT_VARIABLES)
+    has_cpus = settings.machine_rank_count <= len(os.sched_getaffinity(0))
+    return settings.may_bind and has_cpus and not is_threaded

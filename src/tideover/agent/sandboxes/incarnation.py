@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import sys
 from collections import deque
@@ -51,21 +52,11 @@ class Incarnation:
         self._replies: deque[tuple[messages.Message, type, asyncio.Future[Any]]] = deque()
         self._is_killed = False
         agent_end, supervisor_end = create_socket_pair()
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _NODE_SIGNALS)
-        try:
-            with supervisor_end:
-                self._process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", "tideover.supervisor"],
-                    stdin=supervisor_end.fileno(),
-                    stdout=subprocess.DEVNULL,
-                    env=environment,
-                )
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         self._channel = AsyncChannel(agent_end, _decoder, self._handle_message)
         self.send = self._channel.send
-        self._process_descriptor = open_process_descriptor(self._process.pid)
-        self._loop.add_reader(self._process_descriptor, self._handle_exit)
+        self._process: subprocess.Popen[bytes] | None = None
+        start = run_in_thread(_start_supervisor, supervisor_end, environment)
+        start.add_done_callback(self._watch_process)
 
     @property
     def is_awaited(self) -> bool:
@@ -100,9 +91,16 @@ class Incarnation:
         self._channel.read_available()
         self._is_killed = True
         self._channel.close()
-        if not self.exit_code.done():
+        if self._process and not self.exit_code.done():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self._process.pid, STOP_SIGNAL)
+
+    def _watch_process(self, start: "asyncio.Future[subprocess.Popen[bytes]]") -> None:
+        self._process = process = start.result()
+        descriptor = open_process_descriptor(process.pid)
+        self._loop.add_reader(descriptor, self._handle_exit, process, descriptor)
+        if self._is_killed:
+            self.kill()
 
     def _handle_message(self, message: messages.Reply | messages.Event) -> None:
         if isinstance(message, messages.Reply):
@@ -114,12 +112,26 @@ class Incarnation:
         elif not self._is_killed:
             self._handle_event(message)
 
-    def _handle_exit(self) -> None:
-        self._loop.remove_reader(self._process_descriptor)
-        os.close(self._process_descriptor)
+    def _handle_exit(self, process: "subprocess.Popen[bytes]", descriptor: int) -> None:
+        self._loop.remove_reader(descriptor)
+        os.close(descriptor)
         self._channel.read_available()
         self._channel.close()
-        self.exit_code.set_result(self._process.wait())
+        self.exit_code.set_result(process.wait())
         while self._replies:
             if not (future := self._replies.popleft()[2]).done():
                 future.set_exception(SandboxEndedError())
+
+
+def _start_supervisor(
+    connection: socket.socket, environment: dict[str, str]
+) -> "subprocess.Popen[bytes]":
+    """This blocks until the `exec`, and changes the signal mask of its thread."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, _NODE_SIGNALS)
+    with connection:
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", "tideover.supervisor"],
+            stdin=connection.fileno(),
+            stdout=subprocess.DEVNULL,
+            env=environment,
+        )

@@ -219,6 +219,7 @@ class SandboxInstance:
         incarnation, self._incarnation = self._incarnation, None
         if incarnation:
             incarnation.kill()
+        self._context.cache.cores.set_cpus(self.instance_id, ())
         self.links.detach()
         self.files.detach()
         return incarnation
@@ -272,6 +273,8 @@ class SandboxInstance:
                 self._get_rank(event.rank).blocked_call = event.description
                 if event.description:  # It may be a deadlock.
                     self._context.ticker.set_idle(False)
+            case messages.CoresBound():
+                self._context.cache.cores.set_cpus(self.instance_id, event.cpus)
             case messages.RankExited():
                 self._get_rank(event.rank).has_exited = True
                 self._await_end_if_exited()

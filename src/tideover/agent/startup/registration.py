@@ -66,16 +66,11 @@ def _hash_stdin(path: str | None) -> str | None:
 
 @refuse_rejected_requests()
 def register_job(
-    store: Store,
-    proposed: JobDescription,
-    settings: NodeSettings | None = None,
-    *,
-    is_exclusive: bool = False,
+    store: Store, proposed: JobDescription, settings: NodeSettings | None = None
 ) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
     A job from `--restart-from` that has ended before it saved a step takes the proposed program.
-    So does any job that has ended without a checkpoint, if the caller `is_exclusive`: has its lock.
     With the node's `settings`, logs and the like in an `--input` directory may differ.
 
     Raises:
@@ -101,11 +96,9 @@ def register_job(
             "the job exists in the store, and was not started with this --restart-from; nothing "
             "was changed. Choose another --job, or discard its state with --fresh."
         )
-    tail = log.read_tail()
+    tail = log.read_tail() if job.origin else None
     identity = tail.identity if tail and tail.identity else job.identity
-    is_correctable = tail is not None and (
-        is_unstarted(log, tail) if proposed.origin else is_exclusive and _has_saved_nothing(tail)
-    )
+    is_correctable = proposed.origin is not None and tail is not None and is_unstarted(log, tail)
     job = replace(job, identity=identity)
     if is_correctable:
         differences = []
@@ -140,7 +133,7 @@ def register_job(
         if identity != proposed.identity:
             log.append(tail.with_identity(proposed.identity))
             # Another node's record may have taken the slot.
-            return register_job(store, proposed, settings, is_exclusive=is_exclusive)
+            return register_job(store, proposed, settings)
     return job
 
 
@@ -150,10 +143,6 @@ def is_unstarted(log: CommitLog, tail: Record) -> bool:
         return False
     imported = log.read(1)
     return imported is not None and imported.commits == tail.commits
-
-
-def _has_saved_nothing(tail: Record) -> bool:
-    return tail.kind == "stop" and not (tail.commits or tail.revoked or tail.output)
 
 
 def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
