@@ -11,6 +11,7 @@ from pathlib import Path
 from tests.filesystem.channel import receive_object, send_object
 from tideover.errors import ProgramError
 from tideover.filesystem.file_system import FileSystem
+from tideover.filesystem.inputs.scanner import read_extended_attributes
 
 BLOCK_BYTES = 1 << 16
 
@@ -84,6 +85,7 @@ class PlainHost:
             mtime_ns=status.st_mtime_ns,
             link_target=target,
             is_readable=True,
+            extended_attributes=read_extended_attributes(path),
             link_paths=self._list_links(status),
         )
 

@@ -203,3 +203,15 @@ def test_copy_with_sendfile_has_the_newest_bytes(job):
         job[1].run("target = os.open('g', os.O_WRONLY | os.O_CREAT)")
         job[1].run("os.sendfile(target, source, 0, os.fstat(source).st_size)")
         assert job[2].run("Path('g').read_bytes()") == data
+
+
+@pytest.mark.parametrize(("mode", "size"), [(0x3, 8192), (0x11, 8192), (0x10, 9004)])
+def test_punched_or_zeroed_range_reads_as_zeros(job, path, mode, size):
+    job[1].run(MAP_FILE, path=path, is_writable=False)
+    source = """
+        descriptor = os.open(path, os.O_WRONLY)
+        ctypes.CDLL(None).fallocate(descriptor, mode, ctypes.c_long(4), ctypes.c_long(9000))
+    """
+    assert job[0].run(source, path=path, mode=mode) == 0
+    assert job[1].run("mapping[:8]") == b"host" + bytes(4)
+    assert job[2].run("Path(path).read_bytes()", path=path) == b"host".ljust(size, b"\0")

@@ -261,7 +261,7 @@ def test_outside_file_may_be_opened_for_update_and_read(job):
 def test_errors_that_the_program_sees(job):
     assert get_errno(job[0], "os.rename('input', '../moved')") == errno.EXDEV
     assert get_errno(job[0], "os.link('input', '../linked')") == errno.EXDEV
-    assert get_errno(job[0], "os.rename('.venv', 'other')") == errno.EBUSY
+    assert get_errno(job[0], "os.rmdir('.venv')") == errno.EBUSY
     assert get_errno(job[0], "os.stat('store/record')") == errno.ENOENT
     assert get_errno(job[0], "os.mkdir('x' * 256)") == errno.ENAMETOOLONG
     assert get_errno(job[0], "os.rmdir('inputs')") == errno.ENOTEMPTY
@@ -305,3 +305,38 @@ def test_snapshot_of_many_files_costs_what_changed(job):
     for old, new in zip(before, job.take_checkpoint(), strict=True):
         assert sum(map(len, old.segments)) > 10_000
         assert sum(map(len, set(new.segments) - set(old.segments))) < 1000
+
+
+def test_rename_of_a_directory_of_the_job_stops_it(job):
+    job[0].start("os.rename('.venv', 'other')")
+    assert f"renames '{job.launch_directory}/.venv'" in job.wait_for_failure()
+
+
+def test_exchange_swaps_a_file_and_a_directory(job):
+    source = "ctypes.CDLL(None).renameat2(-100, first, -100, second, 2)"
+    job[1].run("os.makedirs('a/b'); Path('a/b/f').write_text('nested'); os.chdir('a/b')")
+    assert job[0].run(source, first=b"input", second=b"a/b") == 0
+    assert job[0].run(source, first=b"input", second=b"absent") == -1
+    job.roll_back(job.take_checkpoint())
+    for group in (0, 2):
+        assert job[group].run("Path('input/f').read_text()") == "nested"
+        assert job[group].run("Path('a/b').read_bytes()") == b"host" * 2048
+    assert job[1].run("os.listdir()") == ["f"]
+
+
+def test_extended_attributes_are_shared_and_roll_back(job):
+    os.setxattr(job.launch_directory / "input", "user.origin", b"host")
+    job[0].run("os.setxattr('input', 'user.step', b'1' * 300)")
+    checkpoint = job.take_checkpoint()
+    job[1].run("os.removexattr('input', 'user.origin'); os.setxattr('input', 'user.step', b'2')")
+    source = "{name: os.getxattr('input', name) for name in os.listxattr('input')}"
+    assert job[2].run(source) == {"user.step": b"2"}
+    job.roll_back(checkpoint)
+    assert job[2].run(source) == {"user.origin": b"host", "user.step": b"1" * 300}
+    for call, expected in {
+        "getxattr('input', 'user.absent')": errno.ENODATA,
+        "removexattr('input', 'user.absent')": errno.ENODATA,
+        "setxattr('input', 'user.absent', b'', os.XATTR_REPLACE)": errno.ENODATA,
+        "setxattr('input', 'user.step', b'', os.XATTR_CREATE)": errno.EEXIST,
+    }.items():
+        assert get_errno(job[1], f"os.{call}") == expected

@@ -8,7 +8,7 @@ from tideover.filesystem.device import FuseDevice
 from tideover.filesystem.kernel_inodes import KernelInodes
 from tideover.filesystem.layout import Layout
 from tideover.filesystem.peers import Peers
-from tideover.filesystem.records import Placement
+from tideover.filesystem.records import ExtendedAttributes, Placement
 from tideover.filesystem.tables import TableSet
 
 
@@ -25,6 +25,8 @@ class HostStatus(Protocol):
     def is_readable(self) -> bool: ...
     @property
     def link_paths(self) -> tuple[bytes, ...]: ...
+    @property
+    def extended_attributes(self) -> ExtendedAttributes: ...
 
 
 class HostView(Protocol):

@@ -133,9 +133,12 @@ class FileRequests:
 
     async def _handle_fallocate(self, request: Request) -> bytes:
         offset, size, mode = fuse.FALLOCATE_IN.unpack_from(request.body)
-        if mode & ~fuse.FALLOC_FL_KEEP_SIZE:
-            raise_errno(errno.EOPNOTSUPP)
-        if not mode:
+        if mode & (fuse.FALLOC_FL_PUNCH_HOLE | fuse.FALLOC_FL_ZERO_RANGE):
+            end = min(offset + size, (await self.data.get_attributes(request.inode)).size)
+            for start in range(offset, end, fuse.MAX_TRANSFER_BYTES):
+                zeros = bytes(min(fuse.MAX_TRANSFER_BYTES, end - start))
+                await self.data.write(request.inode, start, zeros, is_mapped=False)
+        if not mode & fuse.FALLOC_FL_KEEP_SIZE:
             change = AttributeChange(minimum_size=offset + size)
             await self.data.set_attributes(request.inode, change)
             self._record_size(request.inode, offset + size)

@@ -9,6 +9,7 @@ from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.context import ContentStore, HostView, ServerContext
 from tideover.filesystem.device import FuseDevice
 from tideover.filesystem.directories import Directories
+from tideover.filesystem.extended_attributes import ExtendedAttributeRequests
 from tideover.filesystem.file_data import FileData
 from tideover.filesystem.file_requests import FileRequests
 from tideover.filesystem.inodes import Inodes
@@ -79,6 +80,7 @@ class FileSystem:
         self._listings = Listings(context, inodes, directories)
         names = NameRequests(context, namespace, data, caches)
         FileRequests(context, names, namespace, data, caches, locks, self._listings)
+        ExtendedAttributeRequests(context, inodes)
         collector = OrphanCollector(context, inodes, directories, data, caches, locks)
 
         async def serve_requests() -> None:

@@ -83,6 +83,7 @@ class Inodes:
                 path,
                 input_size=status.size,
                 is_read_only=is_read_only,
+                extended_attributes=status.extended_attributes,
             )
 
     async def add_linked_input(self, link_paths: tuple[bytes, ...]) -> int:

@@ -30,6 +30,10 @@ class Opcode(enum.IntEnum):
     WRITE = 16
     STATFS = 17
     RELEASE = 18
+    SETXATTR = 21
+    GETXATTR = 22
+    LISTXATTR = 23
+    REMOVEXATTR = 24
     FLUSH = 25
     INIT = 26
     OPENDIR = 27
@@ -56,6 +60,7 @@ class InitFlag(enum.IntFlag):
     PARALLEL_DIROPS = 1 << 18
     MAX_PAGES = 1 << 22
     CACHE_SYMLINKS = 1 << 23
+    HANDLE_KILLPRIV_V2 = 1 << 28  # Otherwise a GETXATTR precedes each cached write.
     INIT_EXT = 1 << 30
     DIRECT_IO_ALLOW_MMAP = 1 << 36
 
@@ -67,7 +72,8 @@ FATTR_ATIME, FATTR_MTIME, FATTR_FH, FATTR_ATIME_NOW, FATTR_MTIME_NOW = 16, 32, 6
 FOPEN_DIRECT_IO, FOPEN_KEEP_CACHE = 1, 2
 FMODE_EXEC = 0x20  # In the flags of an open for `execve`.
 WRITE_CACHE, READ_LOCKOWNER, LK_FLOCK, GETATTR_FH = 1, 2, 1, 1
-RENAME_NOREPLACE, FALLOC_FL_KEEP_SIZE = 1, 1
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE = 1, 2, 16
 NOTIFY_INVAL_INODE, NOTIFY_INVAL_ENTRY, NOTIFY_STORE = 2, 3, 4
 
 IN_HEADER = struct.Struct("<4xIQQ8xI4x")  # opcode, unique, nodeid, pid
@@ -84,6 +90,7 @@ LK_OUT = struct.Struct("<QQII")
 IOCTL_IN = struct.Struct("<Q4xI16x")  # fh, cmd
 IOCTL_OUT = bytes(16)
 FALLOCATE_IN = struct.Struct("<8xQQI")
+XATTR_HEADER = struct.Struct("<II")  # size, and the flags of a SETXATTR
 FORGET_ONE = struct.Struct("<QQ")
 STATFS_OUT = struct.Struct("<5Q3I28x")
 INVAL_INODE_OUT = struct.Struct("<Qqq")

@@ -225,24 +225,26 @@ class NameRequests:
         return b""
 
     async def _handle_rename(self, request: Request) -> bytes:
-        return await self._rename(request, 8, may_replace=True)
+        return await self._rename(request, 8, 0)
 
     async def _handle_rename2(self, request: Request) -> bytes:
         (flags,) = fuse.UINT32.unpack_from(request.body, 8)
-        if flags & ~fuse.RENAME_NOREPLACE:
+        if flags & ~(fuse.RENAME_NOREPLACE | fuse.RENAME_EXCHANGE):
             raise_errno(errno.EINVAL)
-        return await self._rename(request, 16, may_replace=not flags)
+        return await self._rename(request, 16, flags)
 
-    async def _rename(self, request: Request, names_offset: int, may_replace: bool) -> bytes:
+    async def _rename(self, request: Request, names_offset: int, flags: int) -> bytes:
         (new_parent_id,) = fuse.UINT64.unpack_from(request.body)
         new_parent = self._kernel.node_ids.get_inode(new_parent_id)
         old_name, new_name = _split_names(request.body, names_offset)[:2]
         old, new = (request.inode, old_name), (new_parent, new_name)
-        await self._namespace.rename(old, new, may_replace=may_replace)
+        await self._namespace.rename(old, new, flags)
         moved = self._kernel.find_name(old)
+        returned = self._kernel.find_name(new) if flags & fuse.RENAME_EXCHANGE else None
+        self._kernel.node_ids.move_directory(returned or 0, new_parent_id, request.node_id)
         self._kernel.node_ids.move_directory(moved or 0, request.node_id, new_parent_id)
         self._kernel.set_name(new, moved)
-        self._kernel.set_name(old, None)
+        self._kernel.set_name(old, returned)
         return b""
 
     async def _handle_link(self, request: Request) -> bytes:

@@ -15,6 +15,7 @@ from tideover.errors import ProgramError
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.directories import Directories, Parent
 from tideover.filesystem.inodes import Inodes
+from tideover.filesystem.kernel_protocol import RENAME_EXCHANGE, RENAME_NOREPLACE
 from tideover.filesystem.layout import Anchor, Zone
 from tideover.filesystem.records import Attributes, Entry, Name, is_private, raise_errno
 
@@ -109,23 +110,27 @@ class Namespace:
             await self._set_entry(name, None)
             await self._replace_name(entry.inode, name, None)
 
-    async def rename(self, old: Name, new: Name, *, may_replace: bool) -> None:
-        self._check_changeable(old)
-        self._check_changeable(new)
+    async def rename(self, old: Name, new: Name, flags: int) -> None:
+        """`flags` are those of renameat2(2)."""
+        for parent, name in (old, new):
+            if anchor := self._context.layout.get_anchors(parent).get(name):
+                raise ProgramError(
+                    f"the program renames {os.fsdecode(anchor.path)!r}, which is or contains one "
+                    "of the job's directories or a Python prefix; move its entries instead"
+                )
+            self._check_changeable((parent, name))
         if is_private(old[0]) != is_private(new[0]):
             raise_errno(errno.EXDEV)
-        if old == new or await self._rename_locked(old, new, may_replace, has_move_mutex=False):
+        if old == new or await self._rename_locked(old, new, flags, has_move_mutex=False):
             return
         owner = self._placement.group if is_private(old[0]) else 0
         await self._call(owner, self._directories.lock_name, _DIRECTORY_MOVE_MUTEX)
         try:
-            await self._rename_locked(old, new, may_replace, has_move_mutex=True)
+            await self._rename_locked(old, new, flags, has_move_mutex=True)
         finally:
             await self._call(owner, self._directories.unlock_name, _DIRECTORY_MOVE_MUTEX)
 
-    async def _rename_locked(
-        self, old: Name, new: Name, may_replace: bool, has_move_mutex: bool
-    ) -> bool:
+    async def _rename_locked(self, old: Name, new: Name, flags: int, has_move_mutex: bool) -> bool:
         """Return False, with no change, if the rename needs the mutex."""
         async with contextlib.AsyncExitStack() as stack:
             entries = {
@@ -133,24 +138,25 @@ class Namespace:
                 for name in sorted((old, new))
             }
             moved, replaced = entries[old], entries[new]
-            if moved is None:
+            if moved is None or (flags & RENAME_EXCHANGE and replaced is None):
                 raise_errno(errno.ENOENT)
-            if replaced and not may_replace:
+            if replaced and flags & RENAME_NOREPLACE:
                 raise_errno(errno.EEXIST)
             if replaced == moved:
                 return True
-            is_directory = moved.file_type == stat.S_IFDIR
-            if is_directory and old[0] != new[0]:
-                if not has_move_mutex:
-                    return False
-                await self._check_outside(new[0], moved.inode)
-            if replaced:
-                await self._prepare_removal(replaced, is_directory)
+            returned = replaced if flags & RENAME_EXCHANGE else None
+            for entry, parent in ((moved, new[0]), (returned, old[0])):
+                if entry and entry.file_type == stat.S_IFDIR and old[0] != new[0]:
+                    if not has_move_mutex:
+                        return False
+                    await self._check_outside(parent, entry.inode)
+            if replaced and not returned:
+                await self._prepare_removal(replaced, moved.file_type == stat.S_IFDIR)
             await self._set_entry(new, moved)  # Fails if that directory has been removed.
-            await self._set_entry(old, None)
+            await self._set_entry(old, returned)
             await self._replace_name(moved.inode, old, new)
             if replaced:
-                await self._replace_name(replaced.inode, new, None)
+                await self._replace_name(replaced.inode, new, old if returned else None)
         return True
 
     async def _check_outside(self, directory: int, moved: int) -> None:

@@ -17,6 +17,8 @@ PRIVATE_BIT = 1 << 61
 _NUMBER_MASK = PRIVATE_BIT - 1
 
 Name = tuple[int, bytes]  # A directory's inode, and a name in it.
+ExtendedAttributes = tuple[tuple[bytes, bytes], ...]  # Names and values.
+USER_NAME_PREFIX = b"user."  # Other extended attributes need privileges, or are access lists.
 
 
 class SystemCallError(OSError):
@@ -103,6 +105,7 @@ class Inode(msgspec.Struct, array_like=True, gc=False):
     is_changed: bool = False  # The job has created or changed it.
     is_read_only: bool = False
     is_anchor: bool = False  # A directory that is fixed at `host_path`.
+    extended_attributes: ExtendedAttributes = ()
 
     def get_attributes(self, inode: int) -> Attributes:
         return Attributes(

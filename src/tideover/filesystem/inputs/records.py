@@ -8,6 +8,7 @@ import msgspec
 from tideover.errors import ProgramError
 from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.extents import BLOCK_BYTES
+from tideover.filesystem.records import ExtendedAttributes
 
 # A file's digests are recorded in spans. A file of one span is small: it is stored with the job.
 SPAN_BLOCK_COUNT = 16
@@ -34,6 +35,7 @@ class InputEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     span_digests: tuple[bytes, ...] = ()
     inbox_digests: tuple[bytes, ...] = ()
     link_paths: tuple[bytes, ...] = ()
+    extended_attributes: ExtendedAttributes = ()
 
 
 class InputDirectory(msgspec.Struct, array_like=True):

@@ -24,6 +24,7 @@ from tideover.filesystem.inputs.records import (
     open_input,
     read_block,
 )
+from tideover.filesystem.records import USER_NAME_PREFIX, ExtendedAttributes
 
 # At a launch, the smallest files are hashed up to these totals.
 MAX_HASHED_BYTES = 512 << 20
@@ -114,6 +115,17 @@ def read_span(path: bytes, entry: InputEntry, index: int) -> list[bytes]:
     return blocks
 
 
+def read_extended_attributes(path: bytes) -> ExtendedAttributes:
+    """Return those of the user's namespace, or none if the file or its file system denies them."""
+    try:
+        names = map(os.fsencode, sorted(os.listxattr(path, follow_symlinks=False)))
+        return tuple(
+            (name, os.getxattr(path, name)) for name in names if name.startswith(USER_NAME_PREFIX)
+        )
+    except OSError:
+        return ()
+
+
 def _read_entry(path: bytes) -> InputEntry:
     status = os.lstat(path)
     return InputEntry(
@@ -124,6 +136,7 @@ def _read_entry(path: bytes) -> InputEntry:
         stat.S_ISREG(status.st_mode) and os.access(path, os.R_OK),
         status.st_ctime_ns,
         _compute_identity(status),
+        extended_attributes=read_extended_attributes(path),
     )
 
 
