@@ -16,7 +16,7 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.publications import FilePublications
 from tideover.agent.files.service import FileService
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.program import Program, SandboxOptions
+from tideover.agent.startup.program import Program
 from tideover.agent.tasks import Tasks
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import StoreError
@@ -149,12 +149,13 @@ class Job:
             identity={},
         )
         self.log.append(Record(index=0, kind="job", job=description))
-        options = SandboxOptions(
+        program = Program(
+            target="model",
             launch_directory=str(self.launch_directory),
             job_directories=(str(self.directory / "extra"),),
         )
         settings = NodeSettings(
-            program=Program("model", False, (), sandbox=options),
+            program=program,
             log_paths=(str(self.launch_directory / "store"),),
             parameters=Parameters(
                 group_count=group_count, group_size=0, failure_timeout_seconds=100

@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.file_storage.harness import MIB, on_all_stores, wait_until
-from tideover.filesystem.inputs import scanner, view
+from tideover.agent.files import store_requests
+from tideover.filesystem.inputs import registry, scanner, view
 from tideover.filesystem.inputs.records import SPAN_BYTES
 
 LARGE_DATA = random.Random(0).randbytes(SPAN_BYTES + 2 * MIB)
@@ -20,6 +21,7 @@ LARGE_DATA = random.Random(0).randbytes(SPAN_BYTES + 2 * MIB)
 def large_input(job, monkeypatch):
     """A file that is neither stored nor hashed at the launch."""
     monkeypatch.setattr(scanner, "MAX_HASHED_BYTES", MIB)
+    monkeypatch.setattr(store_requests, "HASHING_DELAY_SECONDS", 3600)
     (path := job.launch_directory / "forcing.bin").write_bytes(LARGE_DATA)
     os.utime(path, ns=(0, 1_700_000_000_123_456_789))
     return path
@@ -216,3 +218,18 @@ async def test_hard_links_of_an_input_know_each_other(job):
     group = await job.start()
     assert (await group.host.get_status(bytes(second))).link_paths == (bytes(first), bytes(second))
     assert (await group.host.get_status(bytes(single))).link_paths == ()
+
+
+async def test_unread_part_of_a_large_input_gets_a_digest(job, large_input, monkeypatch):
+    """The other file has the same size and time, as on a node with another data set."""
+    monkeypatch.setattr(store_requests, "HASHING_DELAY_SECONDS", 0)
+    monkeypatch.setattr(registry, "BATCH_SPAN_COUNT", 1)
+    group = await job.start()
+    await wait_until(lambda: sum("/digests/" in key for key in job.store.list_keys("claims")) == 2)
+    mtime_ns = large_input.stat().st_mtime_ns
+    overwrite_keeping_mtime(large_input, SPAN_BYTES + 5)
+    replace_with_copy(large_input, mtime_ns)
+    read = group.host.read(bytes(large_input), SPAN_BYTES, 10)
+    assert "has other bytes" in await job.expect_failure(read)
+    replace_with_copy(large_input, 0)
+    assert await group.host.read(bytes(large_input), 0, 10) == LARGE_DATA[:10]

@@ -81,6 +81,16 @@ def test_backup_of_a_running_job_gives_the_exact_output(model_job):
     model_job.assert_equal_to_mpiexec(sys.executable, "model.py", "2")
     assert read_files(directory / "unknown-output") == {"of_a_later_commit": b"unknown"}
 
+    # An outdated file of a backup that is restored in place, and the late upload of K19.
+    small_bytes = (job.output_path / "small_0_0").read_bytes()
+    for name in ("small_0_0", "scratch_1"):
+        (job.output_path / name).write_bytes(b"x" * len(small_bytes))
+        assert job.start(*list_arguments(model_job)).wait() == 1
+        assert f"{name!r}" in job.launcher.stderr
+        (job.output_path / name).unlink()
+    assert job.start(*list_arguments(model_job)).wait() == 0
+    (job.output_path / "small_0_0").write_bytes(small_bytes)
+
     shutil.copytree(directory.rename(directory.with_name("original")), directory)
     assert job.start(*list_arguments(model_job)).wait() == 0
     (job.output_path / "small_0_0").write_text("0 0")

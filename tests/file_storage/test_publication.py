@@ -152,6 +152,24 @@ async def test_stale_publisher_changes_nothing_after_the_output_commit(job):
     assert job.read_files() == {"series": b"12", "other": b""}
 
 
+async def test_upload_that_completes_after_its_abort_is_removed_again(job, monkeypatch):
+    """K19: the store applies the upload of a removed file during the final publication."""
+    group = await job.start()
+    inode = await group.create_file("scratch", b"1")
+    await job.commit()
+    group.remove_file(inode)
+    await group.create_file("result", b"2")
+
+    def complete_late_upload(key, *arguments, **options):
+        assert job.read_files() == {}
+        job.store.put("output/scratch", b"1")
+        return job.store.put_guarded(key, *arguments, **options)
+
+    monkeypatch.setattr(job.observed_store, "put_guarded", complete_late_upload)
+    await job.commit(is_final=True)
+    assert job.read_files() == {"result": b"2"}
+
+
 async def test_growing_file_is_written_twice(job):
     group, generator = await job.start(), random.Random(0)
     inode, data = group.add_file("history", 0), b""

@@ -1,40 +1,98 @@
-"""A node joins only with the packages of the job's first node."""
+"""A node joins only with the software of the job's first node."""
 
+import base64
+import hashlib
+import os
+import shutil
 import sys
 
 import pytest
 
 from tests.file_storage.harness import JOB_ID
-from tideover.agent.files import software
+from tideover.agent.files import installers, software
 from tideover.errors import ConfigurationError
 
 STANZA = "Package: {}\nStatus: install ok {}\nArchitecture: amd64\nVersion: {}\n\n"
+INSTALLED_FILES = {"solver.py": "order = 2", "libm.so": "code", "local.py": "value = 1"}
+
+
+class Machine:
+    """`libm.so` is of a system package, `solver.py` of a Python package, and `local.py` of none."""
+
+    def __init__(self, directory, store):
+        self.prefix, self.database, self._store = directory / "prefix", directory / "dpkg", store
+
+    def install(self, stanzas=(("libm", "installed", "2"),), script_digest="a", time=1000, **files):
+        shutil.rmtree(self.prefix, ignore_errors=True)
+        (self.prefix / "solver-1.0.dist-info").mkdir(parents=True)
+        (self.database / "info").mkdir(parents=True, exist_ok=True)
+        files = INSTALLED_FILES | files
+        digest = base64.urlsafe_b64encode(hashlib.sha256(files["solver.py"].encode()).digest())
+        files["solver-1.0.dist-info/RECORD"] = (
+            f"solver.py,sha256={digest.decode().rstrip('=')},1\n"
+            f"../bin/solve,sha256={script_digest},1\n"
+        )
+        files[self.database / "status"] = "".join(STANZA.format(*item) for item in stanzas)
+        files[self.database / "info/libm.list"] = f"/.\n{self.prefix}/libm.so\n"
+        for name, text in files.items():
+            (self.prefix / name).write_text(text)
+            os.utime(self.prefix / name, (time, time))
+        return self
+
+    def join(self, is_new=False):
+        software.check_software(self._store, JOB_ID, (), is_new)
 
 
 @pytest.fixture
-def join_node(store, tmp_path, monkeypatch):
-    monkeypatch.setattr(software, "DPKG_STATUS_PATH", tmp_path / "status")
-    monkeypatch.setattr(software, "list_read_only_directories", lambda: (str(tmp_path),))
-    monkeypatch.setattr(sys, "path", [str(tmp_path), *sys.path])
-    (tmp_path / "solver-1.0.dist-info").mkdir()
-
-    def join(stanzas=(("libm", "installed", "2"),), module_digest="a", script_digest="a"):
-        (tmp_path / "status").write_text("".join(STANZA.format(*item) for item in stanzas))
-        record = (
-            f"solver.py,sha256={module_digest},1\n../../../bin/solve,sha256={script_digest},1\n"
-        )
-        (tmp_path / "solver-1.0.dist-info" / "RECORD").write_text(record)
-        software.check_software(store, JOB_ID, software.list_packages())
-
-    join()
-    return join
+def machine(store, tmp_path, monkeypatch):
+    machine = Machine(tmp_path.resolve(), store)
+    monkeypatch.setattr(installers, "DPKG_DIRECTORY", machine.database)
+    for module in (installers, software):
+        monkeypatch.setattr(module, "list_read_only_directories", lambda: (str(machine.prefix),))
+    monkeypatch.setattr(sys, "path", [str(machine.prefix), *sys.path])
+    machine.install().join()
+    return machine
 
 
-def test_only_a_change_of_the_first_nodes_packages_is_refused(join_node):
-    join_node([("libm", "installed", "2"), ("htop", "installed", "3")], script_digest="b")
+def test_equal_installation_joins_with_other_times_and_a_further_system_package(machine):
+    stanzas = [("libm", "installed", "2"), ("htop", "installed", "3")]
+    machine.install(stanzas, script_digest="b", time=2000)
+    (machine.prefix / "solver.py").touch()
+    (machine.prefix / "__pycache__").mkdir()
+    (machine.prefix / "__pycache__/solver.pyc").touch()
+    machine.join()
+
+
+def test_other_package_is_refused(machine):
     with pytest.raises(ConfigurationError, match="libm:amd64 was 2 and is now 3"):
-        join_node([("libm", "installed", "3")])
+        machine.install([("libm", "installed", "3")]).join()
     with pytest.raises(ConfigurationError, match="libm:amd64 was 2 and is now missing"):
-        join_node([("libm", "config-files", "2")])
+        machine.install([("libm", "config-files", "2")]).join()
     with pytest.raises(ConfigurationError, match=r"Python package solver was 1\.0"):
-        join_node(module_digest="b")
+        machine.install(**{"solver.py": "order = 4"}).join()
+    (machine.install().prefix / "optional-1.dist-info").mkdir()
+    (machine.prefix / "optional-1.dist-info/RECORD").touch()
+    with pytest.raises(ConfigurationError, match="Python package optional was missing"):
+        machine.join()
+
+
+@pytest.mark.parametrize("name", [*INSTALLED_FILES, "sitecustomize.py"])
+def test_hand_edit_must_be_on_all_machines(machine, name):
+    def edit_file():
+        (machine.prefix / name).write_text(INSTALLED_FILES.get(name, "").upper())
+
+    edit_file()
+    with pytest.raises(ConfigurationError, match=f"{name}' was edited"):
+        machine.join()
+    machine.join(is_new=True)
+    with pytest.raises(ConfigurationError, match=f"{name}' was edited"):
+        machine.install().join()
+    edit_file()
+    machine.join()
+
+
+@pytest.mark.parametrize("name", ["solver.py", "local.py"])
+def test_removed_module_is_refused(machine, name):
+    (machine.prefix / name).unlink()
+    with pytest.raises(ConfigurationError, match=f"{name}' was edited, added or removed"):
+        machine.join()

@@ -34,7 +34,14 @@ def test_ignored_write_outside_the_job_stops_it_and_keeps_its_files(sandbox_job)
     job = sandbox_job.job
     (job.directory / "model.sh").write_text("echo kept > log; echo lost > /results; exit 0")
     layout = ["--nodes", 1, "--spares", 0, "--failure-timeout", "100s"]
-    launcher = job.start("--sandbox", *layout, "--exec", "sh", "model.sh")
+    launcher = job.start(*layout, "--exec", "sh", "model.sh")
     assert launcher.wait() == 1
     assert "the program writes '/results'" in launcher.stderr
     assert b"kept\n" in read_files(job.output_path.with_name("failures")).values()
+
+
+def test_copies_and_mappings_see_another_nodes_append(sandbox_job):
+    sandbox_job.add_programs(Path(__file__).with_name("programs") / "growing_file.py")
+    sandbox_job.start(2, 1, "growing_file.py")
+    sandbox_job.finish()
+    sandbox_job.assert_equal_to_mpiexec(sys.executable, "growing_file.py")

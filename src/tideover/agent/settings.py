@@ -100,6 +100,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     is_divergence_fatal: bool = True
     may_bind: bool = True
     ignored_checks: frozenset[Check] = frozenset()
+    is_local_node: bool = False  # Its launcher has checked this machine's software.
     ignored_files: tuple[str, ...] = ()
     run_id: str | None = None
     notice_source: NoticeSettings | None = None

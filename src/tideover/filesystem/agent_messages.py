@@ -140,6 +140,12 @@ class GetSpan(Message, frozen=True):
     may_store: bool
 
 
+class HashInputs(Message, frozen=True):
+    """The reply is empty, and means that every input of the launch has its digests."""
+
+    scope: int
+
+
 class ListInbox(Message, frozen=True):
     """The reply is the list of the inbox's files, as paths in the launch directory."""
 
@@ -152,7 +158,14 @@ class GetInboxEntry(Message, frozen=True):
 
 
 StoreRequest = (
-    StoreChunk | FetchChunk | StartInputs | GetDirectory | GetSpan | ListInbox | GetInboxEntry
+    StoreChunk
+    | FetchChunk
+    | StartInputs
+    | HashInputs
+    | GetDirectory
+    | GetSpan
+    | ListInbox
+    | GetInboxEntry
 )
 
 

@@ -98,6 +98,7 @@ class ForkServer:
         settings = replace(
             self._template,
             node_id=request.node_id,
+            is_local_node=True,
             failure_domain=request.failure_domain,
             work_directory=directories[0],
             cache_directory=self._template.cache_directory and directories[1],

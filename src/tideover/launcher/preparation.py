@@ -5,8 +5,8 @@ import time
 
 from tideover.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
 from tideover.admin.operations import ABANDONED_RUN_OUTCOME
-from tideover.agent.files.copied_store import is_new_copy, record_store_copy
-from tideover.agent.files.finished_output import check_copied_output
+from tideover.agent.files.copied_store import record_store_copy
+from tideover.agent.files.finished_output import check_finished_output
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
@@ -72,8 +72,8 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     if tail.kind != "finish":
         upgrade_job(store, node.token)
         record_store_copy(store, job)
-    elif tail.output and job.format_version == FORMAT_VERSION and is_new_copy(store, job):
-        check_copied_output(store, node, job.job_id, tail.output.checkpoint_id)
+    elif tail.output and job.format_version == FORMAT_VERSION:
+        check_finished_output(store, node, job, tail.output.checkpoint_id)
     return store, tail
 
 

@@ -1,69 +1,154 @@
 """Compares the software in a node's read-only directories with that of the job's first node.
 
-The file server does not see those directories, and a rank may load a library from them at any time.
-The comparison reads the installers' databases, since a walk of the directories takes seconds.
+The file server does not see those directories, and a rank may load a file from them at any time.
+The installers' databases describe most files. The others were edited or added by hand.
 """
 
 import contextlib
 import os
-import re
 import sys
+import zlib
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
+import xxhash
 
+from tideover.agent.files.installers import RUNTIME_PACKAGE_NAME, Installation, read_installation
 from tideover.checks import Check
 from tideover.errors import ConfigurationError
-from tideover.filesystem.content.chunks import compute_digest
-from tideover.filesystem.content.stored_records import get_record_prefix, read_or_create_record
-from tideover.sandbox.settings import is_below_any, list_read_only_directories
+from tideover.filesystem.content.stored_records import (
+    get_record_prefix,
+    put_record,
+    read_or_create_record,
+)
+from tideover.sandbox.settings import SPECIAL_DIRECTORIES, list_read_only_directories
 from tideover.store.base import Store
 
-DPKG_STATUS_PATH = Path("/var/lib/dpkg/status")
 MAX_LISTED_COUNT = 10
+# The newest files without an installer are hashed up to these totals. Any other needs its mtime.
+MAX_HASHED_BYTES = 128 << 20
+MAX_HASHED_FILE_COUNT = 3000
+# These describe the machine, or are generated anew for each one.
+_SKIPPED_PATHS = {
+    *SPECIAL_DIRECTORIES,
+    *("/etc", "/sys", "/usr/src", "/usr/lib/firmware", "/usr/lib/modules", "/usr/lib/udev"),
+    *(f"/usr/share/{name}" for name in ("doc", "icons", "info", "man", "mime")),
+    str(Path(__file__).parents[2]),  # A later release resumes the job.
+}
+_SKIPPED_NAMES = {"__pycache__", "conda-meta", ".uuid", ".lock"}
 
 
-def list_packages() -> dict[str, str]:
-    """Return the version of each installed Debian, conda and Python package, except tideover."""
-    packages = {}
-    with contextlib.suppress(FileNotFoundError):
-        for stanza in DPKG_STATUS_PATH.read_text(errors="replace").split("\n\n"):
-            fields = dict(re.findall(r"^(\w+): (.*)$", stanza, re.MULTILINE))
-            if fields.get("Status", "").endswith(" installed"):
-                name = f"{fields['Package']}:{fields['Architecture']}"
-                packages[f"the system package {name}"] = fields["Version"]
-    for path in Path(sys.base_prefix).glob("conda-meta/*-*-*.json"):
-        name, version, build = path.stem.rsplit("-", 2)
-        packages[f"the conda package {name}"] = f"{version} {build}"
-    read_only_directories = list_read_only_directories()
-    for directory in reversed(sys.path):  # An earlier directory hides a later one's package.
-        if is_below_any(os.path.realpath(directory), read_only_directories):
-            for path in Path(directory).glob("*.dist-info/RECORD"):
-                name, _, version = path.parent.stem.partition("-")
-                packages[f"the Python package {name.lower()}"] = f"{version} ({_hash_record(path)})"
-    packages.pop("the Python package tideover", None)
-    return packages
+class LocalFile(msgspec.Struct, array_like=True, gc=False):
+    """A file that no installer has written in this version."""
+
+    size: int
+    mtime_seconds: int
+    digest: bytes = b""
 
 
-def check_software(store: Store, job_id: str, packages: dict[str, str]) -> None:
-    """Raise `ConfigurationError` unless `packages` has all those of the first caller's."""
-    data = read_or_create_record(store, f"{get_record_prefix(job_id)}/software", lambda: packages)
-    differences = [
-        f"  {name} was {version} and is now {packages.get(name, 'missing')}\n"
-        for name, version in sorted(msgspec.msgpack.decode(data, type=dict[str, str]).items())
-        if packages.get(name) != version
-    ]
+class Software(msgspec.Struct):
+    """The versions of the `packages` by their descriptions, and the other `files` by path."""
+
+    packages: dict[str, str]
+    files: dict[bytes, LocalFile]
+
+
+def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_new: bool) -> None:
+    """Raise `ConfigurationError` unless this machine has the software of the first caller.
+
+    If the job `is_new`, it has saved nothing, and this machine's software replaces the record.
+    """
+    installation, key = read_installation(), f"{get_record_prefix(job_id)}/software"
+    files = dict(_list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)))
+
+    def encode_software() -> bytes:
+        _hash_newest_files(files)
+        return zlib.compress(msgspec.msgpack.encode(Software(installation.packages, files)), 1)
+
+    if is_new:
+        put_record(store, key, encode_software())
+    data = msgspec.msgpack.decode(read_or_create_record(store, key, encode_software))
+    first = msgspec.msgpack.decode(zlib.decompress(data), type=Software)
+    differences = _compare_packages(first.packages, installation.packages) or _compare_files(
+        first.files, files
+    )
     if differences:
         raise ConfigurationError(
-            f"this machine differs from the job's first one in {len(differences)} packages:\n"
-            + "".join(differences[:MAX_LISTED_COUNT])
-            + "Install those versions, or, if the program uses none of these packages, pass "
-            + f"{Check.SOFTWARE.option}."
+            f"this machine differs from the job's first one in {len(differences)} packages or "
+            "files:\n"
+            + "".join(f"  {item}\n" for item in differences[:MAX_LISTED_COUNT])
+            + f"Make them equal, or, if the program uses none, pass {Check.SOFTWARE.option}."
         )
 
 
-def _hash_record(path: Path) -> str:
-    """Scripts, byte code and the installer's own files differ between equal installations."""
-    lines = path.read_bytes().splitlines()
-    kept = (line for line in lines if not re.search(rb"^\.\./|\.dist-info/|\.pyc,", line))
-    return compute_digest(b"\n".join(sorted(kept))).hex()[:16]
+def _compare_packages(first: Mapping[str, str], present: Mapping[str, str]) -> list[str]:
+    """A further Python package counts, since libraries use optional ones that they find."""
+    return [
+        f"{name} was {first.get(name, 'missing')} and is now {present.get(name, 'missing')}"
+        for name in sorted({*first, *(name for name in present if name.startswith("the Python"))})
+        if first.get(name) != present.get(name) and name != RUNTIME_PACKAGE_NAME
+    ]
+
+
+def _compare_files(
+    first: Mapping[bytes, LocalFile], present: Mapping[bytes, LocalFile]
+) -> list[str]:
+    def is_equal(path: bytes) -> bool:
+        if (expected := first.get(path)) is None:
+            return False
+        if (file := present.get(path)) is None or expected.digest:
+            return bool(expected.digest) and expected.digest == _compute_digest(path, file)
+        return (file.size, file.mtime_seconds) == (expected.size, expected.mtime_seconds)
+
+    return [
+        f"the file {os.fsdecode(path)!a} was edited, added or removed on one of them"
+        for path in sorted({*first, *present})
+        if not is_equal(path)
+    ]
+
+
+def _list_local_files(
+    installation: Installation, skipped_paths: set[str]
+) -> Iterator[tuple[bytes, LocalFile]]:
+    directories = [path for path in list_read_only_directories() if path not in skipped_paths]
+    import_paths = set(map(os.path.realpath, sys.path))
+    while directories:
+        with contextlib.suppress(OSError), os.scandir(directories.pop()) as entries:
+            for entry in entries:
+                if entry.path in skipped_paths or entry.name in _SKIPPED_NAMES:
+                    continue
+                if entry.is_dir(follow_symlinks=False):
+                    # A virtual environment does not see the packages of its base.
+                    is_unused = entry.name == "site-packages" and entry.path not in import_paths
+                    if not is_unused and not entry.name.endswith(".dist-info"):
+                        directories.append(entry.path)
+                elif entry.is_file(follow_symlinks=False):
+                    status = entry.stat(follow_symlinks=False)
+                    if not installation.has_file(entry.path, status):
+                        file = LocalFile(status.st_size, int(status.st_mtime))
+                        yield os.fsencode(entry.path), file
+    for path in installation.list_removed_files():
+        yield os.fsencode(path), LocalFile(-1, 0)
+
+
+def _hash_newest_files(files: Mapping[bytes, LocalFile]) -> None:
+    byte_count, paths = 0, sorted(files, key=lambda path: -files[path].mtime_seconds)
+    for path in paths[:MAX_HASHED_FILE_COUNT]:
+        if byte_count + files[path].size <= MAX_HASHED_BYTES:
+            byte_count += files[path].size
+            files[path].digest = _compute_digest(path, None)
+
+
+def _compute_digest(path: bytes, file: LocalFile | None) -> bytes:
+    """Return no bytes if `path` cannot be read."""
+    if file and file.digest:
+        return file.digest
+    digest = xxhash.xxh3_128()
+    try:
+        with open(path, "rb", buffering=0) as stream:
+            while block := stream.read(1 << 20):
+                digest.update(block)
+    except OSError:
+        return b""
+    return digest.digest()

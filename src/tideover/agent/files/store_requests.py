@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 
 import msgspec
 
@@ -15,6 +16,8 @@ from tideover.filesystem.settings import FileServerSettings
 from tideover.store.commit_log import CommitLog
 
 FIRST_POLL_SECONDS = 0.02
+# The hashing of large inputs leaves the disk and the store to a launch, a restore and the ranks.
+HASHING_DELAY_SECONDS, HASHING_TIME_SHARE = 10.0, 0.2
 
 
 class PollDelay:
@@ -44,7 +47,18 @@ class StoreRequests:
         """Return the reply, after any outage. A `TideoverError` must stop the job."""
         if isinstance(request, messages.StartInputs):
             return b"%d" % await self._start_inputs()
+        if isinstance(request, messages.HashInputs):
+            await self._hash_inputs(self._get_registry(request.scope))
+            return b""
         return await self._context.call_store(self._execute_blocking, request)
+
+    async def _hash_inputs(self, registry: InputRegistry) -> None:
+        """Give digests to the inputs that were too large for the launch."""
+        await asyncio.sleep(HASHING_DELAY_SECONDS)
+        for batch in await self._context.call_store(registry.list_unhashed_batches):
+            start_time = time.monotonic()
+            await self._context.call_store(registry.hash_batch, *batch)
+            await asyncio.sleep((time.monotonic() - start_time) * (1 / HASHING_TIME_SHARE - 1))
 
     async def _start_inputs(self) -> int:
         """Return once the launch directory is recorded. Only the first group walks it."""

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tideover.agent.files.software import check_software, list_packages
+from tideover.agent.files.software import check_software
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY, LEVEL_KEY, RECIPROCAL_KEY
 from tideover.agent.startup.input_comparison import compare_identities, list_log_names
@@ -124,8 +124,8 @@ def register_job(
             + f" {advice}"
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    if settings and Check.SOFTWARE not in settings.ignored_checks:
-        check_software(store, job.job_id, list_packages())
+    if settings and Check.SOFTWARE not in settings.ignored_checks and not settings.is_local_node:
+        check_software(store, job.job_id, settings.hidden_paths, bool(tail and is_correctable))
     if tail and is_correctable:  # A correction need not change the identity.
         logs = RankLogWriter(store, job.job_id)
         logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))

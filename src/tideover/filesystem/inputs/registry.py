@@ -4,6 +4,7 @@ A record is created if absent, before any rank sees what it describes. So it hol
 and through every rollback.
 """
 
+import contextlib
 import functools
 import os
 import stat
@@ -13,6 +14,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
+from tideover.errors import ProgramError
 from tideover.filesystem.content.chunks import compute_digest, download_chunk, upload_chunk
 from tideover.filesystem.content.extents import BLOCK_BYTES, split_range
 from tideover.filesystem.content.stored_records import (
@@ -22,6 +24,7 @@ from tideover.filesystem.content.stored_records import (
 )
 from tideover.filesystem.inputs.records import (
     SPAN_BLOCK_COUNT,
+    SPAN_BYTES,
     InputDirectory,
     InputEntry,
     InputSpan,
@@ -30,11 +33,17 @@ from tideover.filesystem.inputs.records import (
     is_below,
     read_verified_block,
 )
-from tideover.filesystem.inputs.scanner import read_span, scan_directory, scan_trees
+from tideover.filesystem.inputs.scanner import (
+    compute_span_digest,
+    read_span,
+    scan_directory,
+    scan_trees,
+)
 from tideover.filesystem.settings import FileServerSettings
 from tideover.store.base import Store
 
 INBOX_DIRECTORY_NAME = "inbox"
+BATCH_SPAN_COUNT = 16
 
 _entry_decoder: msgspec.msgpack.Decoder[InputEntry | None] = msgspec.msgpack.Decoder(
     InputEntry | None
@@ -102,12 +111,41 @@ class InputRegistry:
         """Return an `InputSpan`. Raise `ProgramError` if it is new and the file has changed."""
 
         def create_span() -> InputSpan:
-            blocks = read_span(path, entry, index)
+            batch_index, position = divmod(index, BATCH_SPAN_COUNT)
+            key = self._get_batch_key(path, entry, batch_index)
+            data = None if entry.span_digests else read_record(self._store, key)
+            digest = msgspec.msgpack.decode(data)[position] if data else b""
+            blocks = read_span(path, entry, index, digest)
             digest_block = self._upload_block if may_store else compute_digest
             return InputSpan(tuple(map(digest_block, blocks)), may_store)
 
         key = f"{self._prefix}/spans/{get_span_name(path, entry, index)}"
         return read_or_create_record(self._store, key, create_span)
+
+    def list_unhashed_batches(self) -> list[tuple[bytes, InputEntry, int]]:
+        """Return the arguments of `hash_batch` for the index's files, the smallest file first."""
+        batches = [
+            (os.path.join(path, name), entry, index)
+            for path, data in self.create_index().items()
+            for name, entry in msgspec.msgpack.decode(data, type=InputDirectory).entries.items()
+            if entry.is_readable and not entry.span_digests
+            for index in range(-(-entry.size // (BATCH_SPAN_COUNT * SPAN_BYTES)))
+        ]
+        keys = set(self._store.list_keys(f"{self._prefix}/digests") if batches else ())
+        batches = [item for item in batches if self._get_batch_key(*item) not in keys]
+        return sorted(batches, key=lambda item: item[1].size)
+
+    def hash_batch(self, path: bytes, entry: InputEntry, batch_index: int) -> None:
+        """Record the digests of consecutive spans, unless this node's file has changed."""
+
+        def compute_digests() -> list[bytes]:
+            indices = range(-(-entry.size // SPAN_BYTES))[batch_index * BATCH_SPAN_COUNT :]
+            spans = (read_span(path, entry, index) for index in indices[:BATCH_SPAN_COUNT])
+            return list(map(compute_span_digest, spans))
+
+        with contextlib.suppress(ProgramError):  # It stops the job only if the program reads it.
+            key = self._get_batch_key(path, entry, batch_index)
+            read_or_create_record(self._store, key, compute_digests)
 
     def get_inbox_entry(self, path: bytes) -> bytes:
         """Return the `InputEntry` of the first file that the inbox had for `path`, or None."""
@@ -161,6 +199,9 @@ class InputRegistry:
         if not directory.is_listable:
             directory = self._find_directory(parent, name)
         return directory.entries.get(name)
+
+    def _get_batch_key(self, path: bytes, entry: InputEntry, batch_index: int) -> str:
+        return f"{self._prefix}/digests/{get_span_name(path, entry, batch_index)}"
 
     def _read_directory(self, path: bytes, name: bytes) -> InputDirectory:
         return msgspec.msgpack.decode(self.get_directory(path, name), type=InputDirectory)

@@ -95,8 +95,11 @@ def scan_trees(
     return directories
 
 
-def read_span(path: bytes, entry: InputEntry, index: int) -> list[bytes]:
-    """Return the blocks of a span. Raise `ProgramError` if the file is not that of `entry`."""
+def read_span(path: bytes, entry: InputEntry, index: int, digest: bytes = b"") -> list[bytes]:
+    """Return the blocks of a span. Raise `ProgramError` if the file is not that of `entry`.
+
+    `digest` is a result of `compute_span_digest`, for an `entry` that has none.
+    """
     end_index = min((index + 1) * SPAN_BLOCK_COUNT, -(-entry.size // BLOCK_BYTES))
     try:
         with open(open_input(path), "rb", buffering=0) as file:
@@ -105,8 +108,8 @@ def read_span(path: bytes, entry: InputEntry, index: int) -> list[bytes]:
             status = os.fstat(file.fileno())
     except OSError as error:
         raise create_input_error(path, f"cannot be read on this node ({error.strerror})") from error
-    if entry.span_digests:
-        is_equal = _compute_span_digest(blocks) == entry.span_digests[index]
+    if digest := entry.span_digests[index] if entry.span_digests else digest:
+        is_equal = compute_span_digest(blocks) == digest
         reason = None if is_equal else "has other bytes on this node"
     else:
         reason = _describe_change(entry, status)
@@ -149,7 +152,7 @@ def _compute_identity(status: os.stat_result) -> int:
     return xxhash.xxh3_64_intdigest(b"%s %d %d" % (_read_boot_id(), status.st_dev, status.st_ino))
 
 
-def _compute_span_digest(blocks: list[bytes]) -> bytes:
+def compute_span_digest(blocks: list[bytes]) -> bytes:
     return compute_digest(b"".join(map(compute_digest, blocks)))
 
 
@@ -203,5 +206,5 @@ def _hash_smallest_files(directories: dict[bytes, InputDirectory]) -> None:
             spans = (
                 read_span(file_path, entries[name], item) for item in range(-(-size // SPAN_BYTES))
             )
-            digests = tuple(map(_compute_span_digest, spans))
+            digests = tuple(map(compute_span_digest, spans))
             entries[name] = replace(entries[name], span_digests=digests)

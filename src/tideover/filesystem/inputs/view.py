@@ -67,6 +67,7 @@ class HostView:
     ) -> None:
         self.scope = 0
         self._call_agent = call_agent
+        self._is_first_group = settings.group == 0
         self._report_problem = report_problem
         self._shared_directories = [os.fsencode(path) for path in settings.shared_directories]
         self._hidden_paths = frozenset(map(os.fsencode, settings.hidden_paths))
@@ -93,6 +94,8 @@ class HostView:
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise CorruptDataError(f"the piece's input records are invalid: {error}") from error
         self._refresh_inbox()
+        if self._is_first_group:
+            self._hashing = asyncio.ensure_future(self._call_agent(messages.HashInputs(scope)))
 
     def save(self) -> bytes:
         return msgspec.msgpack.encode(self._records)
