@@ -32,6 +32,8 @@ class InitialFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     Attributes:
         path: Absolute, and below a shared directory. Missing parents are created.
         first_path: For a further hard link, the `path` of the file. Its other fields are ignored.
+        input_path: In place of `ranges`, the host's file that has the `input_size` bytes.
+        is_changed: If False, it is an input, which is published only after a change.
     """
 
     path: bytes
@@ -40,6 +42,9 @@ class InitialFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ranges: tuple[ChunkRange, ...] = ()
     link_target: bytes = b""
     first_path: bytes | None = None
+    input_path: bytes | None = None
+    input_size: int = 0
+    is_changed: bool = True
 
 
 class _GroupTables:
@@ -109,14 +114,15 @@ class InitialTables:
             tables.stripes[inode] = dict.fromkeys(range(1, -(-size // STRIPE_BYTES)), group)
         tables.inodes[inode] = Inode(
             file.mode,
-            size + len(file.link_target),
+            size + len(file.link_target) + file.input_size,
             file.mtime_ns,
             file.mtime_ns,
             file.mtime_ns,
             (),
             file.link_target,
-            file.path if stat.S_ISDIR(file.mode) else None,
-            has_content=True,
-            is_changed=True,
+            file.path if stat.S_ISDIR(file.mode) else file.input_path,
+            input_size=file.input_size,
+            has_content=file.input_path is None,
+            is_changed=file.is_changed,
         )
         return inode

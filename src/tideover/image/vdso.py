@@ -11,9 +11,10 @@ import os
 import struct
 from collections.abc import Sequence
 
+from tideover.errors import RetryError
 from tideover.image import arch
 from tideover.image.contents import PagePlan, PageSections, open_descriptor, open_memory_source
-from tideover.image.errors import RestoreError, refuse_object
+from tideover.image.errors import RestoreError
 from tideover.image.records import Vdso
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import Call
@@ -47,7 +48,7 @@ def save_vdso(
     address = dict(struct.iter_unpack("QQ", auxiliary_vector)).get(_AT_SYSINFO_EHDR)
     code = next((mapping for mapping in mappings if mapping.start == address), None)
     if code is None:
-        refuse_object(owner, "a vDSO that it has moved or unmapped")
+        raise RetryError(f"{owner} has moved or unmapped its vDSO")
     source = functools.partial(open_memory_source, pid)
     runs = pages.add_ranges(section, source, [(code.start, code.end)])
     return Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))

@@ -90,7 +90,7 @@ _REFUSED_VARIANTS: dict[int, str] = {
     Call.CLONE: "a task that shares only some of its memory, descriptors and directories",
     Call.UNSHARE: "a thread with its own descriptors, directories or semaphore adjustments",
     Call.FCNTL: "a lease or a directory notification",
-    Call.PRCTL: "a seccomp filter or a changed memory layout",
+    Call.PRCTL: "a seccomp filter",
 }
 
 _CLONE_VM, _CLONE_FS, _CLONE_FILES, _CLONE_SIGHAND = 0x100, 0x200, 0x400, 0x800
@@ -99,11 +99,11 @@ _CLONE_NAMESPACES, _CLONE_NEWTIME = 0x7E020000, 0x80
 _THREAD_FLAGS = _CLONE_VM | _CLONE_FS | _CLONE_FILES | _CLONE_SIGHAND | _CLONE_THREAD
 _SHARING_FLAGS = _THREAD_FLAGS | _CLONE_VFORK | _CLONE_PARENT | _CLONE_UNTRACED
 _F_SETLEASE, _F_NOTIFY = 1024, 1026
-_PR_SET_SECCOMP, _PR_SET_MM = 22, 35
-# The dumpable flag, name, timer slack, subreaper flag, no_new_privs, huge page flag,
+_PR_SET_SECCOMP = 22
+# The dumpable flag, name, timer slack, memory bounds, subreaper flag, no_new_privs, huge page flag,
 # names of mappings and Yama's tracer, then the options that only read, or concern capabilities.
 _PROCESS_OPTIONS = (
-    *(3, 4, 15, 16, 29, 30, 36, 37, 38, 39, 41, 42, 0x53564D41, 0x59616D61),
+    *(3, 4, 15, 16, 29, 30, 35, 36, 37, 38, 39, 41, 42, 0x53564D41, 0x59616D61),
     *(2, 7, 8, 21, 23, 24, 25, 27, 28, 34, 40, 47, 52, 0x41555856),
 )
 # ARCH_SET_GS to ARCH_GET_GS, ARCH_GET_CPUID, and ARCH_GET_XCOMP_SUPP to ARCH_REQ_XCOMP_PERM.
@@ -181,7 +181,7 @@ def _create_argument_rules() -> dict[int, Rule]:
             FAIL + errno.EINVAL,
             _match_values(0, (PR_SET_PDEATHSIG,), _OBSERVE)
             + _match_values(0, _PROCESS_OPTIONS, ALLOW)
-            + _match_values(0, (_PR_SET_SECCOMP, _PR_SET_MM), _REFUSE),
+            + _match_values(0, (_PR_SET_SECCOMP,), _REFUSE),
         ),
         Call.ARCH_PRCTL: Rule(FAIL + errno.EINVAL, _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)),
         Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
