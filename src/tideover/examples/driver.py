@@ -110,7 +110,7 @@ def _write_output(job: Job, block: Block, state: State, step_count: int) -> None
 
 
 def _write_timing_file(comm: Any, path: Path, start_time: float, end_times: Any) -> None:
-    """Write the earliest time over the ranks, since a replaced rank has lost its earlier times."""
+    """Write the earliest time over the ranks. A step that was rolled back has its last time."""
     rank_times = comm.gather(np.append(start_time, end_times))
     if comm.rank == 0:
         times = [None if math.isinf(value) else value for value in np.min(rank_times, 0).tolist()]
@@ -126,7 +126,7 @@ def run_model(
         size = " ".join(map(str, block.global_shape))
         (job.output_directory / "log.txt").write_text(f"size {size} ranks {comm.size}\n")
     time.sleep(options.setup_seconds)
-    # Times differ between processes, so they must stay out of the state.
+    # Times differ between runs, so they must stay out of the state.
     end_times = np.full(options.steps if options.timing_file else 0, math.inf)
 
     def advance(state: State, step: int) -> None:
@@ -136,7 +136,7 @@ def run_model(
         if options.output_interval and (step + 1) % options.output_interval == 0:
             _write_output(job, block, state, step + 1)
         if options.timing_file:
-            end_times[step] = min(end_times[step], time.time())
+            end_times[step] = time.time()
 
     start_time = time.time()
     job.run(advance, state, step_count=options.steps)

@@ -13,14 +13,14 @@ def main(arguments: Sequence[str] | None = None) -> None:
     parser = driver.create_parser("stencil", __doc__, block_size=32, step_count=1000)
     parser.add_argument("--land", action="store_true", help="add coasts and a sea floor")
     parser.add_argument(
-        "--copy-capture", action="store_true", help="let checkpoints copy the field, for comparison"
+        "--copy-capture", action="store_true", help="omit job.discard, for comparison"
     )
     options = parser.parse_args(arguments)
     job = tideover.init()
     block = driver.create_rank_block(job, parser, options)
     seed = np.uint64(options.seed)
 
-    # Constants and scratch memory are not state: every process creates them in set-up.
+    # Constants and scratch memory are not state: --restart-from creates them in set-up.
     levels = [job.create_array(block.field_shape) for _ in range(2)]
     exchanges = [HaloExchange(job.comm, block, level) for level in levels]
     depths = np.full(block.shape[:2], block.shape[2], np.int64)
@@ -32,7 +32,7 @@ def main(arguments: Sequence[str] | None = None) -> None:
     exchanges[0].exchange_halo()
 
     def advance_model(state: driver.State) -> None:
-        # The state alone determines which level is scratch, also after a restore.
+        # The state alone determines which level is scratch, also after --restart-from.
         target_index = 1 if state["field"] is levels[0] else 0
         target, exchange = levels[target_index], exchanges[target_index]
         if not options.copy_capture:

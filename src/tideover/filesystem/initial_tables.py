@@ -16,6 +16,8 @@ from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
 
 DIRECTORY_MODE = stat.S_IFDIR | 0o755
+# As the mode of an `InitialFile`: the host's file of that path is removed.
+REMOVED_MODE = 0
 
 
 class ChunkRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -92,12 +94,15 @@ class InitialTables:
             self._add_file(InitialFile(directory, DIRECTORY_MODE, file.mtime_ns))
         parent = self._inodes[directory]
         name, owner = (parent, basename), self._placement.get_entry_owner(parent, basename)
+        self._get_home(parent).shards.setdefault(parent, Shards()).change_times[owner] = 0
+        if file.mode == REMOVED_MODE:
+            self._groups[owner].entries[name] = Entry(0, 0)
+            return
         inode = self._inodes[file.first_path] if file.first_path else self._add_inode(file, owner)
         record = self._get_home(inode).inodes[inode]
         record.names += (name,)
         self._inodes[file.path] = inode
         self._groups[owner].entries[name] = Entry(inode, stat.S_IFMT(record.mode))
-        self._get_home(parent).shards.setdefault(parent, Shards()).change_times[owner] = 0
 
     def _add_inode(self, file: InitialFile, group: int) -> int:
         tables = self._groups[group]

@@ -1,18 +1,30 @@
 """The `Job` that `tideover.init` returns."""
 
-import ctypes
+import atexit
 import functools
 import importlib
 import operator
 import os
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
-import numpy.typing as npt
 
 from tideover.errors import ProgramError
+from tideover.job.boundaries import Boundaries
+from tideover.job.discards import Discards
+from tideover.job.importing import Import, read_description
+from tideover.job.steps import StepCounter, is_protected
+from tideover.job.variables import shares_memory
+from tideover.protocol.steps import Stage
+from tideover.state.format import Array
+
+# With this variable, `job.run` returns at that step at the latest.
+MAX_STEP_COUNT_VARIABLE = "TIDEOVER_MAX_STEP_COUNT"
+# The first calls of `until` are tested for an effect on the state.
+CHECKED_UNTIL_COUNT = 3
 
 State = TypeVar("State")
 
@@ -23,25 +35,37 @@ class Job:
     Attributes:
         comm: mpi4py's `COMM_WORLD`.
         output_directory: The directory for this rank's output files.
+        first_step: That of the checkpoint from `--restart-from`, or 0.
     """
+
+    import_class = Import
 
     def __init__(self, comm: Any, output_directory: Path) -> None:
         self.comm = comm
         self.output_directory = output_directory
+        self._is_protected = is_protected()
+        self._description = read_description() if self._is_protected else None
+        self.first_step = self._description.step if self._description else 0
+        self._discards = Discards()
         self._has_run = False
         self._running_step: int | None = None
 
-    def create_array(self, shape: Any, dtype: Any = float) -> npt.NDArray[Any]:
+    def create_array(self, shape: Any, dtype: Any = float) -> Array:
         """Return `numpy.zeros(shape, dtype)`."""
         try:
             return np.zeros(shape, dtype)
         except (TypeError, ValueError) as error:
             raise ProgramError(f"job.create_array({shape!r}, {dtype!r}): {error}") from None
 
-    def discard(self, array: npt.NDArray[Any]) -> None:
-        """Declare that this step writes every item of `array` before it reads it."""
+    def discard(self, array: Array) -> None:
+        """Declare that the contents of `array` are no longer needed.
+
+        The step then writes every item before it reads it, or none. In the latter case the items
+        become NaN, and take no room in a checkpoint.
+        """
         if self._running_step is None:
             raise ProgramError("job.discard was called outside a step")
+        self._discards.mark_array(array, self._running_step)
 
     def run(
         self,
@@ -54,7 +78,7 @@ class Job:
         """Call `advance(state, step)` for steps 0 to `step_count - 1`, or until `until(state)`.
 
         Every rank calls this once, and all must end at the same step. `until` is evaluated before
-        each step. `advance` changes `state` in place.
+        each step. `advance` changes `state` in place. On return that step is committed.
         """
         if self._has_run:
             raise ProgramError("job.run was called twice; call it once, with all steps")
@@ -65,17 +89,56 @@ class Job:
                 raise ProgramError(f"step_count must be an integer >= 0, not {step_count!r}")
             step_count = operator.index(step_count)
         self._has_run = True
-        library = ctypes.CDLL(importlib.import_module("mpi4py.MPI").__file__)
-        mark_step = getattr(library, "MPIX_Mark_step", lambda: None)
-        step = 0
-        while (step_count is None or step < step_count) and not (until and until(state)):
+        if step_count is not None and step_count < self.first_step:
+            raise ProgramError(
+                f"step_count is {step_count}, but the checkpoint from --restart-from is at step "
+                f"{self.first_step}. step_count includes the source's steps; raise it"
+            )
+        if max_step_count := os.environ.get(MAX_STEP_COUNT_VARIABLE):
+            step_count = min(int(max_step_count), sys.maxsize if step_count is None else step_count)
+        boundaries = self._begin_steps(advance, state, step_count, until)
+        step = self.first_step
+        while is_before_end := (step_count is None or step < step_count):
+            if boundaries:
+                boundaries.mark_step(Stage.STEPS, step)
+            if until is not None:
+                if boundaries and step < self.first_step + CHECKED_UNTIL_COUNT:
+                    if boundaries.check_until(functools.partial(until, state)):
+                        break
+                elif until(state):
+                    break
             self._running_step = step
             try:
                 _check_step_result(advance(state, step), state)
             finally:
                 self._running_step = None
+            self._discards.end_step(functools.partial(shares_memory, state))
             step += 1
-            mark_step()
+        if boundaries:
+            boundaries.mark_step(Stage.RETURNED, step, has_called_until=is_before_end)
+
+    def _begin_steps(
+        self, advance: Callable[[Any, int], object], state: object, count: int | None, until: object
+    ) -> Boundaries | None:
+        if not self._is_protected:
+            return None
+        functions = {"advance": advance, "until": until}
+        boundaries = Boundaries(self.comm, state, functions, self._discards)
+        if self._description:
+            if isinstance(variables := boundaries.variables, str):
+                raise ProgramError(f"--restart-from cannot list the program's objects: {variables}")
+            loader = self.import_class(self.comm, self._description, variables, self._discards)
+            loader.run(advance, state)
+        if count is not None:
+            StepCounter().set_step_count(min(count, sys.maxsize))
+        return boundaries
+
+    def _check_import(self, pid: int) -> None:
+        """Runs at the exit. An exception there would not change the exit code."""
+        if not self._has_run and os.getpid() == pid and not hasattr(sys, "last_value"):
+            message = "the source of --restart-from has called job.run, but this program has not"
+            print(f"tideover: {message}", file=sys.stderr, flush=True)
+            os._exit(1)
 
 
 def _check_step_result(result: object, state: object) -> None:
@@ -100,4 +163,27 @@ def init() -> Job:
     """Return this process's job. Outside `tideover run` and `tideover agent` it is unprotected."""
     output_directory = Path(os.environ.get("TIDEOVER_OUTPUT_DIRECTORY", "output")).absolute()
     output_directory.mkdir(parents=True, exist_ok=True)
-    return Job(importlib.import_module("mpi4py.MPI").COMM_WORLD, output_directory)
+    job = Job(_import_mpi().COMM_WORLD, output_directory)
+    if job._is_protected and _is_first_process():
+        StepCounter().set_step(Stage.SETUP, 0)
+        if job._description:
+            atexit.register(job._check_import, os.getpid())
+    return job
+
+
+def _is_first_process() -> bool:
+    """A worker of `multiprocessing` imports the main module again."""
+    process = sys.modules.get("multiprocessing.process")
+    return process is None or process.current_process().name == "MainProcess"
+
+
+def _import_mpi() -> Any:
+    try:
+        mpi = importlib.import_module("mpi4py.MPI")
+    except RuntimeError:  # The machine has no MPI library.
+        importlib.import_module("tideover.job.serial").load_serial_library()
+        mpi = importlib.import_module("mpi4py.MPI")
+    if not mpi.Is_initialized():  # The program has cleared `mpi4py.rc.initialize`.
+        mpi.Init_thread()
+        atexit.register(lambda: mpi.Is_finalized() or mpi.Finalize())
+    return mpi

@@ -1,7 +1,7 @@
 """Keeps the identity of immutable values, which shows in `is`, in `in` for a NaN, and in a pickle.
 
-The encoded state has them by value, so that its digests do not depend on their identity. The
-piece's header tells which of them are one object, and which are constants of the program.
+The encoded state has them by value.
+`Identities` tells which of them are one object, and which are constants of the program.
 """
 
 import ctypes
@@ -57,18 +57,18 @@ class Identities(NamedTuple):
 
 
 class Constants:
-    """The immutable values that the program's code and variables name after step 0.
+    """The immutable values that the program's code and variables name after set-up.
 
     Attributes:
         restored_values: By index, the first occurrences in the piece that is being restored.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, labels: dict[int, int] | None = None) -> None:
         self.records: dict[int, Any] = {}  # By label.
         self.immutables: dict[int, Any] = {}  # By label.
         self.strings: dict[str, str] = {}
         self.restored_values: dict[int, Any] = {}
-        self._labels: dict[int, int] = {}
+        self._labels = {} if labels is None else labels
 
     def add_record(self, name: str, value: Any) -> None:
         """Label `value` by `name`, unless it has a label."""
@@ -88,25 +88,17 @@ class Constants:
         records: Iterable[Any],
         immutables: Sequence[Any] = (),
         dtypes: Sequence[Any] = (),
-        preceding_values: Sequence[Any] = (),
     ) -> Identities:
-        """Describe the occurrences in one state.
-
-        `preceding_values` are the `immutables` and `dtypes` of a state that is restored before it.
-        """
+        """Describe the occurrences in one state."""
         indices: dict[int, int] = {}
         sources = []
-        for index, key in enumerate(map(id, preceding_values)):
-            indices.setdefault(key, index)
-        for index, value in enumerate((*immutables, *dtypes), len(preceding_values)):
+        for index, value in enumerate((*immutables, *dtypes)):
             if (first_index := indices.setdefault(key := id(value), index)) != index:
                 sources.append(~first_index)
             else:
                 sources.append(self._labels.get(key) or CANONICAL * is_canonical(value))
         count = len(immutables)
-        identities = Identities(
-            {}, {}, sources[:count] or None, sources[count:], len(preceding_values)
-        )
+        identities = Identities({}, {}, sources[:count] or None, sources[count:])
         for index, value in enumerate(records):
             if (first_index := indices.setdefault(id(value), index)) != index:
                 identities.first_indices[index] = first_index

@@ -22,13 +22,7 @@ from tideover.state.constants import (
 )
 from tideover.state.converters import get_converter
 from tideover.state.converters.base import Converter, Parts
-from tideover.state.encoder import (
-    Mode,
-    StateEncoder,
-    find_class,
-    is_handle_class,
-    select_converter,
-)
+from tideover.state.encoder import StateEncoder, find_class, select_converter
 from tideover.state.format import NO_LABEL, Array, Value
 from tideover.state.origins import StateOrigins
 
@@ -53,11 +47,10 @@ class StateDecoder:
         self._identities = identities or Identities({}, {})
         self._arrays = restorer.restore_arrays(self._select_dtypes())
         self._mutables: list[Any] = []
-        self._labels: list[int] = []
         self._records: list[Any] = []
         self._sources = enumerate(self._identities.sources or (), self._identities.start_index)
         self._path: list[Any] = []
-        self._loaded_class_names: set[str] = set()
+        self.loaded_class_names: set[str] = set()
 
     def decode_value(self, node: Value) -> Any:
         value = self._build_value(node)
@@ -114,7 +107,6 @@ class StateDecoder:
             index = len(self._mutables)
             existing = self._create_empty(node, self._origins.values.objects.get(node.label))
             self._mutables.append(existing)
-            self._labels.append(node.label)
             value = self._decode_mutable(node, existing)
             self._origins.values.set_label(value, node.label)
             self._mutables[index] = value
@@ -254,50 +246,29 @@ class StateDecoder:
         attributes = self.decode_value(node.attributes)
         if not self._loads_objects:
             return state
-        if node.label == NO_LABEL:
-            module = importlib.import_module(form.get_importable_module_name(node.module_name))
-            kind = find_class(module, node.class_name)
-            if kind is not None and is_handle_class(kind):
-                return kind.from_state_dict(state)
-            if kind is not None:
+        if node.module_name.startswith((form.MPI_MODULE, form.RELEASED_MPI_PACKAGE)):
+            if type(existing).__module__ == form.MPI_MODULE:
+                return existing
+        elif node.label == NO_LABEL:
+            if kind := find_class(importlib.import_module(node.module_name), node.class_name):
                 created = object.__new__(kind)
                 vars(created).update(attributes)
                 return created
         elif type(existing).__qualname__ == node.class_name:
             existing.load_state_dict(state)
-            self._loaded_class_names.add(node.class_name)
+            self.loaded_class_names.add(node.class_name)
             return existing
         raise ProgramError(
-            f"{form.format_path(self._path)} was saved as a {node.class_name}, but this process "
-            "has no such object; set-up and step 0 must create the same objects in every process"
+            f"{form.format_path(self._path)} was saved as a {node.class_name}, but this program "
+            "has no such object; create it in set-up"
         )
 
-    def relabel_loaded_objects(self, state: object) -> None:
-        """Give the saved labels to what `load_state_dict` kept, which may be its own copies."""
-        if not self._loaded_class_names:
-            return
-        walk = StateEncoder(state, self._origins, Mode.LOOK_UP_LABELS)
-        mutable_types = [type(value) for value in walk.mutables]
-        array_shapes = [entry.array.shape for entry in walk.arrays]
-        if mutable_types != [type(value) for value in self._mutables] or array_shapes != [
-            record.shape for record in self._header.arrays
-        ]:
-            raise ProgramError(
-                "after load_state_dict(), state_dict() has other entries or other aliasing than "
-                f"was saved; check these methods of {', '.join(sorted(self._loaded_class_names))}"
-            )
-        for value, label in zip(walk.mutables, self._labels, strict=True):
-            if label != NO_LABEL or type(value) not in (list, dict, OrderedDict, bytearray):
-                self._origins.values.set_label(value, label)
-        for entry, record in zip(walk.arrays, self._header.arrays, strict=True):
-            self._origins.values.set_label(entry.array, record.label)
-            if record.region_index != form.NO_REGION:
-                self._origins.bases.set_label(entry.base, record.base_label)
 
-
-def _compute_fingerprint(values: dict[str, Any]) -> tuple[bytes, list[int]]:
-    mode = Mode.ASSIGN_LABELS_AND_SKIP_ERRORS
-    return StateEncoder(values, StateOrigins(), mode).compute_fingerprint()
+def _compute_fingerprint(values: dict[str, Any]) -> object:
+    try:
+        return StateEncoder(values, StateOrigins(), assigns_labels=True).compute_fingerprint()
+    except ProgramError:
+        return object()
 
 
 def _is_interchangeable(original: Any, value: Any) -> bool:

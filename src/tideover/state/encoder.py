@@ -1,11 +1,11 @@
 """Walks a state and describes it as a header. Array bytes are located, not copied."""
 
 import array as array_module
-import enum
+import inspect
 import math
 import sys
 from collections import OrderedDict
-from typing import Any, NamedTuple, NoReturn, TypeAlias
+from typing import Any, NamedTuple, NoReturn
 
 import msgspec
 import numpy as np
@@ -31,19 +31,14 @@ from tideover.state.origins import StateOrigins
 
 _MAXIMUM_DEPTH = 64
 _CONTAINER_TYPES = (list, dict, OrderedDict, bytearray)
-_ROOT_KINDS = ("instance", "types.SimpleNamespace", "argparse.Namespace", "collections.defaultdict")
 _PASSIVE_KINDS = (*RECORD_KINDS, "collections.defaultdict", "collections.deque")
 _BIT_GENERATOR_TYPES = {getattr(np.random, name) for name in form.BIT_GENERATOR_NAMES}
+# The converters of these packages call the library, which may load data or fill a cache.
+_ACTIVE_PACKAGES = ("pandas.", "xarray.", "PIL.", "zarr.", "numcodecs.")
 
-Placements: TypeAlias = dict[tuple[int, int], int]
-"""The data offset of each (address, byte count) that is in the destination already."""
 
-
-class Mode(enum.Enum):
-    LOOK_UP_LABELS = enum.auto()
-    ASSIGN_LABELS = enum.auto()
-    # For a state that an interrupted step left behind, which may contain anything.
-    ASSIGN_LABELS_AND_SKIP_ERRORS = enum.auto()
+class ActiveValueError(Exception):
+    """A passive walk has met a value that only the program's or a library's code can describe."""
 
 
 class _Layout(NamedTuple):
@@ -63,14 +58,9 @@ class ArrayEntry(NamedTuple):
 
 
 def has_state_dict(value: object) -> bool:
-    return callable(getattr(value, "state_dict", None)) and callable(
-        getattr(value, "load_state_dict", None)
-    )
-
-
-def is_handle_class(kind: type) -> bool:
-    """Return whether `kind` is an MPI class, whose state dict is enough to create an object."""
-    return kind.__module__.startswith("tideover.rank.mpi")
+    """This calls no `__getattr__`."""
+    names = ("state_dict", "load_state_dict")
+    return all(inspect.getattr_static(value, name, None) is not None for name in names)
 
 
 def find_class(module: object, class_name: str) -> Any:
@@ -100,7 +90,7 @@ def _convert_arrays_to_lists(value: Any) -> Any:
 
 
 class StateEncoder:
-    """One walk over a state.
+    """One walk over a state. With `is_passive`, it changes nothing or raises `ActiveValueError`.
 
     Attributes:
         mutables: The values with an identity, other than arrays, in pre-order.
@@ -110,16 +100,20 @@ class StateEncoder:
     """
 
     def __init__(
-        self, state: object, origins: StateOrigins, mode: Mode, *, reads_files: bool = True
+        self,
+        state: object,
+        origins: StateOrigins,
+        *,
+        assigns_labels: bool = False,
+        is_passive: bool = False,
     ) -> None:
         self.mutables: list[object] = []
         self.arrays: list[ArrayEntry] = []
         self.records: list[object] = []
         self.immutables: list[object] = []
         self._origins = origins
-        self._reads_files = reads_files
-        self._assigns_labels = mode is not Mode.LOOK_UP_LABELS
-        self._skips_errors = mode is Mode.ASSIGN_LABELS_AND_SKIP_ERRORS
+        self._assigns_labels = assigns_labels
+        self._is_passive = is_passive
         self._path: list[Any] = []
         # For each ancestor, the count below if a restore creates it before its items, or else -1.
         self._ancestors: dict[int, int] = {}
@@ -134,18 +128,9 @@ class StateEncoder:
 
         self._object_arrays: dict[int, list[Array]] = {}
 
-        converter = select_converter(state)
-        is_root = type(state) in (dict, OrderedDict) or (
-            converter and converter.name in _ROOT_KINDS
-        )
-        if not is_root and not has_state_dict(state):
-            raise ProgramError(
-                "state must be a dict, a namespace, a mutable dataclass, or an object with "
-                f"state_dict() and load_state_dict(), not a {type(state).__qualname__}"
-            )
         self._root = self._encode_value(state, origins.record_count)
         for bytearray_id, path in self._viewed_bytearrays.items():
-            if bytearray_id in self._references and not self._skips_errors:
+            if bytearray_id in self._references:
                 self._path = path
                 self._refuse("it is a view of a bytearray or array.array in the state; keep one")
         if self._assigns_labels:
@@ -160,7 +145,7 @@ class StateEncoder:
         return msgspec.msgpack.encode((self._root, dtypes)), list(map(id, objects))
 
     def _refuse(self, reason: str) -> NoReturn:
-        raise ProgramError(f"{form.format_path(self._path)} cannot be restored exactly: {reason}")
+        raise ProgramError(f"{form.format_path(self._path)} is not a supported value: {reason}")
 
     def _get_label(self, value: object, path_hash: int) -> int:
         if self._assigns_labels:
@@ -180,10 +165,6 @@ class StateEncoder:
             if len(self._path) > _MAXIMUM_DEPTH:
                 self._refuse(f"it is nested more than {_MAXIMUM_DEPTH} levels deep")
             return self._encode_value(value, path_hash)
-        except ProgramError:
-            if self._skips_errors:
-                return None
-            raise
         finally:
             self._path.pop()
 
@@ -221,7 +202,7 @@ class StateEncoder:
             return form.Complex(value.real, value.imag)
         if kind is tuple:
             return form.Tuple(self._encode_items(value, path_hash))
-        if isinstance(value, np.generic) and kind is value.dtype.type:
+        if issubclass(kind, np.generic) and kind is value.dtype.type:
             return self._encode_scalar(value, path_hash)
 
         converter = None if kind in _CONTAINER_TYPES else select_converter(value)
@@ -252,8 +233,8 @@ class StateEncoder:
             del self._ancestors[id(value)]
 
     def _encode_composite(self, value: Any, converter: Converter, path_hash: int) -> form.Composite:
-        if not self._reads_files and converter.is_in_file:
-            self._refuse("its data is still in a file; call load() first")
+        if self._is_passive and converter.name.startswith(_ACTIVE_PACKAGES):
+            raise ActiveValueError
         if converter.name in RECORD_KINDS:
             self.records.append(value)
         try:
@@ -326,7 +307,9 @@ class StateEncoder:
             if isinstance(value.entropy, np.ndarray):
                 arguments["entropy"] = value.entropy
             return form.SeedSequence(label, self._encode_part(arguments, "state", path_hash))
-        if has_state_dict(value) and not isinstance(value, type):
+        if kind.__module__ == form.MPI_MODULE:  # Only set-up can create it again.
+            return form.Object(label, kind.__module__, kind.__qualname__, None, None)
+        if has_state_dict(value) and not issubclass(kind, type):
             return self._encode_object(value, label, path_hash)
         self._refuse(
             f"its type {kind.__module__}.{kind.__qualname__} is not supported; use a type from "
@@ -343,12 +326,10 @@ class StateEncoder:
         if converter and converter.identity is Identity.NONE:
             mutable_count = len(self.mutables)
             node = self._encode_composite(key, converter, 0)
-            if len(self.mutables) == mutable_count or self._skips_errors:
+            if len(self.mutables) == mutable_count:
                 return self._note_immutable(key, node)
         if not (is_scalar or key is None or type(key) in (bool, int, float, complex, str, bytes)):
-            if self._skips_errors:
-                return None
-            self._refuse(f"its key {key!r} is not a scalar, string or other immutable value")
+            self._refuse(f"a key of type {type(key).__qualname__} is not an immutable value")
         return self._encode_value(key, 0)
 
     def _encode_part(self, value: object, name: str, parent_hash: int) -> Value:
@@ -365,18 +346,12 @@ class StateEncoder:
 
     def _encode_object(self, value: Any, label: int, path_hash: int) -> Value:
         kind: Any = type(value)
-        if self._assigns_labels:
-            self._origins.permanent_objects.append(value)
-        try:
-            state = value.state_dict()
-        except Exception:
-            if self._skips_errors:
-                return None
-            raise
-        encoded_state = self._encode_part(state, "state", path_hash)
+        if self._is_passive and not kind.__module__.startswith("tideover."):
+            raise ActiveValueError
+        encoded_state = self._encode_part(value.state_dict(), "state", path_hash)
         attributes = None
-        if label == NO_LABEL and not is_handle_class(kind):
-            advice = "put the object into the state in set-up or in step 0"
+        if label == NO_LABEL:
+            advice = "put the object into the state in set-up"
             is_plain_class = kind.__new__ is object.__new__ and not any(
                 getattr(parent, "__slots__", ()) for parent in kind.__mro__
             )
@@ -390,11 +365,10 @@ class StateEncoder:
                 attributes = self._encode_part(dict(vars(value)), "attributes", path_hash)
             except ProgramError as error:
                 raise ProgramError(
-                    f"{error}. It is an attribute of a {kind.__qualname__} that was created after "
-                    f"step 0, so state_dict() is not enough to restore it; {advice}"
+                    f"{error}. It is an attribute of a {kind.__qualname__} that a step has "
+                    f"created, so state_dict() is not enough to restore it; {advice}"
                 ) from None
-        module_name = form.get_stored_module_name(kind.__module__)
-        return form.Object(label, module_name, kind.__qualname__, encoded_state, attributes)
+        return form.Object(label, kind.__module__, kind.__qualname__, encoded_state, attributes)
 
     def _get_dtype_index(self, dtype: np.dtype[Any]) -> int:
         if id(dtype) not in self._dtype_indexes:
@@ -427,12 +401,11 @@ class StateEncoder:
         self.arrays.append(ArrayEntry(array, record, layout, base, path_hash))
         return reference
 
-    def create_header(self, placements: Placements) -> tuple[form.Header, list[int], int]:
+    def create_header(self) -> tuple[form.Header, list[int], int]:
         """Return the header, the address of each region, and the size of the data."""
         regions: list[form.Region] = []
         region_addresses = []
-        placed_ends = [offset + size for (_, size), offset in placements.items()]
-        data_offset = form.align_offset(max(placed_ends, default=0))
+        data_offset = 0
         for members, start, end in self._group_overlapping_arrays():
             bases = {}
             alignment = 1
@@ -461,10 +434,8 @@ class StateEncoder:
                     stored_end = -negated_end
                     run = stored_end - offset
                 size = run * math.prod(shape)
-                position = None if shape else placements.get((start + offset, size))
-                if position is None:
-                    position, data_offset = data_offset, data_offset + form.align_offset(size)
-                blocks.append(form.Block(index, offset, run, shape, strides, position, size))
+                blocks.append(form.Block(index, offset, run, shape, strides, data_offset, size))
+                data_offset += form.align_offset(size)
             regions.append(form.Region(end - start, start % alignment, [*bases.values()], blocks))
             region_addresses.append(start)
         dtypes = [description for _, description in self._dtypes.values()]

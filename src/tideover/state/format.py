@@ -21,6 +21,10 @@ NO_LABEL = 0
 NO_REGION = -1
 BIT_GENERATOR_NAMES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
 
+MPI_MODULE = "mpi4py.MPI"
+# Format versions 1 and 2 have the MPI objects of this package.
+RELEASED_MPI_PACKAGE = "tideover.comm."
+
 _MAGIC = b"TIDEST01"
 _PREFIX = struct.Struct("<8sQQ")  # magic and version, header size, data size
 
@@ -255,6 +259,14 @@ def encode_header(header: Header, data_byte_count: int) -> tuple[bytes, bytes]:
     return _PREFIX.pack(_MAGIC, len(body), data_byte_count).ljust(DATA_START, b"\0"), body
 
 
+def create_content(prefix: bytes, header: bytes) -> Array:
+    """Return the stored form for a result of `encode_header`, with zeros as its data."""
+    data_end = DATA_START + _PREFIX.unpack_from(prefix)[2]
+    content = np.zeros(data_end + len(header), np.uint8)
+    content.data[:DATA_START], content.data[data_end:] = prefix, header
+    return content
+
+
 def decode_header(buffer: memoryview) -> tuple[Header, Array]:
     """Return the header and a byte view of the data. `buffer` may have trailing bytes."""
     content = np.frombuffer(buffer, np.uint8)
@@ -312,17 +324,3 @@ def decode_dtype(description: Dtype) -> np.dtype[Any]:
     if dtype.hasobject:
         raise CorruptDataError(f"the encoded state has an array of dtype {dtype}")
     return dtype
-
-
-# The format fixes the package name of the MPI objects' classes, which is also part of digests.
-_MPI_PACKAGE, _STORED_MPI_PACKAGE = "tideover.rank.mpi.", "tideover.comm."
-
-
-def get_stored_module_name(module_name: str) -> str:
-    """Return the `Object.module_name` of a class in the module `module_name`."""
-    return module_name.replace(_MPI_PACKAGE, _STORED_MPI_PACKAGE)
-
-
-def get_importable_module_name(stored_name: str) -> str:
-    """Invert `get_stored_module_name`."""
-    return stored_name.replace(_STORED_MPI_PACKAGE, _MPI_PACKAGE)

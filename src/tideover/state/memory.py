@@ -48,34 +48,12 @@ def get_address_range(array: Array) -> tuple[int, int]:
     return address + start, address + end
 
 
-def create_range_view(array: Array) -> Array:
-    """Return the bytes of `get_address_range(array)`, with those between the items."""
-    lowest = array[(*(slice(-1, None) if x < 0 else slice(1) for x in array.strides), None)]
-    start, end = compute_bounds(array)
-    return np.lib.stride_tricks.as_strided(lowest.view(np.uint8), (end - start,), (1,))
-
-
-def covers_array(array: Array, view: Array) -> bool:
-    """Return whether each byte of `view` is in an item of `array`."""
-    (start, end), (view_start, view_end) = get_address_range(array), get_address_range(view)
-    if not (array.size and start <= view_start and view_end <= end):
-        return False
-    flags = np.zeros(end - start, bool)
-    array_flags, view_flags = (
-        np.ndarray((*x.shape, x.itemsize), bool, flags, get_address(x) - start, (*x.strides, 1))
-        for x in (array, view)
-    )
-    if not array.flags.forc:
-        array_flags[...] = True
-    return array.flags.forc or bool(view_flags.all())
-
-
 def find_base(array: Array) -> tuple[Array, object]:
     """Return the last array and the last object in the chain of owners of `array`'s memory."""
     base = array
     owner: object = array
     while True:
-        parent = owner.obj if isinstance(owner, memoryview) else getattr(owner, "base", None)
+        parent = owner.obj if type(owner) is memoryview else getattr(owner, "base", None)
         if parent is None or parent is owner:  # An array of Cython is its own base.
             return base, owner
         owner = parent
@@ -155,8 +133,7 @@ def map_memory(address: int, byte_count: int, owner: object = None, base: object
 def _create_block_views(block: Block, region_address: int, data_address: int) -> list[Array]:
     """Return views of equal shape of a block in its region and in the data."""
     shape, strides = block.shape, block.strides
-    reach = sum((size - 1) * stride for size, stride in zip(shape, strides, strict=True))
-    memory = map_memory(region_address + block.offset, reach + block.run_byte_count)
+    memory = map_memory(region_address + block.offset, compute_reach(block))
     data = map_memory(data_address + block.data_offset, block.byte_count)
     if block.run_byte_count < _LONG_RUN_BYTE_COUNT:
         dtype = f"V{block.run_byte_count}"  # one item per run avoids a short inner loop
@@ -186,6 +163,21 @@ def unpack_block(block: Block, region_address: int, data_address: int) -> None:
 def is_block_unchanged(block: Block, region_address: int, data_address: int) -> bool:
     in_region, in_data = _create_block_views(block, region_address, data_address)
     return are_bytes_equal(np.ravel(in_region).view(np.uint8), np.ravel(in_data).view(np.uint8))
+
+
+def have_equal_items(first: Array, second: Array) -> bool:
+    """Compare the shapes, and the bits of the items without their padding."""
+    if (first.shape, first.dtype) != (second.shape, second.dtype):
+        return False
+    left, right = (np.ravel(array)[:, None].view(np.uint8) for array in (first, second))
+    spans = [slice(offset, offset + size) for offset, size in compute_item_spans(first.dtype)]
+    return all(np.array_equal(left[:, span], right[:, span]) for span in spans)
+
+
+def compute_reach(block: Block) -> int:
+    """Return the distance from the first byte of `block` in its region to past its last."""
+    axes = zip(block.shape, block.strides, strict=True)
+    return block.run_byte_count + sum((size - 1) * stride for size, stride in axes)
 
 
 def are_bytes_equal(first: Array, second: Array) -> bool:

@@ -1,4 +1,4 @@
-"""Everything in a Veros model that a step can change, as a state for `job.run`."""
+"""What a step can change in a Veros model, as the state for `export` and `--restart-from`."""
 
 from collections.abc import Collection, Mapping
 from typing import Any
@@ -7,8 +7,6 @@ import numpy as np
 from veros import runtime_settings
 
 from tideover.errors import ProgramError
-from tideover.state.codec import encode_state
-from tideover.state.origins import StateOrigins
 from tideover.veros.diagnostic_layouts import DiagnosticLayout
 
 # A class attribute of a set-up or a diagnostic: the names of values that no step changes.
@@ -25,11 +23,9 @@ class ModelState:
 
     A setting or a scalar attribute is saved only while it differs from its value after set-up. A
     job that starts from another job's checkpoint therefore keeps its own `runlen`.
-    `imported_iteration` is the `itt` of that checkpoint.
     """
 
-    def __init__(self, setup: Any, imported_iteration: int | None = None) -> None:
-        self._imported_iteration = imported_iteration
+    def __init__(self, setup: Any) -> None:
         self._state = setup.state
         self._variables = setup.state.variables
         self._initial_settings = setup.state.settings.todict()
@@ -70,8 +66,6 @@ class ModelState:
 
     def load_state_dict(self, values: dict[str, Any]) -> None:
         _check_runtime_settings(values["runtime_settings"])
-        # A rollback inside a routine with dist_safe=False leaves a temporary container here.
-        self._state._variables = self._variables
         _load_variables(self._variables, values["variables"], "state.variables")
         for name, layout in self._layouts.items():
             layout.load(values.get("diagnostic_layouts", {}).get(name))
@@ -84,8 +78,7 @@ class ModelState:
         self._attributes.load_values(values["attributes"])
         for name, attributes in self._diagnostic_attributes.items():
             attributes.load_values(values["diagnostic_attributes"][name])
-        is_import = int(self._variables.itt) == self._imported_iteration
-        if is_import and (names := self._initial_output_variables - self._list_output_variables()):
+        if names := self._initial_output_variables - self._list_output_variables():
             raise ProgramError(
                 f"the checkpoint from --restart-from lacks the output_variables {sorted(names)}; "
                 "to add variables, start from a Veros restart file"
@@ -121,7 +114,6 @@ class _Attributes:
             for name, value in self._get_values().items()
             if isinstance(value, SCALAR_TYPES)
         }
-        self._check_values()
 
     def save_values(self) -> dict[str, Any]:
         for name, value in self._constants.items():
@@ -147,16 +139,6 @@ class _Attributes:
     def _get_values(self) -> dict[str, Any]:
         namespace = vars(self._owner)
         return {name: namespace[name] for name in sorted(namespace.keys() - self._excluded_names)}
-
-    def _check_values(self) -> None:
-        for name, value in self._get_values().items():
-            try:
-                encode_state({name: value}, StateOrigins())
-            except ProgramError as error:
-                raise ProgramError(
-                    f"{self._format_name(name)} cannot be saved in a checkpoint ({error}). If no "
-                    f"step changes it, add `{CONSTANTS_ATTRIBUTE} = [{name!r}]` to the class"
-                ) from None
 
     def _format_name(self, name: str) -> str:
         return f"{type(self._owner).__qualname__}.{name}"

@@ -6,12 +6,10 @@ Every rank runs Veros's own output code. Where that code assigns the rank's tile
 
 import contextlib
 import datetime
-import glob
 import io
 import json
 import os
 import shutil
-import string
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -24,7 +22,6 @@ from veros.diagnostics.base import VerosDiagnostic
 from veros.io_tools import hdf5, netcdf
 
 from tideover.errors import ProgramError
-from tideover.veros.string_attributes import replace_string
 
 # The `date_created` attribute. The current time would make the files of two runs differ.
 CREATION_DATE = datetime.datetime(1970, 1, 1)
@@ -59,13 +56,6 @@ class OutputFiles:
         if not self._is_writer:
             netcdf.initialize_variable = netcdf.advance_time = lambda *_, **__: None
 
-    def update_run_length(self, state: Any) -> None:
-        """A file that continues one of the source of `--restart-from` has that job's `runlen`."""
-        for diagnostic in state.diagnostics.values() if self._is_writer else ():
-            if diagnostic.output_path and diagnostic.output_variables:
-                for path in sorted(self._directory.glob(_create_pattern(diagnostic, state))):
-                    _replace_run_length(path, state.settings.runlen)
-
     def remove_markers(self) -> None:
         if not self._is_writer and self._directory.exists():
             shutil.rmtree(self._directory)
@@ -82,9 +72,8 @@ class OutputFiles:
         path = Path(os.path.normpath(self._directory / name))
         if not path.is_relative_to(self._directory):
             raise ProgramError(
-                f"Veros's output file {name!r} is outside job.output_directory, so a rollback "
-                "could not restore it; use a relative identifier, output_path and "
-                "restart_output_filename, without '..'"
+                f"Veros's output file {name!r} is outside job.output_directory; use a relative "
+                "identifier, output_path and restart_output_filename, without '..'"
             )
         return path
 
@@ -135,34 +124,15 @@ class OutputFiles:
             yield _GatheredGroup(self._comm, None)
 
 
-def _create_pattern(diagnostic: Any, state: Any) -> str:
-    """Return a glob pattern for the files of `diagnostic`. Only settings count as constant."""
-    settings, pattern = state.settings.todict(), ""
-    for text, name, specification, _ in string.Formatter().parse(diagnostic.output_path):
-        pattern += glob.escape(text)
-        if name in settings:
-            pattern += glob.escape(format(settings[name], specification or ""))
-        elif name is not None and not pattern.endswith("*"):
-            pattern += "*"
-    return pattern
-
-
-def _replace_run_length(path: Path, run_seconds: float) -> None:
-    if not h5py.is_hdf5(path):
-        return
-    with h5netcdf.File(path, "r") as file:
-        old_text = file.attrs.get("setup_settings", "{}")
-    settings = json.loads(old_text)
-    new_text = json.dumps(settings | {"runlen": run_seconds})
-    if "runlen" not in settings or new_text == old_text:
-        return
-    if not replace_string(path, old_text.encode(), new_text.encode()):
-        with h5netcdf.File(path, "r+") as file:
-            file.attrs["setup_settings"] = new_text
+def omit_run_length() -> None:
+    """With `runlen` in their attributes, an extended run's files would not be a longer one's."""
+    netcdf.json = SimpleNamespace(
+        dumps=lambda values: json.dumps({key: values[key] for key in values if key != "runlen"})
+    )
 
 
 def _check_relative(name: str) -> str:
-    """Veros copies its settings into each file, and the output directory's path differs by node."""
+    """Every rank but 0 has a directory of its own for these names."""
     if os.path.isabs(name):
         raise ProgramError(
             f"Veros's output file {name!r} has an absolute path; use a relative identifier, "

@@ -4,14 +4,13 @@ from collections.abc import Mapping
 from importlib import metadata
 from typing import Any
 
-# Only Veros calls SciPy. This import makes nodes compare its version and preload it.
-import scipy  # type: ignore[import-untyped]  # noqa: F401
 from veros import VerosSetup, distributed, restart, runtime_settings
 
 from tideover.errors import ProgramError
-from tideover.job.handle import Job, init
+from tideover.job.handle import init
+from tideover.job.importing import Import
 from tideover.veros.model_state import ModelState
-from tideover.veros.output_files import OutputFiles
+from tideover.veros.output_files import OutputFiles, omit_run_length
 
 # The adapter replaces functions of Veros that are not part of its public API.
 SUPPORTED_VERSION = "1.7"
@@ -32,42 +31,28 @@ def run_setup(setup: Any) -> None:
     _install_decomposition(job.comm.size)
     output_files = OutputFiles(job.comm, job.output_directory)
     output_files.install()
+    if job.import_class is Import:  # A job of an earlier release keeps the form of its files.
+        omit_run_length()
     setup.setup()
 
     state = setup.state
     start_time, run_seconds = float(state.variables.time), state.settings.runlen
-    imported_step = _get_imported_step(job)
-    imported_iteration = int(state.variables.itt) + imported_step if imported_step else None
-
-    def advance(model_state: ModelState, step: int) -> None:
-        # After job.run, all changed files would have to fit in the cache at once.
-        if step and step == imported_step and state.settings.runlen == run_seconds:
-            output_files.update_run_length(state)
-        setup.step(state)
-
+    imported_iteration = int(state.variables.itt) + job.first_step if job.first_step else None
     job.run(
-        advance,
-        ModelState(setup, imported_iteration),
+        lambda _model_state, _step: setup.step(state),
+        ModelState(setup),
         until=lambda _model_state: state.variables.time - start_time >= state.settings.runlen,
     )
-    if imported_step and state.settings.runlen == run_seconds:
+    if int(state.variables.itt) == imported_iteration and state.settings.runlen == run_seconds:
         elapsed_seconds = float(state.variables.time) - start_time
-        has_excess_step = elapsed_seconds - state.settings.dt_tracer >= run_seconds
-        if int(state.variables.itt) == imported_iteration and has_excess_step:
+        if elapsed_seconds - state.settings.dt_tracer >= run_seconds:
             raise ProgramError(
                 f"runlen is {run_seconds:g} s, but the checkpoint from --restart-from is at "
                 f"{elapsed_seconds:g} s. runlen includes the time of the source job: raise it, and "
                 "run the command again with --fresh"
             )
-        output_files.update_run_length(state)
     restart.write_restart(state, force=True)
     output_files.remove_markers()
-
-
-def _get_imported_step(job: Job) -> int:
-    """Return the step of the checkpoint from `--restart-from`, or 0. `mpiexec` has none."""
-    specification = getattr(job, "_specification", None)
-    return specification.imported_step if specification else 0
 
 
 def choose_decomposition(nx: int, ny: int, rank_count: int) -> tuple[int, int]:

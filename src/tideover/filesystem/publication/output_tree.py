@@ -46,13 +46,12 @@ class OutputFile(NamedTuple):
     version: bytes
 
 
-class OutputTree:
-    """Methods block and are thread-safe, and so does the constructor.
+class FileContents:
+    """The bytes of a checkpoint's files. Methods block and are thread-safe.
 
     Attributes:
-        files: By their path below `output/`.
-        omitted_links: The absolute paths of the symbolic links that `files` lacks.
-        segments: The tables' segments by digest. A later tree takes them as `known_segments`.
+        segments: The tables' segments by digest. A later tree takes them as `known_segments`, which
+            may also have chunks that the store lacks.
     """
 
     def __init__(
@@ -67,7 +66,7 @@ class OutputTree:
         self._consume = consume
         self._inputs = InputRegistry(store, settings, manifests[0].input_scope, consume)
         self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
-            functools.partial(download_chunk, store)
+            lambda digest: known_segments.get(digest) or download_chunk(store, digest)
         )
         digests = {digest for item in manifests for digest in (*item.metadata, *item.contents)}
         self.segments = dict(
@@ -82,20 +81,12 @@ class OutputTree:
         tables = [TableSet(map(self.segments.__getitem__, item.contents)) for item in manifests]
         self._blocks = list(map(open_block_table, tables))
         self._bases = list(map(open_base_table, tables))
-        metadata = ([self.segments[digest] for digest in item.metadata] for item in manifests)
-        sources, self.omitted_links = resolve_links(
-            list_published_files(metadata), self._inputs.find_status
-        )
-        self.files = {
-            name: self._describe_file(sources[path])
-            for name, path in assign_output_paths(sources, settings).items()
-        }
 
     def read_file(self, file: OutputFile) -> Iterator[Bytes]:
         """Yield the verified bytes of `file`."""
         for part in file.parts:
             self._consume(part.size)
-            yield self._read_part(part)
+            yield self.read_part(part)
 
     def is_stored(self, key: str, file: OutputFile) -> bool:
         """Return whether the object `key` has the bytes of `file`. This reads all of them."""
@@ -109,20 +100,20 @@ class OutputTree:
                 data = buffer[: part.size]
                 del buffer[: part.size]
                 is_whole_chunk = (part.offset, part.digest) == (0, compute_digest(data))
-                if len(data) != part.size or not (is_whole_chunk or data == self._read_part(part)):
+                if len(data) != part.size or not (is_whole_chunk or data == self.read_part(part)):
                     return False
         except FileNotFoundError:
             return False
         return True
 
-    def _read_part(self, part: Part) -> bytes:
+    def read_part(self, part: Part) -> bytes:
         if part.digest:
             return self._read_chunk(part.digest)[part.offset : part.offset + part.size]
         if part.input_path:
             return self._inputs.read(part.input_path, part.offset, part.size)
         return bytes(part.size)
 
-    def _describe_file(self, file: PublishedFile) -> OutputFile:
+    def describe_file(self, file: PublishedFile) -> OutputFile:
         parts = []
         for index, start, end in split_range(0, file.size):
             group = file.stripe_groups.get(index * BLOCK_BYTES // STRIPE_BYTES, file.home_group)
@@ -138,3 +129,30 @@ class OutputTree:
                 if size < extent.size:
                     parts.append(Part(extent.size - size))
         return OutputFile(file.size, parts, compute_digest(msgspec.msgpack.encode(parts)))
+
+
+class OutputTree(FileContents):
+    """The files as `output/` has them.
+
+    Attributes:
+        files: By their path below `output/`.
+        omitted_links: The absolute paths of the symbolic links that `files` lacks.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        settings: FileServerSettings,
+        manifests: list[GroupManifest],
+        known_segments: Mapping[bytes, bytes],
+        consume: Callable[[int], None],
+    ) -> None:
+        super().__init__(store, settings, manifests, known_segments, consume)
+        metadata = ([self.segments[digest] for digest in item.metadata] for item in manifests)
+        sources, self.omitted_links = resolve_links(
+            list_published_files(metadata), self._inputs.find_status
+        )
+        self.files = {
+            name: self.describe_file(sources[path])
+            for name, path in assign_output_paths(sources, settings).items()
+        }

@@ -78,7 +78,7 @@ static void abort_attachment(const char *action) {
 }
 
 /* A child has neither the engine's memory nor the other threads. */
-static void reset_after_fork(void) {
+__attribute__((visibility("default"))) void MPIX_Reset_after_fork(void) {
     client = (Client){.run_call = run_call};
     attach_mutex = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
 }
@@ -89,7 +89,7 @@ __attribute__((constructor)) static void read_environment(void) {
     if (rank >= 0 || !path || !rank_text) return;
     strncpy(supervisor_address.sun_path, path, sizeof supervisor_address.sun_path - 1);
     rank = atol(rank_text);
-    pthread_atfork(NULL, NULL, reset_after_fork);
+    pthread_atfork(NULL, NULL, MPIX_Reset_after_fork);
 }
 
 static int connect_to_supervisor(void) {

@@ -1,6 +1,7 @@
 """The interface of a converter."""
 
 import enum
+import os
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeAlias
 
@@ -27,7 +28,6 @@ class Converter(NamedTuple):
         split: Returns the parts, which are supported values.
         build: Takes the parts and the recorded object or None. It reuses that object if it can.
         read: Replaces `build` where the program's classes are not available.
-        is_in_file: `split` reads the data from a file.
         find_class: Takes the stored names and nodes of the parts, and returns the class of which
             `build` fills any instance. Only such a value may be part of a reference cycle.
     """
@@ -37,10 +37,14 @@ class Converter(NamedTuple):
     build: Callable[[Parts, Any], Any]
     identity: Identity = Identity.NONE
     read: Callable[[Parts], Any] | None = None
-    is_in_file: bool = False
     find_class: Callable[[Parts], type] | None = None
 
 
 def get_attributes(value: Any, names: str) -> Parts:
     """Return the attributes with the space-separated `names`."""
     return {name: getattr(value, name) for name in names.split()}
+
+
+def expand_paths(text: str) -> str:
+    """Format versions 1 and 2 have a placeholder for the output directory."""
+    return text.replace("\0output_directory", os.environ.get("TIDEOVER_OUTPUT_DIRECTORY", "output"))

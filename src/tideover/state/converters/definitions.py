@@ -14,7 +14,7 @@ import xxhash
 
 from tideover.errors import ProgramError
 from tideover.state.converters.base import UnsupportedValueError
-from tideover.state.variables import is_installed, is_program_module
+from tideover.state.modules import is_program_module
 
 BUILTIN_FACTORIES: dict[str, Any] = {
     factory.__name__: factory
@@ -27,8 +27,7 @@ BUILTIN_FACTORIES: dict[str, Any] = {
 
 def is_defined_by_program(definition: Any) -> bool:
     """Return whether the class or function is the program's own, and not a library's."""
-    name = getattr(definition, "__module__", None)
-    return is_program_module(name) and not is_installed(name)
+    return is_program_module(getattr(definition, "__module__", None))
 
 
 @functools.lru_cache(maxsize=1024)

@@ -6,36 +6,20 @@ data without loading the program's array, and a restore builds an array that is 
 
 import functools
 import importlib
-import sys
 from typing import Any
 
 import numpy as np
 
 from tideover.state.converters.base import Converter, Parts
 
-# The lazy array and its data, by the id of the former. Lazy arrays support no weak references.
-_data_cache: dict[int, tuple[Any, Any]] = {}
-
-
-def release_unreferenced_data() -> None:
-    """Free the data of the lazy arrays that the program has dropped."""
-    probe = {0: (object(), None)}
-    for key in list(_data_cache):
-        if sys.getrefcount(_data_cache[key][0]) == sys.getrefcount(probe[0][0]):
-            del _data_cache[key]
-
 
 def _split_lazy_array(value: Any) -> Parts:
-    if id(value) not in _data_cache:
-        _data_cache[id(value)] = value, np.array(value.get_duck_array())
-    return {"data": _data_cache[id(value)][1]}
+    return {"data": np.array(value.get_duck_array())}
 
 
 def _build_lazy_array(parts: Parts, _: Any) -> Any:
     indexing = importlib.import_module("xarray.core.indexing")
-    value = indexing.LazilyIndexedArray(_create_backend_class()(parts["data"]))
-    _data_cache[id(value)] = value, parts["data"]
-    return value
+    return indexing.LazilyIndexedArray(_create_backend_array(parts["data"]))
 
 
 @functools.cache
@@ -75,7 +59,6 @@ _LAZY_ARRAY = Converter(
     _split_lazy_array,
     _build_lazy_array,
     read=lambda parts: parts["data"],
-    is_in_file=True,
 )
 _ZARR_CODEC = Converter(
     "zarr.codec",

@@ -9,13 +9,18 @@ import importlib
 import operator
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from tideover.errors import ProgramError
-from tideover.output_paths import contract_paths, expand_paths
 from tideover.state.converters import definitions
-from tideover.state.converters.base import Converter, Identity, Parts, UnsupportedValueError
+from tideover.state.converters.base import (
+    Converter,
+    Identity,
+    Parts,
+    UnsupportedValueError,
+    expand_paths,
+)
 
 _CLASS = "__class__"
 _HEAP_TYPE_FLAG = 1 << 9
@@ -88,7 +93,6 @@ def _convert_library_class(module_name: str, class_name: str) -> Converter:
                 attributes[name] = attributes[name] or None
             if "_close" in attributes:  # An open file's method.
                 attributes["_close"] = None
-            _convert_source(attributes, contract_paths)
         return attributes
 
     def find_class(_: Parts) -> Any:
@@ -97,7 +101,7 @@ def _convert_library_class(module_name: str, class_name: str) -> Converter:
     def build(parts: Parts, existing: Any) -> Any:
         kind = find_class(parts)
         if package == "xarray":
-            _convert_source(parts, expand_paths)
+            _expand_source(parts)
         return _set_attributes(kind, parts, existing)
 
     read = operator.itemgetter("array") if class_name in _WRAPPER_NAMES else None
@@ -105,11 +109,11 @@ def _convert_library_class(module_name: str, class_name: str) -> Converter:
     return converter._replace(find_class=find_class) if "Namespace" in class_name else converter
 
 
-def _convert_source(attributes: Parts, convert: Callable[[str], str]) -> None:
+def _expand_source(attributes: Parts) -> None:
     """The encoding of an xarray object has the path of its file, which may be an output file."""
     source = (attributes.get("_encoding") or {}).get("source")
-    if type(source) is str and convert(source) != source:
-        attributes["_encoding"] = attributes["_encoding"] | {"source": convert(source)}
+    if type(source) is str and expand_paths(source) != source:
+        attributes["_encoding"] = attributes["_encoding"] | {"source": expand_paths(source)}
 
 
 def _split_instance(value: Any) -> Parts:

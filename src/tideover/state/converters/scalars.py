@@ -9,11 +9,11 @@ import zoneinfo
 from collections.abc import Callable
 from typing import Any
 
-from tideover.output_paths import contract_paths, expand_paths
 from tideover.state.converters.base import (
     Converter,
     Parts,
     UnsupportedValueError,
+    expand_paths,
     get_attributes,
 )
 
@@ -30,7 +30,7 @@ def _convert_keywords(name: str, create: Callable[..., Any], attributes: str) ->
 def _convert_path(kind: type[pathlib.PurePath]) -> Converter:
     return Converter(
         f"pathlib.{kind.__name__}",
-        lambda path: {"text": contract_paths(str(path))},
+        lambda path: {"text": str(path)},
         lambda parts, _: kind(expand_paths(parts["text"])),
     )
 

@@ -1,0 +1,96 @@
+"""Builds the index of a rank's state: the addresses of its arrays, and its other values."""
+
+import bisect
+import ctypes
+import os
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from tideover.errors import ProgramError
+from tideover.job.isolation import run_in_copy
+from tideover.job.records import IndexedValue
+from tideover.state.codec import EncodedState, StateOrigins, encode_state
+from tideover.state.encoder import ActiveValueError
+from tideover.state.memory import compute_reach, get_address, pack_block
+
+_COMPARED_BYTES = 1 << 20
+
+
+def index_value(
+    value: object, origins: StateOrigins | None, kept: list[object]
+) -> IndexedValue | str:
+    """Return the index of `value`, or why it has none. It is valid while `kept` lives."""
+    try:
+        try:
+            encoded = encode_state(value, origins, is_passive=True)
+        except ActiveValueError:
+            return _index_in_copy(value, origins)
+    except ProgramError as error:
+        return str(error)
+    kept.append(encoded)
+    return _create_index(encoded, _create_memory_test())
+
+
+def _index_in_copy(value: object, origins: StateOrigins | None) -> IndexedValue:
+    """The arrays that the copy creates or changes are not in the image, so they are stored."""
+
+    def is_in_image(start: int, end: int) -> bool:
+        try:
+            return is_anonymous(start, end) and all(
+                os.pread(memory_descriptor, size := min(_COMPARED_BYTES, end - address), address)
+                == ctypes.string_at(address, size)
+                for address in range(start, end, _COMPARED_BYTES)
+            )
+        except OSError:
+            return False
+
+    def encode_index() -> bytes:
+        return msgspec.msgpack.encode(_create_index(encode_state(value, origins), is_in_image))
+
+    is_anonymous = _create_memory_test()
+    try:
+        memory_descriptor = os.open("/proc/self/mem", os.O_RDONLY)
+    except PermissionError:  # The process is not dumpable.
+        memory_descriptor = os.open(os.devnull, os.O_RDONLY)
+    try:
+        reply = run_in_copy(encode_index, memory_descriptor)
+    finally:
+        os.close(memory_descriptor)
+    return msgspec.msgpack.decode(reply, type=IndexedValue)
+
+
+def _create_index(encoded: EncodedState, is_in_image: Callable[[int, int], bool]) -> IndexedValue:
+    index = IndexedValue(encoded.prefix, encoded.header, [], encoded.identities)
+    for block, address in encoded.blocks:
+        start = address + block.offset
+        if is_in_image(start, start + compute_reach(block)):
+            index.blocks.append((block, address))
+        else:
+            data = np.empty(block.byte_count, np.uint8)
+            pack_block(block, address, get_address(data) - block.data_offset)
+            index.blocks.append((block, data.tobytes()))
+    return index
+
+
+def _create_memory_test() -> Callable[[int, int], bool]:
+    """Return a function that tells whether a range of addresses is private and has no file."""
+    starts: list[int] = []
+    ends: list[int] = []
+    with open("/proc/self/maps", "rb") as mappings:
+        for line in mappings:
+            addresses, permissions, _, _, inode = line.split()[:5]
+            if permissions.endswith(b"p") and inode == b"0":
+                start, end = (int(item, 16) for item in addresses.split(b"-"))
+                if ends and ends[-1] == start:
+                    ends[-1] = end
+                else:
+                    starts.append(start)
+                    ends.append(end)
+
+    def is_anonymous(start: int, end: int) -> bool:
+        index = bisect.bisect_right(starts, start)
+        return index > 0 and end <= ends[index - 1]
+
+    return is_anonymous

@@ -1,0 +1,87 @@
+"""What a rank stores for `export` and `--restart-from`, as MessagePack, and where."""
+
+import msgspec
+
+from tideover.state.constants import Identities
+from tideover.state.format import Block
+
+FORMAT_VERSION = 3
+# While a rank waits at a step boundary, this file has its `StateIndex`. It is part of the image.
+INDEX_PATH = "/run/tideover/state-{rank}"
+# Below the import's directory. Each of `ImportDescription.roots` is a further directory there.
+DESCRIPTION_NAME = "description"
+STATE_NAME, SCRATCH_NAME, RECORD_NAME = "{rank}/state", "{rank}/scratch", "{rank}/record"
+
+
+class OpenFile(msgspec.Struct):
+    """A regular file that a rank has open at a step boundary.
+
+    Attributes:
+        position: In bytes, or with `counts_characters` in the characters that were read.
+        has_file_object: It belongs to a file object of Python.
+        pending_writes: Still in a buffer: each with its offset, or None if it is appended.
+    """
+
+    path: bytes
+    is_writable: bool
+    position: int
+    has_file_object: bool = True
+    counts_characters: bool = False
+    pending_writes: list[tuple[int | None, bytes]] = []
+
+
+class RankRecord(msgspec.Struct):
+    """What an import needs of a rank besides its state.
+
+    Attributes:
+        start_time_ns: When the rank called `job.run`. No rank's step precedes any rank's.
+        changed_names: The variables outside the state that differ from set-up's.
+        outside_labels: Those of the objects that have left the state, and that a variable holds.
+        obstacle: Why no import is possible.
+    """
+
+    start_time_ns: int = 0
+    generators: bytes = b""
+    identities: Identities | None = None
+    open_files: list[OpenFile] = []
+    changed_names: list[str] = []
+    outside_labels: list[int] = []
+    obstacle: str | None = None
+
+
+class IndexedValue(msgspec.Struct):
+    """An encoded state without its data. Each block has its region's address, or its bytes."""
+
+    prefix: bytes
+    header: bytes
+    blocks: list[tuple[Block, int | bytes]]
+    identities: Identities
+
+
+class StateIndex(msgspec.Struct):
+    """The state of the process `pid`.
+
+    Attributes:
+        state: Or why it cannot be encoded.
+        scratch: The arrays outside the state that steps have passed to `job.discard`.
+    """
+
+    version: int
+    pid: int
+    step: int
+    state: IndexedValue | str
+    scratch: IndexedValue | None
+    record: RankRecord
+
+
+class ImportDescription(msgspec.Struct):
+    """What the ranks of a new job load at `job.run`.
+
+    Attributes:
+        roots: The job's directory that each directory of the import replaces, by name.
+        removed_paths: The inputs that the source has removed.
+    """
+
+    step: int
+    roots: dict[str, str]
+    removed_paths: list[bytes] = []
