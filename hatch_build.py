@@ -11,6 +11,7 @@ class LibraryBuildHook(BuildHookInterface):
     def initialize(self, version, build_data):
         source_directory = Path(self.root, "src")
         sys.path.insert(0, str(source_directory))
+        from tideover.forwarding.build import build_libraries as build_forwarding_libraries
         from tideover.mpi.interface.build import build_libraries as build_mpi_libraries
         from tideover.native.build import LIBRARIES, build_library
 
@@ -19,5 +20,5 @@ class LibraryBuildHook(BuildHookInterface):
             return
         build_data["pure_python"] = False
         build_data["tag"] = f"py3-none-linux_{platform.machine()}"
-        for path in (*engine_paths, build_mpi_libraries()):
+        for path in (*engine_paths, build_mpi_libraries(), build_forwarding_libraries()):
             build_data["force_include"][str(path)] = str(path.relative_to(source_directory))

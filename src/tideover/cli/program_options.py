@@ -10,6 +10,7 @@ from tideover.agent.startup.executable import is_python
 from tideover.agent.startup.program import Program
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
+from tideover.forwarding.build import build_libraries as build_forwarding_libraries
 from tideover.job_token import get_default_token_file
 from tideover.mpi.service import build_libraries
 from tideover.sandbox.machine import check_machine
@@ -37,6 +38,7 @@ def create_program(options: JobOptions) -> Program:
     if problems := check_machine():
         raise ConfigurationError("\n".join(problem.describe() for problem in problems))
     build_libraries()
+    build_forwarding_libraries()
     return Program(
         target=target,
         arguments=tuple(arguments),

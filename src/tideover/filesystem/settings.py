@@ -4,6 +4,7 @@ import msgspec
 
 # Shared by all groups and never published. An initial commit has the data to import in it.
 IMPORT_DIRECTORY = "/tideover/import"
+OUTPUT_DIRECTORY = "/tideover/output"
 
 
 class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,10 +3,9 @@
 import os
 
 from tideover.agent.settings import NodeSettings
-from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
+from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY, FileServerSettings
 from tideover.sandbox.settings import list_read_only_directories
 
-OUTPUT_DIRECTORY = "/tideover/output"
 # The rest is for the piece cache, and for the server of a standby.
 DISK_SHARE = 0.25
 # Each piece has the bytes that the store lacks. Their transfer may take this share of a notice and
